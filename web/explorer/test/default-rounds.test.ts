@@ -1,5 +1,7 @@
 /** Playing at the default round interval of 5 s, with one endpoint and with faulty ones. */
 
+import { setTimeout as sleep } from 'node:timers/promises';
+
 import { expect, test } from 'vitest';
 
 import { answerWithError, changeField, startProxy } from '../../sdk/test/support/proxy.js';
@@ -9,6 +11,7 @@ import { createPlayer, executeForm, getActivity, getAddress } from './support/pl
 
 /** Twice the number of connections that Chromium opens to one host. */
 const SEND_COUNT = 12;
+const MAX_HOLD_MS = 250;
 
 const site = registerSite({ 'round-interval': '5s' });
 
@@ -22,9 +25,13 @@ test('12 concurrent sends are signed by WebCrypto, and share one poll', async ()
     site.devnet.endpoints[0] ?? '',
     /receipts/,
     async ({ body, forward }) => {
-      const { queries } = JSON.parse(body) as { queries: unknown[] };
+      const { queries, wait_ms: waitMs } = JSON.parse(body) as {
+        queries: unknown[];
+        wait_ms: number;
+      };
       maxQueryCount = Math.max(maxQueryCount, queries.length);
-      const response = await forward();
+      // Such a node holds a long poll. After an immediate answer, each send would pause by itself.
+      const [response] = await Promise.all([forward(), sleep(Math.min(waitMs, MAX_HOLD_MS))]);
       if (!isWithholding) return response;
       return Response.json({
         ...((await response.json()) as object),

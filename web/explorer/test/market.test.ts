@@ -185,7 +185,11 @@ test.each([
     `You receive Transfer item ${item} `,
     `You give Transfer item ${item + 100} `,
   );
-  await partner.expectSection('Your signature', 'Total 0 coins');
+  await partner.expectSection(
+    'Your signature',
+    new RegExp(`You give .*Item ${item + 100} by .* You receive .*Item ${item} by`),
+    'Total 0 coins',
+  );
   await partner.checkPage('sign-swap');
   await partner.page.getByLabel('I have checked').check();
   await partner.clickButton('Sign and send');
@@ -303,26 +307,62 @@ test('a wallet of the CLI is linked on import, and the previous account is kept'
   await player.expectSection('Balance', '100,000 coins');
 });
 
-test('a recovery file restores the account in another browser', async () => {
-  const [player, successor] = await Promise.all([createPlayer(site, PHONE), createPlayer(site)]);
-  await player.page.goto('/keys');
+/** Creates a file with the download form of the section with `title`. */
+async function downloadRecoveryFile(visitor: Visitor, title: string, submitLabel: string) {
   for (const [label, value] of Object.entries(NEW_PASSWORD_VALUES))
-    await player.getSection('Recovery key').getByLabel(label, { exact: true }).fill(value);
-  const file = await player.downloadFile('Download a recovery file');
+    await visitor.getSection(title).getByLabel(label, { exact: true }).fill(value);
+  return visitor.downloadFile(submitLabel);
+}
+
+/** Recovers `account` with the recovery `file`, and returns the file that replaces it. */
+async function recoverAccount(visitor: Visitor, account: number, file: string) {
+  await visitor.page.goto('/keys');
+  const newFile = await downloadRecoveryFile(
+    visitor,
+    'Recover an account',
+    'Download a replacement file',
+  );
+  await visitor.chooseFile('Recovery file', file);
+  await visitor.chooseFile('Replacement file', newFile);
+  await executeForm(visitor, `Recover account ${account}`, 'Recover the account', {
+    'Recovery file password': PASSWORD,
+    'Replacement file password': PASSWORD,
+  });
+  await visitor.expectContent(`account ${account} (you)`, 'Key changed in');
+  await sendCoins(visitor, 5);
+  return newFile;
+}
+
+test('a recovery works in another browser and in the one that lost its key, and revokes earlier ones', async () => {
+  const [player, successor, client] = await Promise.all([
+    createPlayer(site, PHONE),
+    createPlayer(site),
+    connectClient(site.devnet),
+  ]);
+  const { account } = player;
+  await player.page.goto('/keys');
+  const file = await downloadRecoveryFile(player, 'Recovery key', 'Download a recovery file');
   await player.chooseFile('New recovery file', file);
   await executeForm(player, 'Set the recovery key', 'Set the recovery key', {
     'New recovery file password': PASSWORD,
   });
   await player.expectSection('Recovery key', 'Yours is', 'Current recovery file');
   await player.checkPage('keys');
+  const abandonedWallet = Wallet.generate();
+  const delayedRecovery = await client.signOperation(
+    deriveSigner(site.devnet, 0),
+    { type: 'recover_account', account, publicKey: abandonedWallet.publicKey },
+    {
+      cosigners: [await Wallet.importFile(file, PASSWORD), abandonedWallet],
+      validForMs: 3_600_000,
+    },
+  );
 
-  await successor.page.goto('/keys');
-  await successor.chooseFile('Recovery file', file);
-  await executeForm(successor, `Recover account ${player.account}`, 'Recover the account', {
-    'Recovery file password': PASSWORD,
+  const newFile = await recoverAccount(successor, account, file);
+  expect(await client.sendTransaction(delayedRecovery)).toMatchObject({
+    failure: 'recovery_key_required',
   });
-  await successor.expectContent(`account ${player.account} (you)`, 'Key changed in');
-  await sendCoins(successor, 5);
   await player.page.goto('/wallet');
   await player.expectContent('This account has another key now');
+  await recoverAccount(player, account, newFile);
 });

@@ -11,6 +11,7 @@ import type { Config } from '../config.js';
 import { waitForDelay } from '../timing.js';
 import { classifyFailure, isFalseAnswer } from './failure.js';
 import { explainStall, fetchDiagnoses, type Health } from './health.js';
+import { loadVerifiedHeight, storeVerifiedHeight } from './verified-height.js';
 
 /** Number of heights in the live feed. */
 const FEED_LENGTH = 6;
@@ -78,6 +79,7 @@ export class ChainMonitor {
       endpoints,
       checkpoint,
       checkpointUrl,
+      minHeight: loadVerifiedHeight(chainId),
       // An old state is acceptable only while a notice says that it is old.
       allowStale: () => health.peek().type !== 'running',
       onEndpointError: (endpoint, error) => {
@@ -86,15 +88,18 @@ export class ChainMonitor {
     });
     const monitor = new ChainMonitor(client, endpoints, health, lastFalseAnswer);
     monitor.#followWhileVisible();
+    addEventListener('pagehide', () => storeVerifiedHeight(client));
     return monitor;
   }
 
   /** Reads and publishes the current state. A failure appears in `health` instead of throwing. */
   async refreshState(): Promise<void> {
+    storeVerifiedHeight(this.client);
     const state = await this.client.getState().catch((error: unknown) => {
       const kind = classifyFailure(error);
       if (kind === 'trust_expired' || kind === 'wrong_clock') this.trustFailure.value = error;
     });
+    storeVerifiedHeight(this.client);
     if (state) this.trustFailure.value = undefined;
     const height = this.height.peek();
     if (!state || state.height <= (height ?? -1)) return;
@@ -195,6 +200,6 @@ export class ChainMonitor {
     const diagnoses = await fetchDiagnoses(this.client, this.endpoints);
     // One slow node can hold up the stream while the others advance.
     if (diagnoses.some(({ state }) => state === 'running')) await this.refreshState();
-    if (!this.isAdvancing()) this.health.value = explainStall(diagnoses, this.height.peek() ?? 0);
+    if (!this.isAdvancing()) this.health.value = explainStall(diagnoses, this.client.highestHeight);
   }
 }

@@ -26,7 +26,7 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   unknown_account: 'The account does not exist',
   unknown_item: 'The item does not exist',
   unknown_draw: 'The draw does not exist',
-  not_item_owner: 'The sender does not own the item',
+  not_item_owner: 'The account that offers the item does not own it',
   item_not_listed: 'The item is not for sale',
   price_mismatch: 'The asking price has changed',
   draw_not_open: 'The draw is not open',

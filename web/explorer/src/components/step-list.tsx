@@ -50,7 +50,7 @@ export function StepList({
                   <span>
                     Step {index + 1}, by <SignerLabel signer={signer} />
                   </span>
-                  {!outcome && <DirectionBadge {...step} />}
+                  {!outcome && <DirectionBadge step={step} steps={steps} />}
                   {outcome?.type === 'failed' && outcome.operationIndex === index && (
                     <Badge tone="danger">Failed</Badge>
                   )}
@@ -75,10 +75,16 @@ export function StepList({
   );
 }
 
-/** Says whether a transfer leaves or enters the visitor's account. */
-function DirectionBadge({ signer, operation }: Step) {
-  const account = useExplorer().player?.account.value;
+/** Says whether a transfer leaves or enters the visitor's account, unless another step names its item too. */
+function DirectionBadge({ step, steps }: { step: Step; steps: Step[] }) {
+  const [{ signer, operation }, account] = [step, useExplorer().player?.account.value];
   if (operation.type !== 'transfer' && operation.type !== 'transfer_item') return null;
+  const otherItems = steps.filter((other) => other !== step).flatMap(listItems);
+  if (
+    'item' in operation &&
+    (typeof operation.item !== 'number' || otherItems.includes(operation.item))
+  )
+    return null;
   if (signer.type === 'account' && signer.id === account)
     return <Badge tone="warning">You give</Badge>;
   return operation.recipient === account ? <Badge tone="success">You receive</Badge> : null;

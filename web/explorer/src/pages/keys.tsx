@@ -81,7 +81,7 @@ function WalletExport({ player, account }: AccountProps) {
       <WalletDownloadForm
         submitLabel="Download the wallet file"
         fileName={`dervanta-wallet-${account}.json`}
-        getWallet={() => player.checkKey().then(() => player.getWallet())}
+        getWallet={() => player.getExportableWallet()}
       />
     </Section>
   );
@@ -213,8 +213,11 @@ function RecoveryKey({ player, account }: AccountProps) {
 function AccountRecovery({ player }: { player: Player }) {
   const { client } = useExplorer();
   const { route } = useLocation();
-  async function createRequest(values: FormData, signer: number): Promise<TransactionRequest> {
+  async function createRequest(values: FormData): Promise<TransactionRequest> {
     const recoveryWallet = await readWallet(values, 'Recovery file');
+    const recoveryKey = (await readWallet(values, 'Replacement file')).publicKey;
+    if (recoveryKey === recoveryWallet.publicKey)
+      throw new Error('Replacement file has the key of Recovery file; expected a new key.');
     const account = await selectAccount(
       client,
       values,
@@ -223,12 +226,24 @@ function AccountRecovery({ player }: { player: Player }) {
         (await client.unverified.listAccountsByRecoveryKey(recoveryWallet.publicKey).getPage())
           .entries,
     );
-    const wallet = generateWallet(account);
+    const { publicKey, keyChange } = (await client.getAccount(account)).value;
+    if (keyChange?.recoveryKey !== recoveryWallet.publicKey)
+      throw new Error(`Recovery file does not have the recovery key of account ${account}.`);
+    if (recoveryKey === publicKey)
+      throw new Error('Replacement file has the account’s own key; expected a separate key.');
+    const [signer, wallet] = [await player.ensurePayer(), generateWallet(account)];
     return {
       createSteps: () => [
         { signer, operation: { type: 'recover_account', account, publicKey: wallet.publicKey } },
+        // An earlier recovery that arrives late would otherwise reinstate its key.
+        { signer: wallet.publicKey, operation: { type: 'set_recovery_key', recoveryKey } },
       ],
       options: { cosigners: [recoveryWallet, wallet] },
+      details: (
+        <Notice tone="warning" title="The replacement file becomes your recovery file">
+          <p>Keep both files until the recovery is final, and keep them off this device.</p>
+        </Notice>
+      ),
       onConfirmed: () => player.storeFutureWallet(wallet),
       onApplied: () => player.importWallet(wallet).then(() => route('/wallet')),
     };
@@ -236,14 +251,23 @@ function AccountRecovery({ player }: { player: Player }) {
   return (
     <ActionSection title="Recover an account">
       <p class="muted">
-        The lost account gets a new key in this browser. Your current account pays the fee.
+        The lost or stolen account gets a new key in this browser, and a new recovery key. Your
+        current account pays the fee. If that is the stolen one, the faucet funds another.
       </p>
+      <h3>1. Create a replacement for the recovery file</h3>
+      <WalletDownloadForm
+        submitLabel="Download a replacement file"
+        fileName="dervanta-recovery-replacement.json"
+        getWallet={() => Wallet.generate()}
+      />
+      <h3>2. Recover the account with both files</h3>
       <RequestForm
         submitLabel="Recover the account"
         isPrimary={false}
         createRequest={createRequest}
       >
         <WalletFileFields label="Recovery file" />
+        <WalletFileFields label="Replacement file" />
         <Field label="Address to recover" hint={ADDRESS_HINT} />
       </RequestForm>
     </ActionSection>

@@ -4,12 +4,12 @@ import {
   decodeTransaction,
   describeBody,
   formatTransaction,
+  type Hex,
   listMissingSigners,
   parseTransaction,
-  type SignerId,
   type Transaction,
+  type TransactionBody,
 } from '@dervanta/sdk';
-import { useState } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
 import { useQuery } from '../chain/use-query.js';
@@ -18,16 +18,15 @@ import { hasValue, readFile, readText } from '../components/form-values.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { OutcomeDetail } from '../components/operation.js';
 import { QueryView } from '../components/query-view.js';
-import { Notice } from '../components/status.js';
+import { LoadingState, Notice } from '../components/status.js';
 import { SignerList, StepList } from '../components/step-list.js';
 import { HexValue, IndexLink, Name, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { downloadJson } from '../download.js';
 import { formatNumber } from '../text/format.js';
 import { getErrorMessage, sanitizeMessage } from '../text/sanitize.js';
-import { Cost } from '../wallet/cost.js';
-import type { Player } from '../wallet/player.js';
-import { findRefusalReason, getProposalPath, listOwnOperations } from '../wallet/proposal.js';
+import { getProposalPath } from '../wallet/proposal.js';
+import { SignatureForm } from '../wallet/signature-form.js';
 
 interface ProposalProps {
   transaction: Transaction;
@@ -95,7 +94,7 @@ function DecodedProposal({ bytes }: { bytes: string }) {
 
 function ProposalContent({
   transaction: { body },
-  description: { steps, payer, memo },
+  description: { steps, payer, memo, listingSequence },
 }: ProposalProps) {
   const { client, monitor } = useExplorer();
   const statement = monitor.state.value?.certificate.statement;
@@ -116,6 +115,14 @@ function ProposalContent({
               <Name name={memo} />
             </q>
             <p class="muted small">A memo has no effect.</p>
+          </Fact>
+        )}
+        {listingSequence !== undefined && (
+          <Fact label="Listing sequence">
+            {formatNumber(listingSequence)}
+            <p class="muted small">
+              It fails after a listing or cancellation with a higher number.
+            </p>
           </Fact>
         )}
         <Fact label="Valid until">
@@ -141,6 +148,7 @@ function ProposalStatus(proposal: ProposalProps) {
   const { transaction } = proposal;
   const { expiry } = transaction.body;
   const id = computeTransactionId(client.chainId, transaction.body);
+  const isPastExpiry = (monitor.height.value ?? 0) >= expiry;
   const receiptQuery = useQuery(
     (signal) => client.getReceipt(id, { expiry, signal }),
     [id],
@@ -152,7 +160,7 @@ function ProposalStatus(proposal: ProposalProps) {
     'live',
   );
   if (receiptQuery.status === 'ready') {
-    const outcome = receiptQuery.value.value;
+    const { value: outcome, group } = receiptQuery.value;
     const isApplied = outcome.type === 'applied';
     return (
       <Notice
@@ -161,18 +169,15 @@ function ProposalStatus(proposal: ProposalProps) {
       >
         <p>
           {!isApplied && <OutcomeDetail outcome={outcome} />}{' '}
+          {group?.type === 'failed' && `It failed at step ${group.operationIndex + 1}. `}
           <a href={`/tx/${id}`}>See the receipt</a>.
         </p>
       </Notice>
     );
   }
-  if ((monitor.height.value ?? 0) >= expiry) {
-    return (
-      <Notice tone="neutral" title="The request has expired">
-        <p>No later block can include it.</p>
-      </Notice>
-    );
-  }
+  const isReceiptLoading = receiptQuery.status === 'loading';
+  if (isPastExpiry)
+    return <ExpiryStatus id={id} body={transaction.body} isReceiptLoading={isReceiptLoading} />;
   if (
     player?.outbox.visibleSubmissions.value.some(
       (submission) => submission.id === id && submission.outcome.status !== 'refused',
@@ -190,17 +195,21 @@ function ProposalStatus(proposal: ProposalProps) {
   return (
     <QueryView query={failureQuery}>
       {(failure) =>
-        failure ? (
+        failure && isReceiptLoading ? (
+          <LoadingState />
+        ) : failure ? (
           <Notice tone="warning" title="The request cannot execute now">
             <p>{sanitizeMessage(failure.message)}</p>
+            <p>
+              It may also have executed already: no node has supplied a receipt, but that is no
+              proof. Check your history before you trade or pay again.
+            </p>
           </Notice>
         ) : player && missingSigners.length === 0 ? (
           <Section title="Everybody has signed">
             <Form
               submitLabel="Send"
-              onSubmit={async () => {
-                await player.outbox.sendTransaction(transaction);
-              }}
+              onSubmit={() => player.outbox.forwardTransaction(transaction)}
             />
           </Section>
         ) : player && account !== undefined && ownSigner ? (
@@ -219,67 +228,33 @@ function ProposalStatus(proposal: ProposalProps) {
   );
 }
 
-interface SignatureFormProps extends ProposalProps {
-  player: Player;
-  account: number;
-  role: SignerId['type'];
-}
-
-function SignatureForm({ transaction, description, player, account, role }: SignatureFormProps) {
-  const { chainId, genesis } = useExplorer().client;
-  const { route } = useLocation();
-  // A link opens this form, so one click must not suffice to sign.
-  const [isChecked, setIsChecked] = useState(false);
-  const refusalReason = findRefusalReason(description, account, role);
-  if (refusalReason !== undefined)
+/** The status of a request without a receipt, which no later block can include. */
+function ExpiryStatus({
+  id,
+  body,
+  isReceiptLoading,
+}: {
+  id: Hex;
+  body: TransactionBody;
+  isReceiptLoading: boolean;
+}) {
+  const { client } = useExplorer();
+  const query = useQuery((signal) => client.verifyExpiry(body, { signal }), [id]);
+  if (query.status === 'ready') {
     return (
-      <Notice tone="danger" title="This site does not sign this request">
-        <p>{refusalReason}</p>
+      <Notice tone="neutral" title="The request has expired">
+        <p>It is proven that no block included it, and no later one can.</p>
       </Notice>
     );
-
-  async function signProposal() {
-    if (role === 'account') await player.checkKey();
-    const signed = await (role === 'account'
-      ? player.signTransaction(transaction)
-      : player.getWallet().cosignTransaction(chainId, transaction));
-    if (listMissingSigners(signed).length === 0) {
-      await player.outbox.sendTransaction(signed);
-      return;
-    }
-    player.outbox.addProposal(signed);
-    route(getProposalPath(signed), true);
   }
-  const maxFee = transaction.body.maxFee ?? genesis.parameters.transactionFee;
+  if (query.status === 'loading' || isReceiptLoading) return <LoadingState />;
   return (
-    <Section title="Your signature">
+    <Notice tone="warning" title="The outcome is unknown">
       <p>
-        {role === 'key'
-          ? 'You approve this purchase with the draw’s admission key.'
-          : listOwnOperations(description, account).length === 0
-            ? 'You are the sponsor: you pay the fee, and nothing else.'
-            : 'You authorize each step in your name. Check the collection and the issuer of each item, since anybody can copy a name.'}
+        The request is past its expiry, but no node has proven whether it executed. Check your
+        history before you trade or pay again. The page keeps asking.
       </p>
-      <Cost
-        description={description}
-        account={account}
-        quote={{ fee: maxFee, maxFee, deposit: 0n }}
-      />
-      <Form
-        submitLabel={listMissingSigners(transaction).length > 1 ? 'Sign' : 'Sign and send'}
-        isDisabled={!isChecked}
-        onSubmit={signProposal}
-      >
-        <label class="choice">
-          <input
-            type="checkbox"
-            checked={isChecked}
-            onChange={({ currentTarget }) => setIsChecked(currentTarget.checked)}
-          />
-          I have checked what it does
-        </label>
-      </Form>
-    </Section>
+    </Notice>
   );
 }
 

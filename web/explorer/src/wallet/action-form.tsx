@@ -1,10 +1,4 @@
-import {
-  type Created,
-  type GroupStep,
-  listMissingSigners,
-  type Operation,
-  type SignOptions,
-} from '@dervanta/sdk';
+import { type Created, type GroupStep, type Operation, type SignOptions } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useRef, useState } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
@@ -55,13 +49,15 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
   const editCount = useRef(0);
 
   async function submitRequest(values: FormData) {
-    const account = player?.account.peek();
-    if (!player || account === undefined) return;
+    const signer = player?.account.peek();
+    if (!player || signer === undefined) return;
     const submittedEditCount = editCount.current;
     const { createSteps, options, details, onConfirmed, onApplied } = await createRequest(
       values,
-      account,
+      signer,
     );
+    // A recovery may have activated another account.
+    const account = player.account.peek() ?? signer;
     const draft = await client.signGroup(createSteps(), options);
     const [quote, failure] = await Promise.all([
       client.quoteGroup(createSteps(), options),
@@ -69,12 +65,12 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       player.checkKey(),
     ]);
     if (failure) throw new Error(`This would fail: ${failure.message}. Nothing was sent.`);
-    if (editCount.current !== submittedEditCount) return;
     // On a phone, earlier notices would cover the confirmation.
-    player.outbox.dismissAppliedSubmissions();
+    await player.outbox.dismissAppliedSubmissions();
+    if (editCount.current !== submittedEditCount) return;
 
     for (;;) {
-      const repeatId = player.outbox.findRepeat(draft.body)?.id;
+      const repeatId = player.outbox.findRepeat(draft, account)?.id;
       const isConfirmed = await new Promise<boolean>((resolveAnswer) =>
         setConfirmation({
           body: draft.body,
@@ -92,15 +88,13 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       const transaction = await player.signTransaction(
         await client.signGroup(createSteps(), { ...options, maxFee: quote.maxFee }),
       );
-      // Another tab may have sent the same meanwhile. No task runs between this check and the storing.
-      const newestRepeat = player.outbox.findRepeat(draft.body);
-      if (newestRepeat && newestRepeat.id !== repeatId) continue;
-      if (listMissingSigners(transaction).length > 0) {
-        player.outbox.addProposal(transaction);
+      const submission = await player.outbox.addTransaction(transaction, account, repeatId);
+      if (!submission) continue;
+      if (submission.outcome.status === 'proposed') {
         route(getProposalPath(transaction));
         return;
       }
-      const outcome = await player.outbox.sendTransaction(transaction);
+      const outcome = await player.outbox.sendSubmission(submission);
       return outcome.status === 'applied' ? onApplied?.(outcome.created) : undefined;
     }
   }

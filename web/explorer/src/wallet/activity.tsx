@@ -1,7 +1,10 @@
+import { type ApiError, describeBody } from '@dervanta/sdk';
+
 import { Icon } from '../components/icon.js';
 import { BodySummary, OutcomeDetail } from '../components/operation.js';
 import { Notice, type Tone, TrustBadge } from '../components/status.js';
 import { IndexLink } from '../components/values.js';
+import { useExplorer } from '../context.js';
 import { formatCoins } from '../text/format.js';
 import type { Outbox } from './outbox.js';
 import type { Submission } from './submission-store.js';
@@ -37,7 +40,7 @@ export function Activity({ outbox }: { outbox: Outbox }) {
             <button
               class="quiet"
               aria-label="Dismiss"
-              onClick={() => outbox.dismissSubmission(submission)}
+              onClick={() => void outbox.dismissSubmission(submission)}
             >
               <Icon name="cross" />
             </button>
@@ -58,12 +61,17 @@ export function Activity({ outbox }: { outbox: Outbox }) {
   );
 }
 
+function RefusalReport({ cause }: { cause: ApiError | undefined }) {
+  return cause && <>A node reports that {REASON_BY_REFUSAL.get(cause.code) ?? 'it is invalid'}. </>;
+}
+
 function SubmissionDetail({
   id,
   transaction,
   outcome,
   canExecute,
 }: Submission & { canExecute: boolean }) {
+  const isPayer = describeBody(transaction.body).payer === useExplorer().player?.account.value;
   switch (outcome.status) {
     case 'proposed':
       return <p>It needs another signature.</p>;
@@ -79,19 +87,20 @@ function SubmissionDetail({
         );
       return (
         <p>
+          <RefusalReport cause={outcome.cause} />
           It may still execute, even if you close this page. The page keeps sending it, and it
           executes at most once.
         </p>
       );
     case 'expired':
-      return <p>It is proven that no block included it. It cost nothing, and you can try again.</p>;
-    case 'refused':
       return (
         <p>
-          The nodes report that {REASON_BY_REFUSAL.get(outcome.error.code) ?? 'it is invalid'}. It
-          cost nothing.
+          <RefusalReport cause={outcome.cause} />
+          It is proven that no block included it. It cost nothing, and you can try again.
         </p>
       );
+    case 'refused':
+      return <p>It is invalid, so it was not sent. It cost nothing.</p>;
     default:
       return (
         <>
@@ -104,7 +113,10 @@ function SubmissionDetail({
               }
               operation={transaction.body.operation}
             />
-            {typeof outcome.fee === 'bigint' && ` Fee: ${formatCoins(outcome.fee)}.`}
+            {outcome.status === 'failed' &&
+              outcome.operationIndex !== null &&
+              ` It failed at step ${outcome.operationIndex + 1}.`}
+            {isPayer && typeof outcome.fee === 'bigint' && ` Fee: ${formatCoins(outcome.fee)}.`}
           </p>
           <p>
             <a href={`/tx/${id}`}>Receipt</a> in <IndexLink kind="block" index={outcome.height} />{' '}

@@ -18,6 +18,14 @@ export interface ConfirmationProps {
   resolveAnswer: (isConfirmed: boolean) => void;
 }
 
+export function RepeatNotice() {
+  return (
+    <Notice tone="warning" title="You already sent this">
+      <p>Another transaction would execute in addition to the first.</p>
+    </Notice>
+  );
+}
+
 /** Shows what a transaction does and costs, before it is signed. */
 export function Confirmation({
   body,
@@ -41,11 +49,7 @@ export function Confirmation({
       tabIndex={-1}
     >
       <strong>Check before you sign</strong>
-      {isRepeat && (
-        <Notice tone="warning" title="You already sent this">
-          <p>Another transaction would execute in addition to the first.</p>
-        </Notice>
-      )}
+      {isRepeat && <RepeatNotice />}
       <StepList steps={description.steps} />
       {details}
       <Cost description={description} account={account} quote={quote} />

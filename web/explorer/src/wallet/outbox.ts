@@ -1,14 +1,18 @@
 import {
+  computeTransactionId,
+  decodeTransaction,
   describeBody,
+  encodeTransaction,
   type Hex,
+  listMissingSigners,
   type SendOutcome,
   type Transaction,
-  type TransactionBody,
 } from '@dervanta/sdk';
 import { computed } from '@preact/signals';
 
 import type { ChainMonitor } from '../chain/monitor.js';
 import { waitForDelay } from '../timing.js';
+import { listOwnOperations } from './proposal.js';
 import { formatValue, isUnresolved, type Submission, SubmissionStore } from './submission-store.js';
 
 const MAX_PENDING_COUNT = 16;
@@ -22,20 +26,21 @@ const RESEND_DELAY_MS = 1000;
  * could execute as well. Every tab shows every submission, and resends those of a closed tab.
  */
 export class Outbox {
-  readonly #store: SubmissionStore;
   readonly visibleSubmissions = computed(() =>
-    this.#store.submissions.value.filter(({ isDismissed }) => !isDismissed),
+    this.store.submissions.value.filter(({ isDismissed }) => !isDismissed),
   );
   readonly proposals = computed(() =>
-    this.#store.submissions.value.filter(({ outcome }) => outcome.status === 'proposed'),
+    this.store.submissions.value.filter(({ outcome }) => outcome.status === 'proposed'),
   );
   readonly #timeoutMs: number;
   /** The submissions that this tab is sending. */
   readonly #trackedIds = new Set<Hex>();
 
-  constructor(private readonly monitor: ChainMonitor) {
-    const { chainId, genesis } = monitor.client;
-    this.#store = new SubmissionStore(chainId);
+  private constructor(
+    private readonly monitor: ChainMonitor,
+    private readonly store: SubmissionStore,
+  ) {
+    const { genesis } = monitor.client;
     this.#timeoutMs = Math.max(
       TIMEOUT_ROUND_COUNT * genesis.parameters.roundIntervalMs,
       MIN_TIMEOUT_MS,
@@ -45,28 +50,90 @@ export class Outbox {
     monitor.height.subscribe((height) => this.#deleteExpiredProposals(height ?? 0));
   }
 
-  /** Returns a submission with the steps of `body` that has executed or still may. */
-  findRepeat(body: TransactionBody): Submission | undefined {
-    return this.#store
-      .loadSubmissions()
-      .filter(
-        (submission) =>
-          isUnresolved(submission) || ['applied', 'proposed'].includes(submission.outcome.status),
-      )
-      .findLast(({ transaction }) => formatSteps(transaction.body) === formatSteps(body));
+  static async open(monitor: ChainMonitor): Promise<Outbox> {
+    return new Outbox(monitor, await SubmissionStore.open(monitor.client.chainId));
   }
 
-  /** Remembers `transaction`, which lacks another party's signature, until it expires. */
-  addProposal(transaction: Transaction): void {
-    this.#store.addTransaction(transaction, 'proposed');
+  /**
+   * Returns another submission that has executed or still may, and that shares an operation of
+   * `account` with `transaction`. If that has no such operation, all steps must be equal.
+   */
+  findRepeat(
+    transaction: Transaction,
+    account: number,
+    submissions = this.store.submissions.value,
+  ): Submission | undefined {
+    const id = computeTransactionId(this.monitor.client.chainId, transaction.body);
+    const requests = listRequests(transaction, account);
+    return submissions.findLast(
+      (submission) =>
+        submission.id !== id &&
+        (isUnresolved(submission) || ['applied', 'proposed'].includes(submission.outcome.status)) &&
+        listRequests(submission.transaction, account).some((request) => requests.includes(request)),
+    );
   }
 
-  /** Stores `transaction` before it returns, and resolves with its outcome. */
-  sendTransaction(transaction: Transaction): Promise<SendOutcome> {
-    if (this.#store.loadSubmissions().filter(isUnresolved).length >= MAX_PENDING_COUNT) {
-      throw new Error(`${MAX_PENDING_COUNT} transactions are already pending`);
+  /**
+   * Stores `transaction` of `account` on disk, as a proposal if it lacks a signature. It stores
+   * nothing if its newest repeat is not `acceptedRepeatId`, as after a send in another tab.
+   */
+  addTransaction(
+    transaction: Transaction,
+    account: number,
+    acceptedRepeatId: Hex | undefined,
+  ): Promise<Submission | undefined> {
+    return this.#storeTransaction(transaction, (submissions) => {
+      const repeat = this.findRepeat(transaction, account, submissions);
+      return !repeat || repeat.id === acceptedRepeatId;
+    });
+  }
+
+  /** Stores and sends the complete `transaction`, which needs no signature of the visitor. */
+  async forwardTransaction(transaction: Transaction): Promise<void> {
+    const submission = await this.#storeTransaction(transaction, () => true);
+    if (submission) await this.sendSubmission(submission);
+  }
+
+  /** Sends the stored `submission`, and resolves with its outcome. */
+  async sendSubmission({ id, transaction }: Submission): Promise<Submission['outcome']> {
+    this.#trackedIds.add(id);
+    try {
+      for (;;) {
+        const outcome = await this.monitor.client.sendTransaction(transaction, {
+          timeoutMs: this.#timeoutMs,
+        });
+        // Another tab may have resolved or deleted the submission meanwhile.
+        const stored = await this.store.updateSubmission(id, (submission) =>
+          isUnresolved(submission) || outcome.status !== 'unknown'
+            ? { ...submission, outcome: keepCause(outcome, submission.outcome) }
+            : submission,
+        );
+        if (!stored || !isUnresolved(stored)) {
+          await this.monitor.refreshState();
+          return stored?.outcome ?? outcome;
+        }
+        await waitForDelay(RESEND_DELAY_MS);
+      }
+    } finally {
+      this.#trackedIds.delete(id);
     }
-    return this.#trackSubmission(this.#store.addTransaction(transaction), false);
+  }
+
+  /** Returns whether a submission may still give `account` another key. */
+  hasPendingKeyChange(account: number): boolean {
+    return this.store.submissions
+      .peek()
+      .some(
+        (submission) =>
+          this.canExecute(submission) &&
+          describeBody(submission.transaction.body).steps.some(({ signer, operation }) =>
+            operation.type === 'recover_account'
+              ? operation.account === account
+              : operation.type === 'change_key' &&
+                signer.type === 'account' &&
+                signer.id === account,
+          ),
+      );
   }
 
   /** Returns whether a later block may include `submission`. */
@@ -76,60 +143,57 @@ export class Outbox {
   }
 
   /** Hides `submission`, which can no longer execute, and stops asking for its outcome. */
-  dismissSubmission(submission: Submission): void {
-    if (isUnresolved(submission)) this.#store.deleteSubmission(submission.id);
-    else this.#store.storeSubmission({ ...submission, isDismissed: true });
+  async dismissSubmission({ id }: Submission): Promise<void> {
+    await this.store.updateSubmission(id, (submission) =>
+      isUnresolved(submission) ? undefined : { ...submission, isDismissed: true },
+    );
   }
 
-  dismissAppliedSubmissions(): void {
-    for (const submission of this.#store.loadSubmissions()) {
-      if (submission.outcome.status === 'applied') this.dismissSubmission(submission);
+  async dismissAppliedSubmissions(): Promise<void> {
+    for (const submission of this.visibleSubmissions.peek()) {
+      if (submission.outcome.status === 'applied') await this.dismissSubmission(submission);
     }
+  }
+
+  #storeTransaction(transaction: Transaction, isAllowed: (submissions: Submission[]) => boolean) {
+    const status = listMissingSigners(transaction).length > 0 ? 'proposed' : 'pending';
+    return this.store.addTransaction(transaction, status, (submissions) => {
+      if (status === 'pending' && submissions.filter(isUnresolved).length >= MAX_PENDING_COUNT) {
+        throw new Error(`${MAX_PENDING_COUNT} transactions are already pending`);
+      }
+      return isAllowed(submissions);
+    });
   }
 
   #deleteExpiredProposals(height: number): void {
     for (const { id, transaction } of this.proposals.peek()) {
-      if (transaction.body.expiry <= height) this.#store.deleteSubmission(id);
+      if (transaction.body.expiry > height) continue;
+      void this.store.updateSubmission(id, (submission) =>
+        submission.outcome.status === 'proposed' ? undefined : submission,
+      );
     }
   }
 
   #adoptSubmissions(): void {
-    for (const submission of this.#store.submissions.peek().filter(isUnresolved)) {
-      if (!this.#trackedIds.has(submission.id)) void this.#trackSubmission(submission, true);
-    }
-  }
-
-  async #trackSubmission({ id, transaction }: Submission, isResend: boolean): Promise<SendOutcome> {
-    this.#trackedIds.add(id);
-    for (; ; isResend = true) {
-      const result = await this.monitor.client.sendTransaction(transaction, {
-        timeoutMs: this.#timeoutMs,
-      });
-      // A node may hold the transaction from an earlier attempt, so a later refusal decides nothing.
-      const outcome: SendOutcome =
-        isResend && result.status === 'refused' ? { status: 'unknown' } : result;
-      const stored = this.#store.findSubmission(id);
-      // Another tab may have resolved or deleted the submission meanwhile.
-      const isOpen = stored !== undefined && isUnresolved(stored);
-      if (stored && (isOpen || outcome.status !== 'unknown')) {
-        this.#store.storeSubmission({ ...stored, outcome });
-      }
-      if (!isOpen || outcome.status !== 'unknown') {
-        this.#trackedIds.delete(id);
-        await this.monitor.refreshState();
-        return outcome;
-      }
-      await waitForDelay(RESEND_DELAY_MS);
+    for (const submission of this.store.submissions.peek().filter(isUnresolved)) {
+      if (!this.#trackedIds.has(submission.id)) void this.sendSubmission(submission);
     }
   }
 }
 
-/** A form derives the close time from the current time, so its repeat has another one. */
-function formatSteps(body: TransactionBody): string {
-  return formatValue(
-    describeBody(body).steps.map(({ signer, operation }) => [
-      signer,
-      { ...operation, closeTimeMs: undefined },
-    ]),
-  );
+/** A send that starts after the expiry meets no refusal, so the cause comes from an earlier one. */
+function keepCause(outcome: SendOutcome, previous: Submission['outcome']): SendOutcome {
+  if (outcome.status !== 'expired' || !('cause' in previous)) return outcome;
+  return { cause: previous.cause, ...outcome };
+}
+
+/**
+ * Decoding puts the fields in one order. A form derives the close time from the current time, so its
+ * repeat has another one.
+ */
+function listRequests(transaction: Transaction, account: number): string[] {
+  const description = describeBody(decodeTransaction(encodeTransaction(transaction)).body);
+  const operations = listOwnOperations(description, account);
+  if (operations.length === 0) return [formatValue(description.steps)];
+  return operations.map((operation) => formatValue({ ...operation, closeTimeMs: undefined }));
 }

@@ -12,51 +12,68 @@ const VERIFICATION_TIMEOUT_MS = 60_000;
 /** The wait for a node to reach the height of the faucet's payment. */
 const HEIGHT_POLL_INTERVAL_MS = 250;
 
+/** A lookup of a key's accounts must not hold up the faucet for long. */
+const LOOKUP_TIMEOUT_MS = 10_000;
+
 /** The visitor's key and account. */
 export class Player {
-  readonly outbox: Outbox;
   readonly #wallet = signal<Wallet | undefined>(undefined);
   /** Index of the visitor's account, once the faucet has created it or a wallet is imported. */
   readonly account = computed(() => this.#wallet.value?.account ?? undefined);
   readonly publicKey = computed(() => this.#wallet.value?.publicKey);
   /** The other accounts for which this browser has stored a key. */
   readonly otherAccounts = signal<number[]>([]);
-  readonly #store: WalletStore;
 
   private constructor(
     private readonly monitor: ChainMonitor,
     private readonly faucetUrl: string,
-  ) {
-    this.#store = new WalletStore(monitor.client.chainId);
-    this.outbox = new Outbox(monitor);
-  }
+    private readonly store: WalletStore,
+    readonly outbox: Outbox,
+  ) {}
 
   /**
    * Restores the visitor's wallet for this chain, and follows its creation in another tab. It
    * fails if the storage is blocked, or holds an unreadable wallet, which is never overwritten.
    */
   static async restore(monitor: ChainMonitor, faucetUrl: string): Promise<Player> {
-    const player = new Player(monitor, faucetUrl);
+    const store = await WalletStore.open(monitor.client.chainId);
+    const player = new Player(monitor, faucetUrl, store, await Outbox.open(monitor));
     await player.#loadWallet();
-    player.#store.addChangeListener(() => void player.#loadWallet());
+    store.addChangeListener(() => void player.#loadWallet());
+    void player.#linkStoredKeys();
     return player;
   }
 
   /** Requests coins from the faucet. The first request also creates the key and its account. */
   async requestCoins(): Promise<void> {
-    const storedWallet = await this.#store.loadActiveWallet();
-    const wallet = storedWallet ?? Wallet.generate();
+    const newWallet = Wallet.generate();
     // The key is stored before it can own anything.
-    if (!storedWallet) await this.#store.storeActiveWallet(wallet);
-    const grant = await fetchGrant(this.faucetUrl, wallet);
-    await this.#verifyGrant(grant, wallet);
-    // Another request may have linked an account meanwhile, which may own something by now.
-    if ((await this.#store.loadActiveWallet())?.account == null) {
-      wallet.account = grant.account;
-      await this.#store.storeActiveWallet(wallet);
+    const isNew = await this.store.storeFirstWallet(newWallet);
+    const wallet = (await this.store.loadActiveWallet()) ?? newWallet;
+    if (wallet.account !== null) await this.#requestGrant(wallet);
+    else {
+      // An interrupted request may have created an account, which a restarted faucet has forgotten.
+      const accountCount = isNew ? 0 : await this.#linkAccounts(wallet);
+      if (!accountCount) {
+        const isComplete = accountCount !== undefined;
+        await this.store.linkWallet(wallet, await this.#requestGrant(wallet), { isComplete });
+      }
     }
     await this.#loadWallet();
     await this.monitor.refreshState();
+  }
+
+  /** Returns an account that can pay a fee. If the active one has lost its key, the faucet creates another. */
+  async ensurePayer(): Promise<number> {
+    if (!(await this.#hasCurrentKey())) {
+      const wallet = Wallet.generate();
+      await this.store.storeWallet(wallet, { isActive: false });
+      const account = await this.#requestGrant(wallet);
+      await this.#activateWallet(
+        await this.store.linkWallet(wallet, account, { isComplete: true }),
+      );
+    }
+    return this.getWallet().createSigner().account;
   }
 
   getWallet(): Wallet {
@@ -71,23 +88,34 @@ export class Player {
     const { account } = wallet.createSigner();
     const { value } = await this.monitor.client.getAccount(account, { signal });
     if (value.publicKey !== wallet.publicKey) {
-      const newWallet = await this.#store.loadInactiveWallet(account, value.publicKey);
-      if (newWallet && this.#wallet.peek() === wallet) await this.#activateWallet(newWallet);
+      const newWallet = await this.store.loadWallet(account, value.publicKey);
+      if (newWallet && this.account.peek() === account) await this.#activateWallet(newWallet);
     }
     return value;
   }
 
   /** Fails unless this browser holds the current key of the visitor's account. */
   async checkKey(): Promise<void> {
-    if ((await this.refreshAccount()).publicKey === this.publicKey.peek()) return;
+    if (await this.#hasCurrentKey()) return;
     throw new Error(
       'Your account has another key now. Import its wallet file, or recover the account.',
     );
   }
 
+  /** Returns the wallet that has the account's key, and fails while that key may be replaced. */
+  async getExportableWallet(): Promise<Wallet> {
+    if (this.outbox.hasPendingKeyChange(this.getWallet().createSigner().account)) {
+      throw new Error(
+        'A key change is pending, and the file would stop working. Export the wallet once it is final.',
+      );
+    }
+    await this.checkKey();
+    return this.getWallet();
+  }
+
   /** Stores the key that a transaction is about to give to `wallet.account`. */
   async storeFutureWallet(wallet: Wallet): Promise<void> {
-    await this.#store.storeInactiveWallet(wallet);
+    await this.store.storeWallet(wallet, { isActive: false });
     await this.#loadWallet();
   }
 
@@ -95,12 +123,13 @@ export class Player {
   async importWallet(wallet: Wallet): Promise<void> {
     await this.monitor.client.getWalletAccount(wallet);
     await this.#activateWallet(wallet);
+    void this.#linkStoredKeys();
   }
 
   /** Activates the stored wallet that has the current key of `account`. */
   async switchAccount(account: number): Promise<void> {
     const { publicKey } = (await this.monitor.client.getAccount(account)).value;
-    const wallet = await this.#store.loadInactiveWallet(account, publicKey);
+    const wallet = await this.store.loadWallet(account, publicKey);
     if (!wallet)
       throw new Error(`this browser does not hold the current key of account ${account}`);
     await this.#activateWallet(wallet);
@@ -111,6 +140,33 @@ export class Player {
     return this.getWallet()
       .createSigner()
       .signTransaction(this.monitor.client.chainId, transaction);
+  }
+
+  async #hasCurrentKey(): Promise<boolean> {
+    return (await this.refreshAccount()).publicKey === this.publicKey.peek();
+  }
+
+  /** Returns the account of `wallet` that the faucet has paid. */
+  async #requestGrant(wallet: Wallet): Promise<number> {
+    const grant = await fetchGrant(this.faucetUrl, wallet);
+    await this.#verifyGrant(grant, wallet);
+    return grant.account;
+  }
+
+  /** Finds the accounts of the keys whose faucet request was interrupted. */
+  async #linkStoredKeys(): Promise<void> {
+    for (const wallet of await this.store.loadUnlinkedWallets()) await this.#linkAccounts(wallet);
+  }
+
+  /** Stores `wallet` for each account with its key. Returns their number, or `undefined` if no node tells. */
+  async #linkAccounts(wallet: Wallet): Promise<number | undefined> {
+    const accounts = await this.monitor.client
+      .findAccounts(wallet.publicKey, { signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MS) })
+      .catch(() => undefined);
+    for (const { id } of accounts ?? []) {
+      await this.store.linkWallet(wallet, id, { isComplete: id === accounts?.at(-1)?.id });
+    }
+    return accounts?.length;
   }
 
   async #verifyGrant({ account, height }: Grant, wallet: Wallet): Promise<void> {
@@ -130,15 +186,15 @@ export class Player {
   }
 
   async #loadWallet(): Promise<void> {
-    const wallet = await this.#store.loadActiveWallet();
+    const wallet = await this.store.loadActiveWallet();
     this.#wallet.value = wallet;
-    this.otherAccounts.value = this.#store
+    this.otherAccounts.value = this.store
       .listAccounts()
       .filter((account) => account !== wallet?.account);
   }
 
   async #activateWallet(wallet: Wallet): Promise<void> {
-    await this.#store.storeActiveWallet(wallet);
+    await this.store.storeWallet(wallet, { isActive: true });
     await this.#loadWallet();
   }
 }

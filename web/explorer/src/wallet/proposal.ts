@@ -10,7 +10,7 @@ import {
 /** Time that the other parties have to sign. */
 export const PROPOSAL_VALIDITY_MS = 3_600_000;
 
-/** The operations whose whole effect is in their one-line summary. */
+/** The operations whose whole effect the page shows: in their summaries, and in the net result. */
 const TRADE_OPERATIONS: StepOperation['type'][] = [
   'transfer',
   'transfer_item',

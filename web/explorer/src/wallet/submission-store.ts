@@ -1,5 +1,7 @@
 import { computeTransactionId, type Hex, type SendOutcome, type Transaction } from '@dervanta/sdk';
-import { signal } from '@preact/signals';
+import { computed } from '@preact/signals';
+
+import { DurableStore, type Entries, listLocalEntries } from './durable-store.js';
 
 /**
  * A signed transaction. It is `unknown` once an attempt has timed out, and is then sent again. It is
@@ -19,70 +21,94 @@ export function isUnresolved({ outcome }: Submission): boolean {
   return outcome.status === 'pending' || outcome.status === 'unknown';
 }
 
-/**
- * The submissions of every tab, in `localStorage`. Each has its own key, so that two tabs cannot
- * overwrite each other's.
- */
+/** The submissions of every tab, by ID. A write is on disk when it resolves. */
 export class SubmissionStore {
   /** The unresolved submissions, and those that resolved after the last one was added. */
-  readonly submissions = signal<Submission[]>([]);
-  readonly #keyPrefix: string;
+  readonly submissions = computed(() => listSubmissions(this.store.entries.value));
 
-  constructor(private readonly chainId: Hex) {
-    this.#keyPrefix = `dervanta/outbox/v2/${chainId}/`;
-    // Version 1 kept the unresolved transactions of each tab in its `sessionStorage`.
+  private constructor(
+    private readonly chainId: Hex,
+    private readonly store: DurableStore,
+  ) {}
+
+  /** Moves the submissions of earlier releases out of `localStorage` and `sessionStorage`. */
+  static async open(chainId: Hex): Promise<SubmissionStore> {
+    const store = await DurableStore.open(`dervanta/outbox/${chainId}`);
+    const oldEntries = listLocalEntries(`dervanta/outbox/v2/${chainId}/`);
+    // Version 1 kept the unresolved transactions of each tab.
     const sessionKey = `dervanta/outbox/v1/${chainId}`;
-    for (const transaction of parseValue(
-      sessionStorage.getItem(sessionKey) ?? '[]',
-    ) as Transaction[]) {
-      this.addTransaction(transaction);
-    }
+    const oldTransactions = parseValue(sessionStorage.getItem(sessionKey) ?? '[]') as Transaction[];
+    await store.updateEntries((entries) => {
+      for (const [, text] of oldEntries) {
+        const submission = parseValue(text) as Submission;
+        // Those releases took a refusal by nodes for an outcome, so its notice may be false.
+        submission.isDismissed ||= submission.outcome.status === 'refused';
+        if (!entries.has(submission.id)) entries.set(submission.id, formatValue(submission));
+      }
+      for (const transaction of oldTransactions)
+        insertTransaction(entries, chainId, transaction, 'pending');
+    });
+    for (const [key] of oldEntries) localStorage.removeItem(key);
     sessionStorage.removeItem(sessionKey);
-    this.loadSubmissions();
-    addEventListener('storage', () => this.loadSubmissions());
+    return new SubmissionStore(chainId, store);
   }
 
-  /** Reads and publishes the stored submissions. */
-  loadSubmissions(): Submission[] {
-    const submissions = Object.entries<string>(localStorage)
-      .filter(([key]) => key.startsWith(this.#keyPrefix))
-      .map(([, text]) => parseValue(text) as Submission)
-      .sort((left, right) => left.sequence - right.sequence);
-    this.submissions.value = submissions;
-    return submissions;
+  /**
+   * Stores `transaction`, and deletes the resolved submissions. It stores nothing unless `isAllowed`
+   * holds for the present ones, which no other tab can change meanwhile.
+   */
+  addTransaction(
+    transaction: Transaction,
+    status: 'pending' | 'proposed',
+    isAllowed: (submissions: Submission[]) => boolean,
+  ): Promise<Submission | undefined> {
+    return this.store.updateEntries((entries) =>
+      isAllowed(listSubmissions(entries))
+        ? insertTransaction(entries, this.chainId, transaction, status)
+        : undefined,
+    );
   }
 
-  /** Stores `transaction` as pending or proposed, and deletes the resolved submissions. */
-  addTransaction(transaction: Transaction, status: 'pending' | 'proposed' = 'pending'): Submission {
-    const submissions = this.loadSubmissions();
-    for (const other of submissions) {
-      if (!isUnresolved(other) && other.outcome.status !== 'proposed')
-        localStorage.removeItem(this.#keyPrefix + other.id);
-    }
-    const submission: Submission = {
-      id: computeTransactionId(this.chainId, transaction.body),
-      sequence: (submissions.at(-1)?.sequence ?? 0) + 1,
-      transaction,
-      outcome: { status },
-      isDismissed: status === 'proposed',
-    };
-    this.storeSubmission(submission);
-    return submission;
+  /** Replaces the submission `id`, if it exists, by the result of `update`. `undefined` deletes it. */
+  updateSubmission(
+    id: Hex,
+    update: (submission: Submission) => Submission | undefined,
+  ): Promise<Submission | undefined> {
+    return this.store.updateEntries((entries) => {
+      const text = entries.get(id);
+      const submission = text === undefined ? undefined : update(parseValue(text) as Submission);
+      if (submission) entries.set(id, formatValue(submission));
+      else entries.delete(id);
+      return submission;
+    });
   }
+}
 
-  findSubmission(id: Hex): Submission | undefined {
-    return this.loadSubmissions().find((submission) => submission.id === id);
-  }
+function listSubmissions(entries: ReadonlyMap<string, string>): Submission[] {
+  return [...entries.values()]
+    .map((text) => parseValue(text) as Submission)
+    .sort((left, right) => left.sequence - right.sequence);
+}
 
-  storeSubmission(submission: Submission): void {
-    localStorage.setItem(this.#keyPrefix + submission.id, formatValue(submission));
-    this.loadSubmissions();
+function insertTransaction(
+  entries: Entries,
+  chainId: Hex,
+  transaction: Transaction,
+  status: 'pending' | 'proposed',
+): Submission {
+  const submissions = listSubmissions(entries);
+  for (const other of submissions) {
+    if (!isUnresolved(other) && other.outcome.status !== 'proposed') entries.delete(other.id);
   }
-
-  deleteSubmission(id: Hex): void {
-    localStorage.removeItem(this.#keyPrefix + id);
-    this.loadSubmissions();
-  }
+  const submission: Submission = {
+    id: computeTransactionId(chainId, transaction.body),
+    sequence: (submissions.at(-1)?.sequence ?? 0) + 1,
+    transaction,
+    outcome: { status },
+    isDismissed: status === 'proposed',
+  };
+  entries.set(submission.id, formatValue(submission));
+  return submission;
 }
 
 /** JSON has no `bigint`, so each one becomes `{"bigint": digits}`. */

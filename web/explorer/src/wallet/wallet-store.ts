@@ -1,60 +1,112 @@
 import { type Hex, Wallet } from '@dervanta/sdk';
 
+import { DurableStore, listLocalEntries } from './durable-store.js';
+
+/** Its value is the key of the active wallet's entry. */
+const ACTIVE_KEY = 'active';
+/** Replaces the account in the key of a wallet whose account is not known. */
+const NO_ACCOUNT = 'none';
+
 /**
- * The visitor's unencrypted wallet files in `localStorage`. Besides the active one, it keeps every
- * key that controlled an account or may come to, so that no import or key change loses one.
+ * The visitor's unencrypted wallet files. Besides the active one, it keeps every key that controlled
+ * an account or may come to, so that no import or key change loses one. A write is on disk when it resolves.
  */
 export class WalletStore {
-  readonly #activeKey: string;
+  private constructor(private readonly store: DurableStore) {}
 
-  constructor(chainId: Hex) {
-    this.#activeKey = `dervanta/wallet/${chainId}`;
+  /** Moves the wallets of earlier releases out of `localStorage`. It fails if the active one is unreadable. */
+  static async open(chainId: Hex): Promise<WalletStore> {
+    const name = `dervanta/wallet/${chainId}`;
+    const [store, oldEntries] = [await DurableStore.open(name), listLocalEntries(name)];
+    const activeFile = new Map(oldEntries).get(name);
+    const activeKey = activeFile && getEntryKey(await Wallet.importFile(activeFile));
+    await store.updateEntries((entries) => {
+      for (const [oldKey, file] of oldEntries) {
+        const key = oldKey === name ? activeKey : oldKey.slice(name.length + 1);
+        if (key) entries.set(key, file);
+      }
+      if (activeKey && !entries.has(ACTIVE_KEY)) entries.set(ACTIVE_KEY, activeKey);
+    });
+    for (const [oldKey] of oldEntries) localStorage.removeItem(oldKey);
+    return new WalletStore(store);
   }
 
-  /** Calls `listener` whenever another tab changes a wallet. */
+  /** Calls `listener` now, and whenever any tab changes a wallet. */
   addChangeListener(listener: () => void): void {
-    addEventListener('storage', ({ key }) => {
-      if (key === null || key.startsWith(this.#activeKey)) listener();
+    this.store.entries.subscribe(listener);
+  }
+
+  async loadActiveWallet(): Promise<Wallet | undefined> {
+    const entries = await this.store.loadEntries();
+    return parseWallet(entries.get(entries.get(ACTIVE_KEY) ?? ''));
+  }
+
+  async loadWallet(account: number, publicKey: Hex): Promise<Wallet | undefined> {
+    return parseWallet((await this.store.loadEntries()).get(getEntryKey({ account, publicKey })));
+  }
+
+  /** Returns the keys that may have an account which this browser does not know. */
+  loadUnlinkedWallets(): Promise<Wallet[]> {
+    const entries = [...this.store.entries.peek()].filter(([key]) => key.startsWith(NO_ACCOUNT));
+    return Promise.all(entries.map(([, file]) => Wallet.importFile(file)));
+  }
+
+  /** Returns the accounts of all wallets, ascending. */
+  listAccounts(): number[] {
+    const accounts = [...this.store.entries.peek().keys()].map((key) => parseInt(key));
+    return [...new Set(accounts.filter(Number.isInteger))].sort((left, right) => left - right);
+  }
+
+  async storeWallet(wallet: Wallet, { isActive }: { isActive: boolean }): Promise<void> {
+    const [key, file] = [getEntryKey(wallet), await wallet.exportFile()];
+    requestPersistence();
+    await this.store.updateEntries((entries) => {
+      entries.set(key, file);
+      if (isActive) entries.set(ACTIVE_KEY, key);
     });
   }
 
-  loadActiveWallet(): Promise<Wallet | undefined> {
-    return loadWallet(this.#activeKey);
+  /** Stores and activates `wallet` unless a wallet is active, and returns whether it did. */
+  async storeFirstWallet(wallet: Wallet): Promise<boolean> {
+    const [key, file] = [getEntryKey(wallet), await wallet.exportFile()];
+    requestPersistence();
+    return this.store.updateEntries((entries) => {
+      if (entries.has(ACTIVE_KEY)) return false;
+      entries.set(key, file).set(ACTIVE_KEY, key);
+      return true;
+    });
   }
 
-  async storeActiveWallet(wallet: Wallet): Promise<void> {
-    const previousWallet = await this.loadActiveWallet();
-    if (previousWallet) await this.storeInactiveWallet(previousWallet);
-    localStorage.setItem(this.#activeKey, await wallet.exportFile());
-  }
-
-  loadInactiveWallet(account: number, publicKey: Hex): Promise<Wallet | undefined> {
-    return loadWallet(this.#getInactiveKey(account, publicKey));
-  }
-
-  async storeInactiveWallet(wallet: Wallet): Promise<void> {
-    localStorage.setItem(
-      this.#getInactiveKey(wallet.account, wallet.publicKey),
-      await wallet.exportFile(),
-    );
-  }
-
-  /** Returns the accounts of the inactive wallets, ascending. */
-  listAccounts(): number[] {
-    const prefix = `${this.#activeKey}/`;
-    const accounts = Object.keys(localStorage)
-      .filter((key) => key.startsWith(prefix))
-      .map((key) => parseInt(key.slice(prefix.length)))
-      .filter(Number.isInteger);
-    return [...new Set(accounts)].sort((left, right) => left - right);
-  }
-
-  #getInactiveKey(account: number | null, publicKey: Hex): string {
-    return `${this.#activeKey}/${account ?? 'none'}/${publicKey}`;
+  /**
+   * Stores the key of the unlinked `wallet` for `account`, which becomes active if `wallet` is. With
+   * `isComplete`, the key has no unknown account, and is no longer listed as unlinked.
+   */
+  async linkWallet(
+    wallet: Wallet,
+    account: number,
+    { isComplete }: { isComplete: boolean },
+  ): Promise<Wallet> {
+    const linkedWallet = Wallet.importSeed(wallet.exportSeed(), account);
+    const [oldKey, key] = [getEntryKey(wallet), getEntryKey(linkedWallet)];
+    const file = await linkedWallet.exportFile();
+    await this.store.updateEntries((entries) => {
+      entries.set(key, file);
+      if (entries.get(ACTIVE_KEY) === oldKey) entries.set(ACTIVE_KEY, key);
+      if (isComplete) entries.delete(oldKey);
+    });
+    return linkedWallet;
   }
 }
 
-async function loadWallet(storageKey: string): Promise<Wallet | undefined> {
-  const file = localStorage.getItem(storageKey);
-  return file === null ? undefined : Wallet.importFile(file);
+function getEntryKey({ account, publicKey }: Pick<Wallet, 'account' | 'publicKey'>): string {
+  return `${account ?? NO_ACCOUNT}/${publicKey}`;
+}
+
+async function parseWallet(file: string | undefined): Promise<Wallet | undefined> {
+  return file === undefined ? undefined : Wallet.importFile(file);
+}
+
+/** Asks the browser not to evict the site's data. It may ask the visitor, so nothing waits for it. */
+function requestPersistence(): void {
+  if (isSecureContext) navigator.storage.persist().catch(() => undefined);
 }

@@ -1,0 +1,148 @@
+/** The visitor's signature on a transaction that another party has composed. */
+
+import {
+  type BodyDescription,
+  hasIrrevocableListing,
+  listMissingSigners,
+  type SignerId,
+  type Transaction,
+} from '@dervanta/sdk';
+import type { ComponentChildren } from 'preact';
+import { useState } from 'preact/hooks';
+import { useLocation } from 'preact-iso/router';
+
+import { useQuery } from '../chain/use-query.js';
+import { Form } from '../components/form.js';
+import { Section } from '../components/layout.js';
+import { QueryView } from '../components/query-view.js';
+import { Notice } from '../components/status.js';
+import { useExplorer } from '../context.js';
+import { RepeatNotice } from './confirmation.js';
+import { Cost } from './cost.js';
+import { NetResult } from './net-result.js';
+import type { Player } from './player.js';
+import { findRefusalReason, getProposalPath, listOwnOperations } from './proposal.js';
+import { formatValue } from './submission-store.js';
+
+interface SignatureFormProps {
+  transaction: Transaction;
+  description: BodyDescription;
+  player: Player;
+  account: number;
+  role: SignerId['type'];
+}
+
+export function SignatureForm(props: SignatureFormProps) {
+  const { description, account, role } = props;
+  const refusalReason = findRefusalReason(description, account, role);
+  if (refusalReason !== undefined) return <Refusal>{refusalReason}</Refusal>;
+  if (role === 'account' && listOwnOperations(description, account).length > 0)
+    return <TradeForm {...props} />;
+  return (
+    <ConsentForm {...props}>
+      <p>
+        {role === 'key'
+          ? 'You approve this purchase with the draw’s admission key.'
+          : 'You are the sponsor: you pay the fee, and nothing else.'}
+      </p>
+    </ConsentForm>
+  );
+}
+
+function Refusal({ children }: { children: string }) {
+  return (
+    <Notice tone="danger" title="This site does not sign this request">
+      <p>{children}</p>
+    </Notice>
+  );
+}
+
+function TradeForm(props: SignatureFormProps) {
+  const [{ transaction, account }, { client, monitor }] = [props, useExplorer()];
+  const query = useQuery(
+    (signal) => client.predictEffect(transaction, account, { signal }),
+    [account],
+    'live',
+  );
+  const height = Math.max(monitor.height.value ?? 0, client.highestHeight);
+  return (
+    <QueryView query={query}>
+      {(effect) => {
+        if (hasIrrevocableListing(transaction.body, account, height))
+          return <Refusal>It lists your item in a way that no cancellation could revoke.</Refusal>;
+        if (!effect)
+          return <Refusal>The site cannot compute what you would give and receive.</Refusal>;
+        return (
+          <ConsentForm {...props} terms={formatValue(effect)}>
+            <p>
+              This is the result of all steps together. Check the collection and the issuer of each
+              item, since anybody can copy a name.
+            </p>
+            <NetResult effect={effect} />
+          </ConsentForm>
+        );
+      }}
+    </QueryView>
+  );
+}
+
+interface ConsentFormProps extends SignatureFormProps {
+  /** Identifies what `children` show. A change withdraws the visitor's consent. */
+  terms?: string;
+  children: ComponentChildren;
+}
+
+function ConsentForm({
+  transaction,
+  description,
+  player,
+  account,
+  role,
+  terms,
+  children,
+}: ConsentFormProps) {
+  const { chainId, genesis } = useExplorer().client;
+  const { route } = useLocation();
+  const repeatId = player.outbox.findRepeat(transaction, account)?.id;
+  // A link opens this form, so one click must not suffice to sign.
+  const [checkedTerms, setCheckedTerms] = useState<string>();
+  const shownTerms = formatValue([terms, repeatId]);
+
+  async function signProposal() {
+    if (role === 'account') await player.checkKey();
+    const signed = await (role === 'account'
+      ? player.signTransaction(transaction)
+      : player.getWallet().cosignTransaction(chainId, transaction));
+    const submission = await player.outbox.addTransaction(signed, account, repeatId);
+    if (submission?.outcome.status === 'proposed') route(getProposalPath(signed), true);
+    else if (submission) await player.outbox.sendSubmission(submission);
+  }
+  const maxFee = transaction.body.maxFee ?? genesis.parameters.transactionFee;
+  return (
+    <Section title="Your signature">
+      {repeatId !== undefined && <RepeatNotice />}
+      {children}
+      <Cost
+        description={description}
+        account={account}
+        quote={{ fee: maxFee, maxFee, deposit: 0n }}
+      />
+      <Form
+        submitLabel={listMissingSigners(transaction).length > 1 ? 'Sign' : 'Sign and send'}
+        isDisabled={checkedTerms !== shownTerms}
+        onSubmit={signProposal}
+      >
+        <label class="choice">
+          <input
+            type="checkbox"
+            checked={checkedTerms === shownTerms}
+            onChange={({ currentTarget }) =>
+              setCheckedTerms(currentTarget.checked ? shownTerms : undefined)
+            }
+          />
+          I have checked what it does
+        </label>
+      </Form>
+    </Section>
+  );
+}

@@ -1,0 +1,160 @@
+/** What `/sign` says about a request that another party has composed. */
+
+import { encodeTransaction, type GroupStep, type Transaction } from '@dervanta/sdk';
+import { assert, expect, test } from 'vitest';
+
+import { expectText, PHONE, registerSite, type Visitor } from './support/browser.js';
+import { applyOperations, connectClient, createRecord, deriveSigner } from './support/ledger.js';
+import {
+  createPlayer,
+  executeForm,
+  expectReceipt,
+  getActivity,
+  getAddress,
+} from './support/player.js';
+
+const site = registerSite();
+
+async function signRequest(steps: GroupStep[], options = {}): Promise<Transaction> {
+  return (await connectClient(site.devnet)).signGroup(steps, { validForMs: 3_600_000, ...options });
+}
+
+async function openRequest({ page }: Visitor, transaction: Transaction): Promise<void> {
+  await page.goto(`/sign?transaction=${encodeTransaction(transaction)}`);
+}
+
+async function acceptRequest(visitor: Visitor): Promise<void> {
+  await visitor.page.getByLabel('I have checked').check();
+  await visitor.clickButton('Sign and send');
+}
+
+/** Returns a player who owns the genesis `item`, and the signer of the account that gave it. */
+async function createParties(item: number) {
+  const player = await createPlayer(site, PHONE);
+  await applyOperations(site.devnet, item, [
+    { type: 'transfer_item', item, recipient: player.account },
+  ]);
+  return { player, other: deriveSigner(site.devnet, item) };
+}
+
+test('a sale shows what remains after the royalty', async () => {
+  const { player, other } = await createParties(1);
+  const { index: collection } = await createRecord(site.devnet, 1, {
+    type: 'create_collection',
+    name: 'Bait',
+    supplyCap: 1,
+    metadata: { uri: '', hash: '00'.repeat(32) },
+    royaltyPpm: 1_000_000,
+  });
+  const [mint] = await applyOperations(site.devnet, 1, [
+    { type: 'mint_editions', collection, count: 1, recipient: player.account },
+  ]);
+  assert(mint?.created.type === 'items');
+  const sale = { item: mint.created.firstItem, price: 50_000n };
+  await openRequest(
+    player,
+    await signRequest([
+      { signer: player.account, operation: { type: 'list_item', ...sale } },
+      { signer: other, operation: { type: 'buy_item', ...sale } },
+    ]),
+  );
+  await player.expectSection(
+    'Your signature',
+    /You give Bait #0 .* You receive Nothing after a royalty of 50,000 coins/,
+  );
+  await player.checkPage('sign-sale');
+});
+
+test('an item that the request takes back is not shown as received', async () => {
+  const { player, other } = await createParties(2);
+  const steps: GroupStep[] = [
+    { signer: other, operation: { type: 'transfer_item', item: 102, recipient: player.account } },
+    { signer: player.account, operation: { type: 'transfer_item', item: 2, recipient: 2 } },
+    { signer: player.account, operation: { type: 'list_item', item: 102, price: 0n } },
+    { signer: other, operation: { type: 'buy_item', item: 102, price: 0n } },
+  ];
+  await openRequest(player, await signRequest(steps));
+  await player.expectSection('Your signature', /You give .*Item 2 by .* You receive Nothing/);
+  expect(await player.getSection('What it does').innerText()).not.toContain('You receive');
+  await openRequest(player, await signRequest(steps.slice(0, 3)));
+  await player.expectSection(
+    'Your signature',
+    /You list .*Item 102 by .* Anybody can then buy it for 0 coins/,
+  );
+});
+
+test('a request that cannot be revoked, computed or verified is not offered', async () => {
+  const { player, other } = await createParties(3);
+  const sale = await signRequest([
+    { signer: player.account, operation: { type: 'list_item', item: 3, price: 5n } },
+    { signer: 3, operation: { type: 'buy_item', item: 3, price: 5n } },
+  ]);
+  const extensions = sale.body.extensions?.with(0, {
+    type: 'listing_sequence',
+    sequence: Number.MAX_SAFE_INTEGER,
+  });
+  const dependentGroup = await signRequest([
+    { signer: other, operation: { type: 'mint_item', name: 'New' } },
+    { signer: player.account, operation: { type: 'buy_item', item: { createdBy: 0 }, price: 5n } },
+  ]);
+  const gift = await signRequest([
+    { signer: 3, operation: { type: 'transfer', recipient: player.account, amount: 5n } },
+  ]);
+  for (const [transaction, message] of [
+    [{ ...sale, body: { ...sale.body, extensions } }, 'no cancellation could revoke'],
+    [dependentGroup, 'cannot compute what you would give'],
+    [{ ...gift, signature: '11'.repeat(64) }, 'The signature is not that of account 3'],
+  ] as const) {
+    await openRequest(player, transaction);
+    await player.expectContent(message);
+    expect(
+      await player.page
+        .getByRole('main')
+        .getByRole('button', { name: /Sign|Send/ })
+        .count(),
+    ).toBe(0);
+  }
+});
+
+test('an executed request is not called expired while no node proves its outcome', async () => {
+  const [player, client] = await Promise.all([createPlayer(site), connectClient(site.devnet)]);
+  const expiry = (await client.getState()).height + 15;
+  const payment = { type: 'transfer', recipient: player.account, amount: 5n } as const;
+  const result = await client.executeOperation(deriveSigner(site.devnet, 4), payment, { expiry });
+  expect(result.status).toBe('applied');
+  await client.waitForBeacon(expiry + 1);
+  await player.page.route('**/v1/receipts', (route) =>
+    route.fulfill({
+      headers: { 'access-control-allow-origin': '*' },
+      json: { height: expiry, results: [{ status: 'unknown' }] },
+    }),
+  );
+  await openRequest(player, result.transaction);
+  await player.expectContent('The outcome is unknown');
+  await player.page.unrouteAll();
+  await player.expectContent('The request is complete');
+});
+
+test('a request that repeats a payment warns first, and its signer sees no fee of another', async () => {
+  const player = await createPlayer(site);
+  const payment = { type: 'transfer', recipient: 2, amount: 5000n } as const;
+  const sponsor = deriveSigner(site.devnet, 5);
+  await executeForm(player, 'Send 5,000 coins', 'Send', {
+    'Recipient address': getAddress(site, 2),
+    Amount: 5000,
+  });
+  const steps = [{ signer: player.account, operation: payment }];
+  await openRequest(player, await signRequest(steps, { sponsor }));
+  await player.expectSection('Your signature', 'You already sent this', 'You give 5,000 coins');
+  await acceptRequest(player);
+  await expectText(player.page.getByRole('banner'), '89,999 coins');
+  await expectReceipt(player, 'Send 5,000 coins');
+  expect(await getActivity(player).innerText()).not.toContain('Fee:');
+
+  // A further step does not hide the repeat.
+  await openRequest(
+    player,
+    await signRequest([{ signer: sponsor, operation: { ...payment, amount: 0n } }, ...steps]),
+  );
+  await player.expectSection('Your signature', 'You already sent this');
+});

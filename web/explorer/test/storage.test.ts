@@ -1,0 +1,181 @@
+/** What the browser keeps across crashes, reloads and releases. */
+
+import { computeTransactionId, Wallet } from '@dervanta/sdk';
+import { expect, test } from 'vitest';
+
+import { formatValue } from '../src/wallet/submission-store.js';
+import { expectText, registerSite, Visitor } from './support/browser.js';
+import { connectClient, createRecord } from './support/ledger.js';
+import {
+  createPlayer,
+  executeForm,
+  expectReceipt,
+  getActivity,
+  getAddress,
+} from './support/player.js';
+
+const site = registerSite();
+
+async function createWallet(): Promise<Wallet> {
+  const wallet = Wallet.generate();
+  const operation = { type: 'create_account', publicKey: wallet.publicKey, amount: 1000n } as const;
+  return Object.assign(wallet, { account: (await createRecord(site.devnet, 0, operation)).index });
+}
+
+test('a key change is sent only after strict commits of its key and its transaction', async () => {
+  const player = await createPlayer(site);
+  await player.page.addInitScript(() => {
+    const events: string[] = [];
+    Object.assign(globalThis, { events });
+    const { put } = Object.getOwnPropertyDescriptors(IDBObjectStore.prototype);
+    IDBObjectStore.prototype.put = function (...parameters) {
+      const { transaction } = this;
+      const event = `${transaction.db.name.split('/')[1]} ${transaction.durability}`;
+      transaction.addEventListener('complete', () => events.push(event));
+      return put.value?.apply(this, parameters) as IDBRequest<IDBValidKey>;
+    };
+    const originalFetch = fetch;
+    globalThis.fetch = (input, options) => {
+      if (input instanceof URL && input.pathname === '/v1/transactions') events.push('send');
+      return originalFetch(input, options);
+    };
+  });
+  await player.page.goto('/keys');
+  await executeForm(player, 'Change the account’s key', 'Change the key');
+  const events = await player.page.evaluate(
+    () => (globalThis as unknown as { events: string[] }).events,
+  );
+  expect(events.slice(0, 3)).toEqual(['wallet strict', 'outbox strict', 'send']);
+});
+
+test('nothing is sent if the new key cannot be stored', async () => {
+  const player = await createPlayer(site);
+  await player.page.goto('/keys');
+  await player.clickButton('Change the key');
+  await player.page.evaluate(() => {
+    IDBObjectStore.prototype.put = function () {
+      this.transaction.abort();
+      return {} as IDBRequest<IDBValidKey>;
+    };
+  });
+  await player.clickButton('Confirm');
+  await player.expectSection('Change the key', 'storage failed');
+  expect(await getActivity(player).innerText()).toBe('');
+});
+
+test('the wallets and the outbox of the previous release move out of localStorage', async () => {
+  const { chainId } = site.devnet;
+  const [visitor, client, wallet, otherWallet] = await Promise.all([
+    Visitor.create(site),
+    connectClient(site.devnet),
+    createWallet(),
+    createWallet(),
+  ]);
+  const payment = { type: 'transfer', recipient: 0, amount: 7n } as const;
+  const transaction = await client.signOperation(wallet.createSigner(), payment);
+  const id = computeTransactionId(chainId, transaction.body);
+  const submission = {
+    id,
+    sequence: 1,
+    transaction,
+    outcome: { status: 'unknown' },
+    isDismissed: false,
+  };
+  const entries = {
+    [`dervanta/wallet/${chainId}`]: await wallet.exportFile(),
+    [`dervanta/wallet/${chainId}/${otherWallet.account}/${otherWallet.publicKey}`]:
+      await otherWallet.exportFile(),
+    [`dervanta/outbox/v2/${chainId}/${id}`]: formatValue(submission),
+  };
+  await visitor.page.goto('/');
+  await visitor.page.evaluate((entries) => void Object.assign(localStorage, entries), entries);
+  await visitor.page.goto('/wallet');
+  await visitor.expectContent(`account ${wallet.account} (you)`, '992 coins');
+  await expectReceipt(visitor, 'Send 7 coins');
+  expect(await visitor.page.evaluate(() => Object.keys(localStorage).join())).not.toMatch(
+    /wallet|outbox/,
+  );
+  await visitor.page.goto('/keys');
+  await visitor.clickButton(`Switch to account ${otherWallet.account}`);
+  await visitor.expectContent(`account ${otherWallet.account} (you)`);
+});
+
+test('the account of an interrupted faucet request is found without the faucet', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  let account = NaN;
+  await visitor.page.route('**/faucet', async (route) => {
+    ({ account } = (await (await route.fetch()).json()) as { account: number });
+    await route.abort();
+  });
+  await visitor.page.goto('/wallet');
+  await visitor.clickButton('Get free coins');
+  await visitor.expectContent('the coins may still arrive');
+  const { height } = await (await connectClient(site.devnet)).getState();
+  await (await connectClient(site.devnet)).waitForBeacon(height + 2);
+  await visitor.page.reload();
+  await visitor.expectContent(`account ${account} (you)`, '100,000 coins');
+});
+
+test('a wallet is not exported while its key change is pending', async () => {
+  const player = await createPlayer(site);
+  player.allowsFailedRequests = true;
+  await player.page.route('**/v1/transactions', (route) => route.abort());
+  await player.page.goto('/keys');
+  await player.clickButton('Change the key');
+  await player.clickButton('Confirm');
+  await expectText(getActivity(player), 'Change the account’s key');
+  for (const label of ['New password', 'Repeat the password'])
+    await player.getSection('Export the wallet').getByLabel(label).fill('secret');
+  await player.clickButton('Download the wallet file');
+  await player.expectSection('Export the wallet', 'A key change is pending');
+});
+
+test('a payment that nodes refuse stays in the outbox, and executes once they accept it', async () => {
+  const player = await createPlayer(site);
+  player.allowsFailedRequests = true;
+  await player.page.route('**/v1/transactions', (route) =>
+    route.fulfill({
+      status: 400,
+      headers: { 'access-control-allow-origin': '*' },
+      json: { code: 'insufficient_fee', message: '', height: 10 ** 9 },
+    }),
+  );
+  await player.submitForm('Send', { 'Recipient address': getAddress(site, 0), Amount: 5 });
+  await player.clickButton('Confirm');
+  await expectText(getActivity(player), 'does not cover the fee. It may still execute');
+  await player.page.unrouteAll();
+  await expectReceipt(player, 'Send 5 coins');
+});
+
+test('a reload rejects a true state from before the last receipt', async () => {
+  const player = await createPlayer(site);
+  const { height } = await (await connectClient(site.devnet)).getState();
+  const path = `/v1/accounts/${player.account}`;
+  const response = await fetch(
+    `${site.devnet.endpoints[0]}${path}?proof=true&min_height=${height}`,
+  );
+  const oldText = await response.text();
+  await executeForm(player, 'Send 5 coins', 'Send', {
+    'Recipient address': getAddress(site, 0),
+    Amount: 5,
+  });
+  const receiptHeight = Number(/block (\d+)/.exec(await getActivity(player).innerText())?.[1]);
+  await player.page.goto('about:blank');
+  const minHeights: number[] = [];
+  // No state arrives before the first answer about the account.
+  await player.page.route('**/v1/state?*', async (route) => {
+    await expect.poll(() => minHeights.length, { timeout: 45_000 }).toBeGreaterThan(0);
+    await route.continue();
+  });
+  await player.page.route(`**${path}?*`, (route) => {
+    const minHeight = Number(new URL(route.request().url()).searchParams.get('min_height'));
+    const headers = { 'access-control-allow-origin': '*' };
+    return minHeights.push(minHeight) === 1
+      ? route.fulfill({ headers, body: oldText })
+      : route.continue();
+  });
+  await player.page.goto('/wallet');
+  await player.expectSection('Balance', '99,994 coins');
+  expect(Math.min(...minHeights)).toBeGreaterThanOrEqual(receiptHeight);
+});
