@@ -8,13 +8,14 @@ import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
-import { startFixture } from './support/fixture.js';
+import { formatTransaction } from '../src/index.js';
+import { describeDraw, startFixture } from './support/fixture.js';
 import { type ProxyHandler, startProxy } from './support/proxy.js';
 
 const PACKAGE_DIRECTORY = fileURLToPath(new URL('..', import.meta.url));
 const PLAYER_COUNT = 1000;
 
-const { devnet, client } = await startFixture({
+const { devnet, client, seller, createRecord } = await startFixture({
   'round-interval': process.env.DERVANTA_EXAMPLE_ROUND_INTERVAL ?? '500ms',
 });
 const projectDirectory = await mkdtemp(join(tmpdir(), 'dervanta-project-'));
@@ -124,5 +125,33 @@ test(
     // Each reward and each prize in coins has a row, and each refunded ticket has two.
     expect(output).toContain('1000 statements with 1700 rows are exact');
     expect(await listRewards()).toEqual(accounts.map((account) => [100n + BigInt(account % 50)]));
+  },
+);
+
+test(
+  'finishes a season whose draws closed while the game was down',
+  { timeout: 600_000 },
+  async () => {
+    const closeTimeMs = BigInt((await client.getChainTimeMs()) + 10_000);
+    const id = await createRecord(seller, { ...describeDraw(PLAYER_COUNT), closeTimeMs });
+    const lateLottery = await client.signOperation(
+      seller,
+      { ...describeDraw(5), closeTimeMs },
+      { validForMs: 3_600_000 },
+    );
+    await client.waitForDraw(id);
+    // The giveaway has sold no ticket, and the lottery's creation is stored but was never sent.
+    const entries = [
+      ['receipt/draw/Launch giveaway', JSON.stringify({ created: { type: 'draw', id } })],
+      ['transaction/draw/Weekly lottery', formatTransaction(client.chainId, lateLottery)],
+    ];
+    await writeFile(join(projectDirectory, 'late.jsonl'), `${JSON.stringify(entries)}\n`);
+    const output = await runProgram(
+      process.execPath,
+      'dist/main.js',
+      devnet.directory,
+      'late.jsonl',
+    );
+    expect(output).toContain('1000 statements with 1000 rows are exact');
   },
 );

@@ -13,6 +13,8 @@ import type { Game } from './game.js';
 import { JobError } from './outbox.js';
 import type { Player } from './players.js';
 
+const SALES_END_CODES = ['draw_not_open', 'draw_closed'];
+
 /** Runs a free draw with one ticket for each of `players`, and returns its verified winners. */
 export async function runTieredDraw(
   game: Game,
@@ -45,7 +47,7 @@ export async function runTieredDraw(
 
   // The last ticket closes the draw.
   await buyTickets(game, draw, players, 0n, [admissionWallet]);
-  await client.waitForDraw(draw);
+  if ((await client.waitForDraw(draw)).value.ticketCount === 0) return [];
   const { winners, beacon } = await client.verifyDraw(draw);
   console.log(`  Beacon ${beacon.height} selected ${winners.length} winners`);
   return winners;
@@ -62,17 +64,11 @@ export async function runRefundedDraw(game: Game, buyers: Player[]): Promise<voi
     prizes: [],
     rules: [
       { type: 'prize_tier', winnerCount: 3, amount: 0n, revenueSharePpm: 900_000 },
-      { type: 'min_ticket_count', ticketCount: 2 * buyers.length },
+      { type: 'min_ticket_count', ticketCount: 2 * buyers.length + 1 },
       { type: 'fixed_date' },
     ],
   });
-  try {
-    await buyTickets(game, draw, buyers, ticketPrice, []);
-  } catch (error) {
-    // The sales may have ended while this process was down.
-    if (!(error instanceof JobError)) throw error;
-    console.log(`  ${error.message}`);
-  }
+  await buyTickets(game, draw, buyers, ticketPrice, []);
   const { status, ticketCount } = (await client.waitForDraw(draw)).value;
   assert.equal(status.type, 'refunded');
   console.log(`  The draw refunded ${ticketCount} tickets`);
@@ -91,23 +87,28 @@ async function createDraw(
   return created.id;
 }
 
-/** Each of `buyers` signs for one ticket at `total`, and the studio pays the fee. */
-function buyTickets(
+/** Each of `buyers` signs for one ticket at `total`, and the studio pays the fee, until the sales end. */
+async function buyTickets(
   { client, outbox, studio }: Game,
   draw: number,
   buyers: Player[],
   total: bigint,
   cosigners: Wallet[],
 ): Promise<void> {
-  return outbox.executeJobs(
-    buyers.map(({ name, wallet }) => ({
-      key: `ticket/${draw}/${name}`,
-      signTransaction: () =>
-        client.signOperation(
-          wallet.createSigner(),
-          { type: 'buy_tickets', draw, ticketCount: 1, total },
-          { sponsor: studio, cosigners },
-        ),
-    })),
-  );
+  const jobs = buyers.map(({ name, wallet }) => ({
+    key: `ticket/${draw}/${name}`,
+    signTransaction: () =>
+      client.signOperation(
+        wallet.createSigner(),
+        { type: 'buy_tickets', draw, ticketCount: 1, total },
+        { sponsor: studio, cosigners },
+      ),
+  }));
+  try {
+    await outbox.executeJobs(jobs);
+  } catch (error) {
+    // The sales may have ended while this process was down.
+    if (!(error instanceof JobError && SALES_END_CODES.includes(error.code))) throw error;
+    console.log(`  ${error.message}`);
+  }
 }

@@ -25,12 +25,14 @@ interface DevnetManifest {
 export async function openGame(devnetDirectory: string, storePath: string): Promise<Game> {
   const readText = (path: string) => readFile(join(devnetDirectory, path), 'utf8');
   const devnet = JSON.parse(await readText('devnet.json')) as DevnetManifest;
+  const store = new Store(storePath);
   const client = await Client.connect({
     chainId: devnet.chain_id,
     endpoints: devnet.nodes.map((node) => node.api_url),
     checkpointUrl: devnet.checkpoint_url,
+    // A node that lags must not hide what the last run has done.
+    minHeight: Number(store.getValue('height') ?? 0),
   });
-  const store = new Store(storePath);
   // A key must be on disk before it can own anything.
   const secret = store.getValue('secret') ?? randomBytes(32).toString('hex');
   store.putEntries([['secret', secret]]);

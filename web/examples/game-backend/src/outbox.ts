@@ -28,8 +28,19 @@ export interface Receipt {
   created: Created;
 }
 
-/** A job's transaction failed or was refused. */
-export class JobError extends Error {}
+/** A job has had no effect, and its transaction fails or would fail with `code`. */
+export class JobError extends Error {
+  constructor(
+    key: string,
+    readonly code: string,
+    detail = code,
+  ) {
+    super(`${key} failed: ${detail}`);
+  }
+}
+
+/** The failures that a new transaction for the same job may not have. */
+const TRANSIENT_FAILURES = ['fee_below_price', 'block_limit_exceeded', 'close_time_passed'];
 
 export class Outbox {
   constructor(
@@ -42,22 +53,32 @@ export class Outbox {
     return this.getReceipt(key);
   }
 
-  /** Returns once each of `jobs` is applied. */
+  /** Returns once each of `jobs` is applied. If some fail, it completes the others and then throws. */
   async executeJobs(jobs: Job[]): Promise<void> {
+    const errors = new Map<string, JobError>();
     for (;;) {
-      const openJobs = jobs.filter(({ key }) => !this.store.getValue(`receipt/${key}`));
-      if (openJobs.length === 0) return;
-      const transactions = await Promise.all(
-        openJobs.map((job) => this.#loadOrSignTransaction(job)),
+      const openJobs = jobs.filter(
+        ({ key }) => !this.store.getValue(`receipt/${key}`) && !errors.has(key),
+      );
+      if (openJobs.length === 0) break;
+      const transactions = new Map<string, Transaction>();
+      await Promise.all(
+        openJobs.map(async (job) => {
+          const result = await this.#loadOrSignTransaction(job);
+          if (result instanceof JobError) errors.set(job.key, result);
+          else transactions.set(job.key, result);
+        }),
       );
       this.store.putEntries(
-        zipLists(openJobs, transactions).map(([{ key }, transaction]) => [
+        [...transactions].map(([key, transaction]) => [
           `transaction/${key}`,
           formatTransaction(this.client.chainId, transaction),
         ]),
       );
-      this.#recordResults(zipLists(openJobs, await this.client.sendTransactions(transactions)));
+      const results = await this.client.sendTransactions([...transactions.values()]);
+      this.#recordResults(zipLists([...transactions.keys()], results), errors);
     }
+    for (const error of errors.values()) throw error;
   }
 
   getReceipt(key: string): Receipt {
@@ -66,33 +87,32 @@ export class Outbox {
     return JSON.parse(text) as Receipt;
   }
 
-  async #loadOrSignTransaction(job: Job): Promise<Transaction> {
-    const text = this.store.getValue(`transaction/${job.key}`);
-    return text ? parseTransaction(this.client.chainId, text) : job.signTransaction();
+  /** Only a new transaction is checked. A stored one may fail the check because it has executed. */
+  async #loadOrSignTransaction({ key, signTransaction }: Job): Promise<Transaction | JobError> {
+    const text = this.store.getValue(`transaction/${key}`);
+    if (text) return parseTransaction(this.client.chainId, text);
+    const transaction = await signTransaction();
+    const failure = await this.client.predictFailure(transaction);
+    return failure ? new JobError(key, failure.code, failure.message) : transaction;
   }
 
-  /** An `unknown` result changes nothing, so the same transaction is sent again. */
-  #recordResults(results: [Job, SendResult][]): void {
-    const entries: [string, string][] = [];
-    const errors: string[] = [];
-    for (const [{ key }, result] of results) {
+  #recordResults(results: [key: string, SendResult][], errors: Map<string, JobError>): void {
+    const entries: [string, string][] = [['height', String(this.client.highestHeight)]];
+    for (const [key, result] of results) {
       if (result.status === 'applied') {
         const { id, height, created } = result;
         entries.push([`receipt/${key}`, JSON.stringify({ id, height, created })]);
-      } else if (needsNewTransaction(result)) entries.push([`transaction/${key}`, '']);
-      else if (result.status === 'failed') errors.push(`${key} failed: ${result.failure}`);
-      else if (result.status === 'refused')
-        errors.push(`${key} is refused: ${result.error.message}`);
+      }
+      // An `unknown` transaction is sent again. Any other is proven to have had no effect.
+      else if (result.status !== 'unknown') entries.push([`transaction/${key}`, '']);
+      if (result.status === 'failed' && !TRANSIENT_FAILURES.includes(result.failure)) {
+        errors.set(key, new JobError(key, result.failure));
+      } else if (result.status === 'refused') {
+        errors.set(key, new JobError(key, result.error.code, result.error.message));
+      }
     }
     this.store.putEntries(entries);
-    if (errors.length > 0) throw new JobError(errors[0]);
   }
-}
-
-/** Returns whether the transaction can never apply, although a new one may. */
-function needsNewTransaction(result: SendResult): boolean {
-  if (result.status !== 'failed') return result.status === 'expired';
-  return result.failure === 'fee_below_price' || result.failure === 'block_limit_exceeded';
 }
 
 function zipLists<Left, Right>(left: Left[], right: Right[]): [Left, Right][] {

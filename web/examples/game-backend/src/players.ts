@@ -46,10 +46,15 @@ export async function recoverAccount(
 ): Promise<void> {
   const { name, account, wallet: lostWallet } = player;
   const newWallet = deriveWallet(`${name}/second-device`, account);
+  const { publicKey } = newWallet;
+  // Replacing the recovery key revokes every earlier recovery that is still pending.
+  const recoveryKey = deriveWallet(`${name}/second-recovery`).publicKey;
   await outbox.executeJob(`recovery/${name}`, () =>
-    client.signOperation(
-      studio,
-      { type: 'recover_account', account, publicKey: newWallet.publicKey },
+    client.signGroup(
+      [
+        { signer: studio, operation: { type: 'recover_account', account, publicKey } },
+        { signer: publicKey, operation: { type: 'set_recovery_key', recoveryKey } },
+      ],
       { cosigners: [deriveWallet('recovery'), newWallet] },
     ),
   );

@@ -80,7 +80,10 @@ export class Attempt {
         this.#isQueued = false;
       }
       const { refusedEntries, claimsOutcome } = await this.#submitEntries(signal);
-      if (this.entries.length === 0) return await this.#pollRefusedEntries(refusedEntries, signal);
+      if (this.entries.length === 0) {
+        await this.#pollRefusedEntries(refusedEntries, signal);
+        return;
+      }
       // Proofs are as costly as the submission, but a wait for the next block is not.
       if (!claimsOutcome) this.#releaseRetryPermit?.();
       if (this.owner.skipPolling(this)) return;
