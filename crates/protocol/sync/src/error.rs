@@ -1,6 +1,29 @@
 //! The errors of checkpoints.
 
+use std::fmt;
+
 use dervanta_types::{BlockId, Checkpoint, Height};
+
+/// Where the operator has supplied a checkpoint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CheckpointSource {
+    /// `--checkpoint` or `--checkpoint-file`.
+    Option,
+    /// `--checkpoint-url`.
+    Url,
+    /// `dervanta confirm-checkpoint`.
+    Confirmation,
+}
+
+impl fmt::Display for CheckpointSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Option => "--checkpoint or --checkpoint-file",
+            Self::Url => "--checkpoint-url",
+            Self::Confirmation => "confirmed-checkpoint.json in the key directory",
+        })
+    }
+}
 
 /// Reason that a checkpoint is unusable.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,8 +36,17 @@ pub enum CheckpointError {
     Malformed(String),
     #[error("final block {height} has ID {actual}, but --checkpoint requires {expected}")]
     Contradicted { height: Height, actual: BlockId, expected: BlockId },
-    #[error("the final chain up to height {0} differs from the history of the trusted checkpoint")]
-    HistoryMismatch(Height),
+    #[error(
+        "the final chain up to height {height} differs from the history of the trusted checkpoint \
+         from {origin}. If that checkpoint is false or belongs to another chain, replace or remove \
+         it; otherwise delete the data directory"
+    )]
+    HistoryMismatch { height: Height, origin: CheckpointSource },
+    #[error(
+        "cannot compare the checkpoint from {origin} with the local chain, which has no record of \
+         height {height}; replace it with a current checkpoint, or add a --checkpoint-url"
+    )]
+    Incomparable { height: Height, origin: CheckpointSource },
     #[error(
         "the local state of height {} is older than evidence_period, so its validators could \
          forge a chain; pass a current --checkpoint, --checkpoint-file or --checkpoint-url. If the \

@@ -21,10 +21,11 @@ mod results_repair;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod tip_trust;
 mod trust;
 
 pub use environment::Effect;
-pub use error::CheckpointError;
+pub use error::{CheckpointError, CheckpointSource};
 pub use fetcher::{Fetcher, FetcherConfig, LocalState};
 pub use local_chain::LocalChain;
 pub use message::{BlockProof, ChunkId, Offer, Offers, SyncMessage, SyncRequest};
@@ -33,4 +34,5 @@ pub use pinned_block::PinnedBlock;
 pub use request_queue::RequestQueue;
 pub use required_checkpoints::RequiredCheckpoints;
 pub use results_repair::{RESULTS_CHUNK_BYTES, ResultsDigest};
+pub use tip_trust::TipTrust;
 pub use trust::{FinalityVerifier, TrustRoot, verify_tip_certificate};

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_state::State;
 use dervanta_types::{Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
 
@@ -22,6 +23,11 @@ pub trait LocalChain {
 
     /// Returns the history record of `height`, if it is retained and intact.
     fn load_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>>;
+
+    /// Returns the history root of the state at `height`, if the node still knows it.
+    fn load_history_root(&self, height: Height) -> Option<MerkleRoot> {
+        Some(self.load_history_record(height)?.compute_root())
+    }
 
     /// Estimates the size of the blocks above `base_height` up to `last_height`, if all are retained.
     fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64>;

@@ -15,7 +15,7 @@ use tracing::debug;
 
 use crate::local_chain::LocalChain;
 use crate::message::BlockProof;
-use crate::{CheckpointError, RequiredCheckpoints};
+use crate::{CheckpointError, CheckpointSource, RequiredCheckpoints};
 
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.
 pub trait FinalityVerifier {
@@ -72,7 +72,7 @@ impl<C: LocalChain> TrustRoot<C> {
         required_checkpoints: Arc<RequiredCheckpoints>,
     ) -> Self {
         if let Some(checkpoint) = configured_checkpoint {
-            required_checkpoints.insert_checkpoint(checkpoint);
+            required_checkpoints.insert_checkpoint(checkpoint, CheckpointSource::Option);
         }
         Self {
             chain,
@@ -93,7 +93,7 @@ impl<C: LocalChain> TrustRoot<C> {
 
     /// Fails if the tip has expired, and no checkpoint would expose a forged continuation of it.
     ///
-    /// A validator of a stored tip is exempt, so that a chain resumes after a pause of any length.
+    /// A validator of a stored tip starts anyway, and waits for a checkpoint or a confirmation.
     pub fn check_start(&self, local_id: ValidatorId) -> Result<(), CheckpointError> {
         let state = self.chain.read_state();
         let height = state.tip.height;
@@ -108,10 +108,9 @@ impl<C: LocalChain> TrustRoot<C> {
 
     /// Returns whether the tip and every required checkpoint have expired.
     pub fn needs_checkpoint(&self) -> bool {
+        let (tip_height, now_ms) = (self.chain.read_state().tip.height, self.get_time_ms());
         self.is_tip_expired()
-            && !self
-                .required_checkpoints
-                .has_unexpired_checkpoint(&self.genesis, self.get_time_ms())
+            && !self.required_checkpoints.has_current_target(&self.genesis, tip_height, now_ms)
     }
 
     /// Sets whether the host is downloading a checkpoint, which the tip may contradict.
@@ -121,14 +120,15 @@ impl<C: LocalChain> TrustRoot<C> {
 
     /// Trusts a downloaded `checkpoint`, and requires the chain to reach it.
     pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.required_checkpoints.insert_checkpoint(checkpoint);
+        self.required_checkpoints.insert_checkpoint(checkpoint, CheckpointSource::Url);
         self.record_checkpoint(Some(checkpoint));
     }
 
     /// Sets the checkpoint that the operator has confirmed, which the chain must then reach.
     pub fn set_confirmed_checkpoint(&mut self, checkpoint: Option<Checkpoint>) {
-        self.confirmed_checkpoint = checkpoint
-            .inspect(|&checkpoint| self.required_checkpoints.insert_checkpoint(checkpoint));
+        self.confirmed_checkpoint = checkpoint.inspect(|&checkpoint| {
+            self.required_checkpoints.insert_checkpoint(checkpoint, CheckpointSource::Confirmation)
+        });
     }
 
     /// Fails if the chain contradicts a checkpoint. The host calls it before each poll of the fetcher.

@@ -44,6 +44,10 @@ impl Backend for Chain {
     }
 
     fn read_checkpoint(&self) -> ReadResult<CheckpointResponse> {
+        if self.head.lock().is_unverified() {
+            let message = "the node has not matched its chain with its own checkpoints yet";
+            return Err(self.create_error(ErrorCode::NotSynced, message.into()).into());
+        }
         Ok(CheckpointResponse::new(self.genesis.chain_id, self.read_state().create_checkpoint()))
     }
 

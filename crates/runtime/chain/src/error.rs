@@ -16,6 +16,8 @@ use crate::genesis::GenesisError;
 pub enum ChainError {
     #[error("cannot write the file draw-heights: {0}")]
     DrawIndex(std::io::Error),
+    #[error("cannot write pruned-roots: {0}")]
+    PrunedRoots(std::io::Error),
     #[error("cannot write state-certificates: {0}")]
     Certificates(std::io::Error),
     #[error("cannot write results-digests: {0}")]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
+use dervanta_sync::TipTrust;
 use dervanta_types::api::{ProtocolStatus, StatusResponse};
 use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
@@ -30,6 +31,8 @@ pub(super) struct Head {
     validator_count: u32,
     active_group_count: u32,
     is_voting: bool,
+    trust: TipTrust,
+    max_key_age_ms: u64,
     clock: Arc<NodeClock>,
     start_time: Instant,
     max_tip_age_ms: u64,
@@ -51,6 +54,8 @@ impl Head {
             validator_count: 0,
             active_group_count: 0,
             is_voting: false,
+            trust: TipTrust::default(),
+            max_key_age_ms: genesis.header.get_max_key_age_ms(),
             clock,
             start_time: Instant::now(),
             max_tip_age_ms: genesis.header.parameters.get_max_tip_age_ms(),
@@ -75,6 +80,21 @@ impl Head {
 
     pub fn set_voting(&mut self, is_voting: bool) {
         self.is_voting = is_voting;
+    }
+
+    pub fn set_tip_trust(&mut self, trust: TipTrust) {
+        self.trust = trust;
+    }
+
+    pub fn is_unverified(&self) -> bool {
+        self.trust.is_unverified
+    }
+
+    /// It reads the clock itself, because a suspended machine wakes with an outdated `trust`.
+    pub fn may_follow_chain(&self) -> bool {
+        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
+        !self.trust.is_suspended
+            && (age_ms <= self.max_key_age_ms || self.trust.may_extend_expired_tip)
     }
 
     pub fn insert_beacon(&mut self, height: Height, beacon: BlsSignature) {
@@ -153,6 +173,7 @@ impl Head {
         let max_age = Duration::from_millis(self.max_tip_age_ms);
         let clock = self.clock.read_clock();
         self.caught_up_tip_arrival.is_some_and(|arrival| arrival.elapsed() <= max_age)
+            && !self.trust.is_unverified
             && !clock.is_behind
             && clock.unix_ms.saturating_sub(self.tip_state.tip.timestamp_ms) <= self.max_tip_age_ms
     }
@@ -173,7 +194,7 @@ impl Head {
             state_root,
             clock_ms: self.clock.get_unix_time_ms(),
             synced: self.is_synced(),
-            voting: self.is_voting,
+            voting: self.is_voting && self.may_follow_chain(),
             validator_count: self.validator_count,
             active_group_count: self.active_group_count,
             genesis_dealer_count: genesis.header.genesis_dealer_count,

@@ -33,6 +33,7 @@ mod membership_log;
 mod overload;
 mod pending;
 pub mod priority;
+mod pruned_roots;
 mod receipts;
 mod recent;
 mod recovery;

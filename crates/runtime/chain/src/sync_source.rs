@@ -4,11 +4,25 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use dervanta_api::Access;
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_state::State;
-use dervanta_sync::LocalChain;
+use dervanta_sync::{LocalChain, TipTrust};
 use dervanta_types::{Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
 
 use super::Chain;
+
+impl Chain {
+    /// Applies the verdict of the operator's checkpoints.
+    pub fn set_tip_trust(&self, trust: TipTrust) {
+        self.head.lock().set_tip_trust(trust);
+    }
+
+    /// Returns whether the node may vote and accept blocks. Validators whose bonds have unlocked can
+    /// extend an expired tip, so that needs a checkpoint.
+    pub fn may_follow_chain(&self) -> bool {
+        self.head.lock().may_follow_chain()
+    }
+}
 
 impl LocalChain for Chain {
     fn read_state(&self) -> Arc<impl Deref<Target = State>> {
@@ -29,6 +43,10 @@ impl LocalChain for Chain {
 
     fn load_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>> {
         self.open_history(Access::Disk).load_record(height).ok()
+    }
+
+    fn load_history_root(&self, height: Height) -> Option<MerkleRoot> {
+        self.load_height_digests(height).map(|(root, _)| root)
     }
 
     fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64> {

@@ -208,7 +208,9 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     {
         let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
         let needed_height = index_base.min(chain.take_leased_height(height));
-        store.prune_before(Height(retained_height.min(older_height).min(needed_height)))?;
+        let first_height = Height(retained_height.min(older_height).min(needed_height));
+        chain.store_pruned_roots(first_height).map_err(ChainError::PrunedRoots)?;
+        store.prune_before(first_height)?;
     }
     Ok(())
 }

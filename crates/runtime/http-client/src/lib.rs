@@ -7,6 +7,7 @@ mod response;
 
 pub use builder::create_http_client_builder;
 pub use checkpoint::{
-    CheckpointUrlError, MAX_CHECKPOINT_BYTES, fetch_checkpoint, parse_checkpoint,
+    CheckpointUrlError, MAX_CHECKPOINT_BYTES, OtherChainError, check_checkpoint_chain,
+    fetch_checkpoint, fetch_newest_checkpoint, parse_checkpoint,
 };
 pub use response::{RequestError, read_body_within};

@@ -151,10 +151,17 @@ impl Driver {
                     // Catch-up and repair each ignore what the other has requested.
                     pass_to_sync();
                 }
-                return Some(Input::Message(peer, message));
+                return self.may_exchange(&message).then_some(Input::Message(peer, message));
             }
         }
         None
+    }
+
+    /// A node that may not follow the chain is partitioned from consensus. It still learns that peers
+    /// are ahead, and serves the blocks that it has.
+    fn may_exchange(&self, message: &Message) -> bool {
+        matches!(message, Message::Status(_) | Message::BlockRequest(_))
+            || self.chain.may_follow_chain()
     }
 
     /// Logs a vote only after its sync. A crash before that discards the vote unsent, and the next
@@ -181,7 +188,9 @@ impl Driver {
     fn perform_action(&mut self, action: Action) -> Result<()> {
         match action {
             Action::Send { recipients, message } => {
-                self.peers.send_message(&recipients, &PeerMessage::Consensus(message));
+                if self.may_exchange(&message) {
+                    self.peers.send_message(&recipients, &PeerMessage::Consensus(message));
+                }
             }
             Action::ServeBlock { peer, request } => {
                 // As a frame, the request counts toward the peer's share of the inbox.

@@ -10,9 +10,9 @@ use dervanta_api::TrustedProxy;
 use dervanta_chain::Rules;
 use dervanta_network::{Peer, parse_address};
 use dervanta_sync::PinnedBlock;
-use dervanta_types::{Checkpoint, Parameters, REGION_COUNT};
+use dervanta_types::{ChainId, Checkpoint, Parameters, REGION_COUNT};
 
-use crate::checkpoint_option::{CheckpointOption, read_checkpoint_file};
+use crate::checkpoint_option::{CheckpointOption, check_checkpoint_file, read_checkpoint_file};
 use crate::logging::LogFormat;
 
 /// Options of `dervanta node`.
@@ -131,13 +131,15 @@ impl NodeOptions {
         }
     }
 
-    /// Returns the root of trust of `--checkpoint`, or else of `--checkpoint-file`.
-    pub fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
+    /// Returns the root of trust of `--checkpoint`, or else of a `--checkpoint-file` that names no
+    /// other chain than `chain_id`.
+    pub fn load_checkpoint(&self, chain_id: ChainId) -> Result<Option<Checkpoint>> {
         if let Some(CheckpointOption::Root(checkpoint)) = self.checkpoint {
             return Ok(Some(checkpoint));
         }
-        let checkpoint = self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose();
-        checkpoint.context("--checkpoint-file")
+        let read_file =
+            |path| check_checkpoint_file(path, chain_id).and_then(|()| read_checkpoint_file(path));
+        self.checkpoint_file.as_deref().map(read_file).transpose().context("--checkpoint-file")
     }
 
     pub(crate) fn get_snapshot_interval(&self, parameters: &Parameters) -> u64 {

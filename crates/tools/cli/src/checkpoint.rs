@@ -59,7 +59,12 @@ impl ConfirmOptions {
              a forged state. Check with other operators that it has not, and pass --chain-is-paused",
             checkpoint.height
         );
-        confirm_checkpoint(&self.key_directory, checkpoint, get_unix_time_ms())?;
+        confirm_checkpoint(
+            &self.key_directory,
+            checkpoint,
+            options.resolve_chain_id()?,
+            get_unix_time_ms(),
+        )?;
         options.print_result(&json!({ "height": checkpoint.height, "confirmed": true }))
     }
 }

@@ -168,9 +168,8 @@ pub(super) fn list_checkpoint_urls(
     indices.map(|index| format_checkpoint_url(&get_api_url(index))).collect()
 }
 
-/// The URL also answers while the chain is paused. Its reader refuses an expired checkpoint.
 fn format_checkpoint_url(api_url: &str) -> String {
-    format!("{api_url}/v1/checkpoint?allow_stale=true")
+    format!("{api_url}/v1/checkpoint")
 }
 
 fn get_manifest_version() -> u32 {

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::CheckpointResponse;
+use dervanta_types::api::{CheckpointResponse, ReadOptions};
 use dervanta_types::{GroupId, Height, KeyPath};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -43,6 +43,8 @@ async fn get_key_path(
 }
 
 /// Returns the checkpoint of the newest block. It is only as trustworthy as this node.
+///
+/// A node that is not synced serves it too, as during a pause. Only an expired one needs `allow_stale`.
 #[utoipa::path(
     get,
     path = "/v1/checkpoint",
@@ -54,8 +56,13 @@ async fn get_checkpoint(
     State(context): ContextState,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<CheckpointResponse> {
-    context
-        .read_current_state(options.into(), |backend, _| backend.read_checkpoint())
-        .await
-        .map(Json)
+    let stale_options = ReadOptions { allow_stale: true, ..options.into() };
+    let response =
+        context.read_current_state(stale_options, |backend, _| backend.read_checkpoint()).await?;
+    let (genesis, now_ms) =
+        (context.backend.get_genesis_header(), context.backend.get_status().clock_ms);
+    if !options.allow_stale && response.checkpoint.is_expired(genesis, now_ms) {
+        context.check_synced()?;
+    }
+    Ok(Json(response))
 }

@@ -122,3 +122,15 @@ async fn serves_a_certificate_that_arrived_many_blocks_early() {
     let node = restart_node(&fixture, node).await;
     assert_eq!(node.chain.get_newest_certified_state(), Some(expected));
 }
+
+#[tokio::test]
+async fn serves_an_unexpired_checkpoint_without_being_synced() {
+    let fixture = create_fixture();
+    let mut node = fixture.start_node().await;
+    assert_eq!(node.api.get_refusal("/v1/checkpoint").await, (503, ErrorCode::NotSynced));
+    node.commit_empty_blocks(1);
+    let node = restart_node(&fixture, node).await;
+    assert!(!node.api.is_synced().await);
+    let response: CheckpointResponse = node.api.get_json("/v1/checkpoint").await;
+    assert_eq!(response.checkpoint, node.chain.read_state().create_checkpoint());
+}

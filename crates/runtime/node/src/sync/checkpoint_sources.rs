@@ -1,58 +1,188 @@
-//! Supplies the root of trust with the checkpoints that need I/O.
+//! Supplies the root of trust with the checkpoints that need I/O, and tells the chain whether they
+//! let the node trust and extend its tip.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
 use dervanta_chain::Chain;
-use dervanta_sync::{RequiredCheckpoints, TrustRoot};
-use dervanta_types::{Checkpoint, ValidatorId};
+use dervanta_sync::{
+    CheckpointError, CheckpointSource, PinnedBlock, RequiredCheckpoints, TipTrust, TrustRoot,
+};
+use dervanta_types::{Checkpoint, Height, ValidatorId};
 use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
 use super::confirmation::load_confirmed_checkpoint;
+use super::verified_checkpoints::VerifiedCheckpoints;
+use crate::checkpoint_option::CheckpointOption;
+
+/// The checkpoints in a node's options.
+#[derive(Default)]
+pub(super) struct CheckpointConfig {
+    pub checkpoint: Option<Checkpoint>,
+    pub pinned_block: Option<PinnedBlock>,
+    pub urls: Vec<String>,
+}
 
 pub(super) struct CheckpointSources {
     pub trust_root: TrustRoot<Chain>,
     chain: Arc<Chain>,
     pub urls: CheckpointUrls,
+    required: Arc<RequiredCheckpoints>,
+    verified: VerifiedCheckpoints,
+    configured_checkpoint: Option<Checkpoint>,
+    confirmed_checkpoint: Option<Checkpoint>,
+    /// The pinned block, until the chain is known to contain it.
+    pending_block: Option<PinnedBlock>,
     key_directory: PathBuf,
     has_reported_expiry: bool,
+    was_following: bool,
 }
 
 impl CheckpointSources {
     pub fn new(
         chain: Arc<Chain>,
-        checkpoint: Option<Checkpoint>,
-        required_checkpoints: Arc<RequiredCheckpoints>,
-        urls: CheckpointUrls,
+        CheckpointConfig { checkpoint, pinned_block, urls }: CheckpointConfig,
+        required: Arc<RequiredCheckpoints>,
+        data_directory: &Path,
         key_directory: PathBuf,
     ) -> Self {
         let genesis = chain.get_genesis().header.clone();
-        let mut trust_root =
-            TrustRoot::new(chain.clone(), genesis, checkpoint, required_checkpoints);
+        let mut trust_root = TrustRoot::new(chain.clone(), genesis, checkpoint, required.clone());
+        let urls = CheckpointUrls::new(urls, data_directory);
         trust_root.set_download_pending(urls.is_download_required());
-        Self { trust_root, chain, urls, key_directory, has_reported_expiry: false }
+        let verified = VerifiedCheckpoints::load(data_directory);
+        for entry in verified.get_entries() {
+            if let &CheckpointOption::Root(checkpoint) = entry {
+                required.restore_verified_checkpoint(checkpoint);
+            }
+        }
+        Self {
+            trust_root,
+            chain,
+            urls,
+            required,
+            verified,
+            configured_checkpoint: checkpoint,
+            confirmed_checkpoint: None,
+            pending_block: pinned_block,
+            key_directory,
+            has_reported_expiry: false,
+            was_following: true,
+        }
     }
 
-    /// Polls the sources for the first time, and applies [`TrustRoot::check_start`].
+    /// Polls the sources for the first time, and applies [`TrustRoot::check_start`]. It also fails if
+    /// nothing can ever verify one of the checkpoints.
     pub fn check_start(&mut self, local_id: ValidatorId) -> Result<()> {
         self.poll_checkpoints()?;
+        if self.urls.is_empty()
+            && let Some(error) = self.find_incomparable_checkpoint(self.chain.get_height())
+        {
+            return Err(error.into());
+        }
         Ok(self.trust_root.check_start(local_id)?)
     }
 
-    /// Downloads a checkpoint if the tip has expired, and fails if the chain contradicts any.
+    /// Downloads a checkpoint if the node needs one, and fails if the chain contradicts any.
     pub fn poll_checkpoints(&mut self) -> Result<()> {
-        let Self { trust_root, chain, urls, key_directory, has_reported_expiry } = self;
+        let chain = self.chain.clone();
         let (genesis, now_ms) = (&chain.get_genesis().header, chain.get_clock().get_unix_time_ms());
-        let needs_checkpoint = trust_root.needs_checkpoint();
-        if needs_checkpoint {
-            urls.require_download()?;
-        }
-        trust_root.set_confirmed_checkpoint(match chain.is_synced() {
+        self.confirmed_checkpoint = match chain.is_synced() {
             true => None,
-            false => load_confirmed_checkpoint(key_directory, genesis, now_ms),
+            false => load_confirmed_checkpoint(&self.key_directory, genesis, now_ms),
+        };
+        self.trust_root.set_confirmed_checkpoint(self.confirmed_checkpoint);
+        // The executor may advance meanwhile, and only the heights up to this one are checked.
+        let tip_height = chain.get_height();
+        match self.urls.poll_download(genesis, now_ms) {
+            Some(checkpoint) if !checkpoint.is_expired(genesis, now_ms) => {
+                self.urls.write_marker()?;
+                self.trust_root.add_checkpoint(checkpoint);
+            }
+            Some(checkpoint) if checkpoint.height >= tip_height => {
+                self.required.insert_checkpoint(checkpoint, CheckpointSource::Url);
+            }
+            _ => {}
+        }
+        self.trust_root.check_chain()?;
+        self.check_pinned_block(tip_height)?;
+        let pending = self.required.list_pending();
+        self.store_verified(|checkpoint| pending.iter().all(|(other, _)| other != checkpoint))?;
+
+        let incomparable_error = self.find_incomparable_checkpoint(tip_height);
+        let needs_checkpoint = self.trust_root.needs_checkpoint();
+        self.schedule_download(needs_checkpoint, incomparable_error.is_some())?;
+        let awaits_url = self.urls.has_marker() && self.urls.is_download_required();
+        let is_paused = self.confirmed_checkpoint.is_some()
+            || self.urls.get_paused_height().is_some_and(|height| height >= tip_height);
+        chain.set_tip_trust(TipTrust {
+            is_unverified: !pending.is_empty() || self.is_pin_overdue(tip_height) || awaits_url,
+            is_suspended: incomparable_error.is_some() || (awaits_url && !is_paused),
+            may_extend_expired_tip: is_paused
+                || self.required.has_current_target(genesis, tip_height, now_ms),
         });
+        self.report_suspension(incomparable_error);
+        Ok(())
+    }
+
+    /// Records that the snapshot of `height` is about to replace the chain. While any checkpoint is
+    /// pending, only a trusted checkpoint can have proven it.
+    pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
+        if !self.trust_root.has_reached_checkpoints() {
+            self.required.record_snapshot(height);
+            self.store_verified(|checkpoint| checkpoint.height <= height)?;
+        }
+        // The fetcher jumps over a pinned block only once a peer has proven it.
+        let block = self.pending_block.filter(|block| block.height <= height);
+        block.map_or(Ok(()), |block| self.verified.insert_entry(CheckpointOption::Block(block)))
+    }
+
+    fn store_verified(&mut self, is_verified: impl Fn(&Checkpoint) -> bool) -> Result<()> {
+        let checkpoints = self.configured_checkpoint.into_iter().chain(self.confirmed_checkpoint);
+        checkpoints.filter(is_verified).try_for_each(|checkpoint| {
+            self.required.restore_verified_checkpoint(checkpoint);
+            self.verified.insert_entry(CheckpointOption::Root(checkpoint))
+        })
+    }
+
+    fn check_pinned_block(&mut self, tip_height: Height) -> Result<()> {
+        let Some(block) = self.pending_block.filter(|block| block.height <= tip_height) else {
+            return Ok(());
+        };
+        if check_local_chain(&self.chain, &block)?
+            || block.height <= self.required.get_verified_height()
+            || self.verified.get_entries().contains(&CheckpointOption::Block(block))
+        {
+            self.verified.insert_entry(CheckpointOption::Block(block))?;
+            self.pending_block = None;
+        }
+        Ok(())
+    }
+
+    fn is_pin_overdue(&self, tip_height: Height) -> bool {
+        self.pending_block.is_some_and(|block| block.height <= tip_height)
+    }
+
+    /// Describes a checkpoint whose height the node has passed without a record, unless a higher one
+    /// will verify that height too.
+    fn find_incomparable_checkpoint(&self, tip_height: Height) -> Option<CheckpointError> {
+        let pending = self.required.list_pending();
+        if pending.iter().any(|(checkpoint, _)| checkpoint.height > tip_height) {
+            return None;
+        }
+        let block = self.pending_block.filter(|_| self.is_pin_overdue(tip_height));
+        let (height, origin) = (block.map(|block| (block.height, CheckpointSource::Option)))
+            .or(pending.first().map(|&(checkpoint, origin)| (checkpoint.height, origin)))?;
+        Some(CheckpointError::Incomparable { height, origin })
+    }
+
+    fn schedule_download(&mut self, needs_checkpoint: bool, is_incomparable: bool) -> Result<()> {
+        let Self { trust_root, urls, has_reported_expiry, .. } = self;
+        if needs_checkpoint || is_incomparable {
+            urls.require_download();
+        }
         let lacks_root = trust_root.take_missing_root();
         if lacks_root || !needs_checkpoint {
             urls.expect_checkpoint();
@@ -67,11 +197,34 @@ impl CheckpointSources {
                  --checkpoint-url, or run `dervanta confirm-checkpoint` if the chain is paused"
             );
         }
-        if let Some(checkpoint) = urls.poll_download(genesis, now_ms) {
-            trust_root.add_checkpoint(checkpoint);
-        }
         trust_root.set_download_pending(urls.is_download_required());
-        trust_root.check_chain()?;
-        if trust_root.has_reached_checkpoints() { urls.remove_marker() } else { Ok(()) }
+        // An expired tip needs no marker, because every start distrusts it.
+        if needs_checkpoint || trust_root.has_reached_checkpoints() {
+            urls.remove_marker()?;
+        }
+        Ok(())
     }
+
+    /// Logs why the node has stopped following the chain, unless a URL is about to end that.
+    fn report_suspension(&mut self, incomparable_error: Option<CheckpointError>) {
+        let is_following = self.chain.may_follow_chain() || self.urls.is_answer_expected();
+        if std::mem::replace(&mut self.was_following, is_following) && !is_following {
+            let tip = self.chain.read_state().create_checkpoint();
+            let error = incomparable_error.unwrap_or(CheckpointError::ExpiredTip { tip });
+            warn!(event = "checkpoint_required", %error, "the node neither votes nor accepts blocks");
+        }
+    }
+}
+
+/// Returns whether the stored chain confirms `pinned_block`, and fails if it contradicts it.
+fn check_local_chain(chain: &Chain, pinned_block: &PinnedBlock) -> Result<bool, CheckpointError> {
+    if let Some((_, block_id)) = chain.load_height_digests(pinned_block.height) {
+        return pinned_block.check_block(pinned_block.height, block_id);
+    }
+    // The history holds no block IDs of protocol version 1.
+    let tip = chain.read_state().tip.clone();
+    let block = chain.load_final_block(pinned_block.height);
+    let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));
+    Ok(pinned_block.check_block(tip.height, tip.block_id)?
+        || block.map_or(Ok(false), |stored| pinned_block.check_header(&stored.block.header))?)
 }

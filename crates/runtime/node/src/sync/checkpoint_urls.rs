@@ -6,12 +6,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use dervanta_http_client::fetch_checkpoint;
+use dervanta_http_client::fetch_newest_checkpoint;
 use dervanta_storage::write_file_atomically;
-use dervanta_types::{Checkpoint, GenesisHeader};
+use dervanta_types::{Checkpoint, GenesisHeader, Height, TrustError};
 
-/// This file is in the data directory from the expiry of the tip until the chain has reached a
-/// downloaded checkpoint. Without it, a restart would trust a forged tip with a recent timestamp.
+/// This file is in the data directory from the download of a checkpoint until the chain has
+/// reached it. Without it, a restart would trust a forged tip with a recent timestamp.
 const MARKER_FILE_NAME: &str = "checkpoint-required";
 
 /// The interval between two requests doubles from the minimum to the maximum.
@@ -28,6 +28,8 @@ pub(super) struct CheckpointUrls {
     is_download_required: bool,
     /// Whether the chain seems to have advanced beyond the expired tip.
     is_checkpoint_expected: bool,
+    /// The height of the expired checkpoint that the last request returned, if it did.
+    paused_height: Option<Height>,
     next_request_time: Instant,
     retry_interval: Duration,
     /// The thread that requests `urls`.
@@ -44,6 +46,7 @@ impl CheckpointUrls {
             has_marker,
             is_download_required: has_marker,
             is_checkpoint_expected: false,
+            paused_height: None,
             next_request_time: Instant::now(),
             retry_interval: MIN_RETRY_INTERVAL,
             request: None,
@@ -58,10 +61,29 @@ impl CheckpointUrls {
         self.is_download_required
     }
 
-    /// Repeats requests until one succeeds, also after a restart. Without URLs it has no effect.
-    pub fn require_download(&mut self) -> Result<()> {
+    pub fn has_marker(&self) -> bool {
+        self.has_marker
+    }
+
+    /// Returns the height at which the chain is paused according to the URLs, whose checkpoints have
+    /// all expired.
+    pub fn get_paused_height(&self) -> Option<Height> {
+        self.paused_height
+    }
+
+    /// Returns whether a download is required, and too few requests have failed for a warning.
+    pub fn is_answer_expected(&self) -> bool {
+        self.is_download_required && self.retry_interval <= WARNING_RETRY_INTERVAL
+    }
+
+    /// Repeats requests until one returns an unexpired checkpoint. Without URLs it has no effect.
+    pub fn require_download(&mut self) {
         self.is_download_required = !self.is_empty();
-        if self.is_download_required && !std::mem::replace(&mut self.has_marker, true) {
+    }
+
+    /// Requires another download after a restart.
+    pub fn write_marker(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.has_marker, true) {
             write_file_atomically(&self.marker_path, &[], 0o644)?;
         }
         Ok(())
@@ -91,7 +113,7 @@ impl CheckpointUrls {
         self.next_request_time = Instant::now();
     }
 
-    /// Starts a request that is due, and returns the unexpired checkpoint of a finished one.
+    /// Starts a request that is due, and returns the checkpoint of a finished one. It may have expired.
     pub fn poll_download(&mut self, genesis: &GenesisHeader, now_ms: u64) -> Option<Checkpoint> {
         if self.is_download_required
             && self.request.is_none()
@@ -100,15 +122,20 @@ impl CheckpointUrls {
             self.start_request(genesis.clone(), now_ms);
         }
         let result = self.request.take_if(|thread| thread.is_finished())?.join().ok()?;
-        self.is_download_required = result.is_err();
-        self.is_checkpoint_expected &= result.is_err();
-        if let Err(error) = &result
+        let checkpoint = result.as_ref().ok().copied();
+        let expired_checkpoint = checkpoint.filter(|value| value.is_expired(genesis, now_ms));
+        self.paused_height = expired_checkpoint.map(|checkpoint| checkpoint.height);
+        let error =
+            result.err().or(self.paused_height.map(|height| TrustError::Expired(height).into()));
+        self.is_download_required = error.is_some();
+        self.is_checkpoint_expected &= error.is_some();
+        if let Some(error) = error
             && self.is_checkpoint_expected
             && self.retry_interval >= WARNING_RETRY_INTERVAL
         {
             tracing::warn!(event = "checkpoint_url_failed", %error, "cannot use --checkpoint-url");
         }
-        result.ok()
+        checkpoint
     }
 
     fn start_request(&mut self, genesis: GenesisHeader, now_ms: u64) {
@@ -117,7 +144,7 @@ impl CheckpointUrls {
         let urls = self.urls.clone();
         let download = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            Ok(runtime.block_on(fetch_checkpoint(&urls, &genesis, now_ms))?)
+            Ok(runtime.block_on(fetch_newest_checkpoint(&urls, &genesis, now_ms))?)
         };
         self.request = thread::Builder::new().name("checkpoint".into()).spawn(download).ok();
     }

@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use dervanta_storage::write_file_atomically;
-use dervanta_types::{Checkpoint, GenesisHeader};
+use dervanta_types::{ChainId, Checkpoint, GenesisHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::json_file::read_json_file;
-use crate::keys::KeyDirectory;
+use crate::keys::{KeyDirectory, KeyError};
 
 /// Name of the [`Confirmation`] in the key directory, which is never part of a backup.
 const CONFIRMATION_FILE_NAME: &str = "confirmed-checkpoint.json";
@@ -21,22 +21,42 @@ const CONFIRMATION_FILE_NAME: &str = "confirmed-checkpoint.json";
 struct Confirmation {
     checkpoint: Checkpoint,
     confirmation_time_ms: u64,
+    /// `None` if the operator supplied the text form, which names no chain.
+    chain_id: Option<ChainId>,
 }
 
 /// Lets the node of `key_directory` trust the old `checkpoint` as if it dated from `now_ms`.
-pub fn confirm_checkpoint(key_directory: &Path, checkpoint: Checkpoint, now_ms: u64) -> Result<()> {
+///
+/// It fails if that directory is bound to another chain than `chain_id`.
+pub fn confirm_checkpoint(
+    key_directory: &Path,
+    checkpoint: Checkpoint,
+    chain_id: Option<ChainId>,
+    now_ms: u64,
+) -> Result<()> {
     ensure!(KeyDirectory::has_identity(key_directory), "{key_directory:?} is not a key directory");
-    let bytes = serde_json::to_vec(&Confirmation { checkpoint, confirmation_time_ms: now_ms })?;
+    if let Some(chain_id) = chain_id {
+        match KeyDirectory::open(key_directory)?.check_chain(chain_id) {
+            Err(KeyError::OtherChain { actual, .. }) => bail!(
+                "the checkpoint has chain_id {chain_id}, but {key_directory:?} belongs to chain {actual}"
+            ),
+            result => _ = result?,
+        }
+    }
+    let bytes =
+        serde_json::to_vec(&Confirmation { checkpoint, confirmation_time_ms: now_ms, chain_id })?;
     Ok(write_file_atomically(key_directory.join(CONFIRMATION_FILE_NAME), &bytes, 0o644)?)
 }
 
-/// Returns the checkpoint whose confirmation in `key_directory` has not expired at `now_ms`.
+/// Returns the checkpoint whose confirmation in `key_directory` has not expired at `now_ms`, unless
+/// it names another chain.
 pub(super) fn load_confirmed_checkpoint(
     key_directory: &Path,
     genesis: &GenesisHeader,
     now_ms: u64,
 ) -> Option<Checkpoint> {
-    let Confirmation { checkpoint, confirmation_time_ms } =
+    let Confirmation { checkpoint, confirmation_time_ms, chain_id } =
         read_json_file(&key_directory.join(CONFIRMATION_FILE_NAME)).ok()?;
-    (now_ms.abs_diff(confirmation_time_ms) <= genesis.get_max_key_age_ms()).then_some(checkpoint)
+    let is_current = now_ms.abs_diff(confirmation_time_ms) <= genesis.get_max_key_age_ms();
+    (is_current && chain_id.is_none_or(|id| id == genesis.compute_chain_id())).then_some(checkpoint)
 }

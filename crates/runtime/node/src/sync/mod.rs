@@ -12,6 +12,7 @@ mod scrub;
 mod server;
 #[cfg(test)]
 mod tests;
+mod verified_checkpoints;
 mod worker;
 
 use std::sync::Arc;
@@ -19,16 +20,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use dervanta_chain::Chain;
 use dervanta_chain::genesis::Genesis;
 use dervanta_context::find_local_id;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
-use dervanta_sync::{CheckpointError, Fetcher, FetcherConfig, PinnedBlock, RequestQueue};
+use dervanta_sync::{Fetcher, FetcherConfig, RequestQueue};
 use parking_lot::Mutex;
 
-use self::checkpoint_sources::CheckpointSources;
-use self::checkpoint_urls::CheckpointUrls;
+use self::checkpoint_sources::{CheckpointConfig, CheckpointSources};
 pub use self::confirmation::confirm_checkpoint;
 use self::server::Server;
 use self::worker::Worker;
@@ -58,15 +57,21 @@ pub(crate) fn start_sync(
         has_index: options.index,
         round_interval: Duration::from_millis(genesis.header.parameters.round_interval_ms),
         pinned_block: options.get_pinned_block(),
+        // No snapshot jumps over a block below the tip, which the checkpoint sources verify.
         is_pinned_block_confirmed: (options.get_pinned_block())
-            .map_or(Ok(false), |block| check_local_chain(&chain, &block))?,
+            .is_some_and(|block| block.height <= chain.get_height()),
         seed: Hash(rand::random()),
+    };
+    let checkpoint_config = CheckpointConfig {
+        checkpoint: options.load_checkpoint(genesis.chain_id)?,
+        pinned_block: options.get_pinned_block(),
+        urls: options.checkpoint_urls.clone(),
     };
     let mut checkpoints = CheckpointSources::new(
         chain.clone(),
-        options.load_checkpoint()?,
+        checkpoint_config,
         executor.lock().required_checkpoints.clone(),
-        CheckpointUrls::new(options.checkpoint_urls.clone(), &options.data_directory),
+        &options.data_directory,
         options.key_directory.clone(),
     );
     checkpoints.check_start(find_local_id(&chain.read_state().membership, &identity))?;
@@ -111,13 +116,4 @@ fn spawn_thread(
         }
     })?;
     Ok(())
-}
-
-/// Returns whether the stored chain confirms `pinned_block`, and fails if it contradicts it.
-fn check_local_chain(chain: &Chain, pinned_block: &PinnedBlock) -> Result<bool, CheckpointError> {
-    let tip = chain.read_state().tip.clone();
-    let block = chain.load_final_block(pinned_block.height);
-    let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));
-    Ok(pinned_block.check_block(tip.height, tip.block_id)?
-        || block.map_or(Ok(false), |stored| pinned_block.check_header(&stored.block.header))?)
 }

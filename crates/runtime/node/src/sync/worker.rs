@@ -200,7 +200,14 @@ impl Worker {
             Err(ChainError::InvalidSnapshot { anchor_height: offer.anchor.height, cause })
         });
         match result {
-            Ok(snapshot) => self.executor.lock().install_snapshot(snapshot),
+            Ok(snapshot) => {
+                // With the lock held, no block can overtake the snapshot after this check.
+                let mut executor = self.executor.lock();
+                if offer.height > self.chain.get_height() {
+                    self.checkpoints.record_snapshot(offer.height)?;
+                }
+                executor.install_snapshot(snapshot)
+            }
             Err(error @ ChainError::InvalidSnapshot { .. }) => {
                 warn!(event = "snapshot_rejected", %error, "rejecting a downloaded snapshot");
                 self.fetcher.reject_snapshot(offer.height, supporters);

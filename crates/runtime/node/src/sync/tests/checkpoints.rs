@@ -9,17 +9,17 @@ use std::time::{Duration, Instant};
 
 use dervanta_block_fixture::create_block;
 use dervanta_crypto::Hash;
-use dervanta_sync::{CheckpointError, FinalityVerifier, RequiredCheckpoints};
+use dervanta_sync::{CheckpointError, CheckpointSource, FinalityVerifier, RequiredCheckpoints};
 use dervanta_types::{Checkpoint, Header, Height, ValidatorId};
 
 use super::trust::{Fixture, YEAR_MS, is_accepted};
 use crate::logging::capture::capture_events;
 use crate::sync::checkpoint_sources::CheckpointSources;
 
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts an HTTP server that answers every request with `checkpoint`, and returns its URL.
-fn serve_checkpoint(checkpoint: Checkpoint) -> String {
+pub fn serve_checkpoint(checkpoint: Checkpoint) -> String {
     serve_and_count_requests(checkpoint, Arc::default())
 }
 
@@ -86,7 +86,10 @@ fn checkpoint_url_exposes_a_forged_recent_block_also_after_a_restart() {
         assert!(!is_accepted(&mut sources, fixture.sign_offers(Height(7))));
         assert_eq!(
             wait_for_verdict(&mut sources),
-            Err(CheckpointError::HistoryMismatch(Height(1)))
+            Err(CheckpointError::HistoryMismatch {
+                height: Height(1),
+                origin: CheckpointSource::Url
+            })
         );
         sources = fixture.create_sources_with(None, urls.clone(), Arc::default());
     }
@@ -119,7 +122,10 @@ fn detects_a_chain_that_contradicts_the_checkpoint() {
     }
 
     let required_checkpoints = RequiredCheckpoints::default();
-    required_checkpoints.insert_checkpoint(Checkpoint { height: Height(500), ..checkpoint });
+    required_checkpoints.insert_checkpoint(
+        Checkpoint { height: Height(500), ..checkpoint },
+        CheckpointSource::Option,
+    );
     for (height, delay_ms, is_valid) in [(1, 1, false), (500, 0, true), (501, 1, true)] {
         let timestamp_ms = checkpoint.timestamp_ms + delay_ms;
         let header =

@@ -1,4 +1,5 @@
 //! Tests of the root of trust with a stored chain, real keys and real checkpoint sources.
 
 mod checkpoints;
+mod tip_trust;
 mod trust;

@@ -1,6 +1,6 @@
 //! The verification of commit and state certificates, with real keys.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +24,7 @@ use dervanta_types::*;
 use tempfile::TempDir;
 
 use crate::keys::{KeyDirectory, SigningHistory};
-use crate::sync::checkpoint_sources::CheckpointSources;
-use crate::sync::checkpoint_urls::CheckpointUrls;
+use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
 use crate::sync::confirm_checkpoint;
 
 pub const YEAR_MS: u64 = 365 * 86_400_000;
@@ -76,15 +75,27 @@ impl Fixture {
         urls: Vec<String>,
         required_checkpoints: Arc<RequiredCheckpoints>,
     ) -> CheckpointSources {
-        let urls = CheckpointUrls::new(urls, &self.directory.path().join("data"));
-        let key_directory = self.directory.path().join("keys");
+        let config = CheckpointConfig { checkpoint, urls, ..CheckpointConfig::default() };
+        self.create_configured_sources(config, required_checkpoints)
+    }
+
+    pub fn create_configured_sources(
+        &self,
+        config: CheckpointConfig,
+        required_checkpoints: Arc<RequiredCheckpoints>,
+    ) -> CheckpointSources {
+        let (chain, data_directory) = (self.chain.clone(), self.get_path("data"));
         CheckpointSources::new(
-            self.chain.clone(),
-            checkpoint,
+            chain,
+            config,
             required_checkpoints,
-            urls,
-            key_directory,
+            &data_directory,
+            self.get_path("keys"),
         )
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
     }
 
     /// Returns a current checkpoint of a chain whose genesis validators have long left.
@@ -102,6 +113,16 @@ impl Fixture {
         (header.parent_id, header.parent_state_root) = (tip.block_id, tip.state_root);
         header.timestamp_ms = timestamp_ms;
         self.writer.apply_block(&block).unwrap();
+    }
+
+    /// Applies enough current blocks for the node to prune the history record of the present tip.
+    pub fn prune_tip(&mut self) {
+        let height = self.chain.get_height();
+        while self.chain.load_history_record(height).is_some() {
+            self.apply_block(get_unix_time_ms().max(self.chain.read_state().tip.timestamp_ms + 1));
+            self.writer.run_maintenance().unwrap();
+            self.writer.wait_for_snapshot().unwrap();
+        }
     }
 
     fn sign_vote(&self, vote: Vote, signer_count: usize) -> Certificate {
@@ -297,8 +318,13 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
     assert!(!is_accepted(&mut sources, offers.clone()));
     KeyDirectory::create_from_seed(&key_directory, &[9; 32], SigningHistory::Unused).unwrap();
     for (confirmation_age_ms, is_valid) in [(YEAR_MS / 12, false), (0, true)] {
-        confirm_checkpoint(&key_directory, checkpoint, get_unix_time_ms() - confirmation_age_ms)
-            .unwrap();
+        confirm_checkpoint(
+            &key_directory,
+            checkpoint,
+            None,
+            get_unix_time_ms() - confirmation_age_ms,
+        )
+        .unwrap();
         assert_eq!(sources.check_start(ValidatorId(0)).is_ok(), is_valid);
         assert_eq!(is_accepted(&mut sources, offers.clone()), is_valid);
     }

@@ -1,0 +1,198 @@
+//! Whether a node votes and serves state: with an expired tip, and with a checkpoint at a pruned height.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use dervanta_api::Backend;
+use dervanta_crypto::Hash;
+use dervanta_sync::{CheckpointError, CheckpointSource, PinnedBlock};
+use dervanta_types::api::CheckpointResponse;
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::*;
+
+use super::checkpoints::{DOWNLOAD_TIMEOUT, serve_checkpoint};
+use super::trust::{Fixture, YEAR_MS};
+use crate::checkpoint_option::check_checkpoint_file;
+use crate::keys::{KeyDirectory, SigningHistory};
+use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
+use crate::sync::confirm_checkpoint;
+
+const OTHER_CHAIN_ID: ChainId = ChainId([7; 32]);
+
+fn start_sources(
+    fixture: &Fixture,
+    config: CheckpointConfig,
+) -> Result<CheckpointSources, CheckpointError> {
+    let mut sources = fixture.create_configured_sources(config, Arc::default());
+    sources
+        .check_start(ValidatorId(0))
+        .map_err(|error| error.downcast::<CheckpointError>().unwrap())?;
+    Ok(sources)
+}
+
+fn poll_until(sources: &mut CheckpointSources, is_done: impl Fn(&CheckpointSources) -> bool) {
+    let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
+    while !is_done(sources) {
+        assert!(Instant::now() < deadline, "no result within {DOWNLOAD_TIMEOUT:?}");
+        sources.poll_checkpoints().unwrap();
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn configure_checkpoint(checkpoint: Checkpoint) -> CheckpointConfig {
+    CheckpointConfig { checkpoint: Some(checkpoint), ..CheckpointConfig::default() }
+}
+
+fn configure_pin(pinned_block: PinnedBlock) -> CheckpointConfig {
+    CheckpointConfig { pinned_block: Some(pinned_block), ..CheckpointConfig::default() }
+}
+
+/// Returns a node at height 1 with that height's checkpoint and pinned block.
+fn create_node(genesis_age_ms: u64) -> (Fixture, Checkpoint, PinnedBlock) {
+    let mut fixture = Fixture::new(genesis_age_ms);
+    fixture.apply_block(fixture.genesis.header.timestamp_ms + 1);
+    let state = fixture.chain.read_state();
+    let block = PinnedBlock { height: state.tip.height, block_id: state.tip.block_id };
+    (fixture, state.create_checkpoint(), block)
+}
+
+/// Leaves the data directory as a snapshot sync over height 1 does.
+fn forget_first_height(fixture: &mut Fixture) {
+    fixture.prune_tip();
+    fs::remove_file(fixture.get_path("data/pruned-roots")).unwrap();
+}
+
+fn create_key_directory(fixture: &Fixture) -> KeyDirectory {
+    KeyDirectory::create_from_seed(&fixture.get_path("keys"), &[9; 32], SigningHistory::Unused)
+        .unwrap()
+}
+
+#[test]
+fn compares_checkpoints_and_pinned_blocks_with_pruned_heights() {
+    let (mut fixture, checkpoint, block) = create_node(0);
+    fixture.prune_tip();
+    let false_checkpoint = Checkpoint { history_hash: Some(Hash::ZERO), ..checkpoint };
+    assert_eq!(
+        start_sources(&fixture, configure_checkpoint(false_checkpoint)).err(),
+        Some(CheckpointError::HistoryMismatch {
+            height: Height(1),
+            origin: CheckpointSource::Option
+        })
+    );
+    let false_block = PinnedBlock { block_id: BlockId([1; 32]), ..block };
+    let error = start_sources(&fixture, configure_pin(false_block)).err();
+    assert!(matches!(error, Some(CheckpointError::Contradicted { .. })), "{error:?}");
+    for config in [configure_checkpoint(checkpoint), configure_pin(block)] {
+        start_sources(&fixture, config).unwrap();
+        assert!(fixture.chain.may_follow_chain());
+    }
+}
+
+#[test]
+fn refuses_to_start_with_a_checkpoint_that_nothing_can_verify() {
+    let (mut fixture, checkpoint, block) = create_node(0);
+    forget_first_height(&mut fixture);
+    for config in [configure_checkpoint(checkpoint), configure_pin(block)] {
+        assert_eq!(
+            start_sources(&fixture, config).err(),
+            Some(CheckpointError::Incomparable {
+                height: Height(1),
+                origin: CheckpointSource::Option
+            })
+        );
+    }
+}
+
+#[test]
+fn stays_out_of_consensus_until_a_url_verifies_a_higher_checkpoint() {
+    let (mut fixture, checkpoint, block) = create_node(0);
+    forget_first_height(&mut fixture);
+    let urls = vec![serve_checkpoint(fixture.chain.read_state().create_checkpoint())];
+    let (chain, checkpoint, pinned_block) = (&fixture.chain, Some(checkpoint), Some(block));
+    let config = CheckpointConfig { checkpoint, pinned_block, urls };
+    let mut sources = start_sources(&fixture, config).unwrap();
+    assert!(!chain.may_follow_chain() && !chain.is_synced() && chain.read_checkpoint().is_err());
+
+    poll_until(&mut sources, |_| chain.may_follow_chain());
+    assert!(chain.read_checkpoint().is_ok());
+    start_sources(&fixture, CheckpointConfig { checkpoint, pinned_block, urls: Vec::new() })
+        .unwrap();
+}
+
+#[test]
+fn remembers_a_verified_checkpoint_and_pinned_block_after_their_height_is_gone() {
+    let (mut fixture, checkpoint, block) = create_node(0);
+    let list_configs = || [configure_checkpoint(checkpoint), configure_pin(block)];
+    list_configs().into_iter().for_each(|config| _ = start_sources(&fixture, config).unwrap());
+    forget_first_height(&mut fixture);
+    for config in list_configs() {
+        start_sources(&fixture, config).unwrap();
+        assert!(fixture.chain.may_follow_chain());
+    }
+}
+
+#[test]
+fn remembers_a_checkpoint_and_a_pinned_block_that_a_snapshot_skips() {
+    let (mut fixture, checkpoint, block) = create_node(0);
+    let checkpoint = Some(Checkpoint { height: Height(2), timestamp_ms: u64::MAX, ..checkpoint });
+    let pinned_block = Some(PinnedBlock { height: Height(2), ..block });
+    let create_config = || CheckpointConfig { checkpoint, pinned_block, urls: Vec::new() };
+    start_sources(&fixture, create_config()).unwrap().record_snapshot(Height(100)).unwrap();
+    assert!(fixture.chain.read_checkpoint().is_err());
+    fixture.apply_block(get_unix_time_ms() + 2);
+    forget_first_height(&mut fixture);
+    start_sources(&fixture, create_config()).unwrap();
+    assert!(fixture.chain.read_checkpoint().is_ok());
+}
+
+#[test]
+fn validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation() {
+    let (fixture, checkpoint, _) = create_node(YEAR_MS);
+    start_sources(&fixture, configure_checkpoint(fixture.create_current_checkpoint())).unwrap();
+    assert!(fixture.chain.may_follow_chain());
+    let mut sources = start_sources(&fixture, CheckpointConfig::default()).unwrap();
+    assert!(!fixture.chain.may_follow_chain());
+
+    create_key_directory(&fixture);
+    for (chain_id, expected) in [(OTHER_CHAIN_ID, false), (fixture.genesis.chain_id, true)] {
+        confirm_checkpoint(
+            &fixture.get_path("keys"),
+            checkpoint,
+            Some(chain_id),
+            get_unix_time_ms(),
+        )
+        .unwrap();
+        sources.poll_checkpoints().unwrap();
+        assert_eq!(fixture.chain.may_follow_chain(), expected);
+    }
+}
+
+#[test]
+fn extends_an_expired_tip_only_if_its_url_has_stopped_there_too() {
+    let (fixture, checkpoint, _) = create_node(YEAR_MS);
+    let lower_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
+    for (url_checkpoint, expected) in [(lower_checkpoint, false), (checkpoint, true)] {
+        let config =
+            CheckpointConfig { urls: vec![serve_checkpoint(url_checkpoint)], ..Default::default() };
+        let mut sources = start_sources(&fixture, config).unwrap();
+        assert!(!fixture.chain.may_follow_chain());
+        poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
+        assert_eq!(fixture.chain.may_follow_chain(), expected);
+    }
+}
+
+#[test]
+fn refuses_the_checkpoint_file_of_another_chain() {
+    let (fixture, checkpoint, _) = create_node(0);
+    let (path, own_chain_id) = (fixture.get_path("checkpoint.json"), fixture.genesis.chain_id);
+    create_key_directory(&fixture).bind_chain(own_chain_id).unwrap();
+    for (chain_id, is_valid) in [(OTHER_CHAIN_ID, false), (own_chain_id, true)] {
+        let response = CheckpointResponse::new(chain_id, checkpoint);
+        fs::write(&path, serde_json::to_vec(&response).unwrap()).unwrap();
+        assert_eq!(check_checkpoint_file(&path, own_chain_id).is_ok(), is_valid);
+        let result = confirm_checkpoint(&fixture.get_path("keys"), checkpoint, Some(chain_id), 1);
+        assert_eq!(result.is_ok(), is_valid);
+        assert_eq!(fixture.get_path("keys/confirmed-checkpoint.json").exists(), is_valid);
+    }
+}
