@@ -1,0 +1,34 @@
+# Extending an expired tip
+
+## Problem
+
+A validator whose tip was older than the evidence period followed any quorum of that tip's validators, so that a chain could resume after a pause of any length. A model testing safety let three of four validators
+withdraw their bonds and continue the fourth's old tip. With default options that node reported their blocks as final, and banned its true seeds.
+
+No signature tells the two cases apart: all of the old validators may have left, and then their keys cost nothing. The node needs information from outside.
+
+## Fix
+
+A node whose tip has expired exchanges no consensus message except statuses and block requests, until one of these holds:
+
+- An unexpired checkpoint lies above its tip.
+- Its operator has run `confirm-checkpoint`.
+- Its checkpoint URLs have only expired checkpoints, and the highest is at or above its tip. The chain must then contain that one, but it proves no snapshot.
+
+To consensus this is a partition, which it already tolerates, so no voting rule changed. The replica's thread reads the clock itself, since a machine that wakes from a long suspension could otherwise accept a block before the sync thread notices.
+
+| Option | Why not |
+| --- | --- |
+| Refuse to start | It misses a running node that was cut off. And in a real pause, operators read the checkpoint that they confirm from a running node. |
+| Block the executor | The replica would already have accepted the forged block, and voted for it. |
+| Always require a confirmation | Every devnet that was stopped for a week, and every testnet with its fixed old genesis, would need one for each node. A URL is already trusted completely. |
+
+## Cost and limits
+
+- After a pause of over 7 days, a validator without a URL waits for its operator. It used to resume unaided.
+- A URL whose node was itself cut off for 7 days reports a pause wrongly. The manual says to use one that does not share the node's outages.
+- Below an unexpired checkpoint, old validators can still supply blocks that the node executes before it detects the fork and exits. It is not synced meanwhile, but `/v1/blocks` serves them.
+
+## Evidence
+
+`validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation` and `extends_an_expired_tip_only_if_its_url_has_stopped_there_too`.

@@ -1,0 +1,36 @@
+# Stored state certificates
+
+## Problem
+
+Models testing consensus, storage, the operator's procedures and recorded client histories each found a chain of four that stayed paused with three
+validators running. One of the three needed a snapshot, and could verify no anchor. A peer proves an anchor under a certified state, and it knew those only in
+memory: from gossip, or from the headers that it replayed. After a restart at a snapshot's height it replayed nothing. A new certificate needed the share of the
+validator that could not sync.
+
+The same cause made proven receipts `pending` again after a restart, and left the archive of a relaunched chain unable to prove any account or draw.
+
+## Fix
+
+The file `state-certificates` has two checksummed slots, which are written alternately. A certificate is fsynced before it is served. Certificates from
+headers are already durable in the block log, so the sync thread copies them later, and each snapshot does so before it hides their blocks from recovery.
+
+- Pruning keeps the newest snapshot whose anchor is at or below the stored certificate, and the offers include it.
+- A node that syncs during a pause sees no certificate by gossip. It keeps the one that proved its anchor, and serves it once it has that state.
+- What a syncing node verifies is unchanged.
+
+| Option | Why not |
+| --- | --- |
+| Restore the certificate from the tip's header | A header may omit it, and it is the parent's, so the tip's receipts stay `pending`. |
+| Store it in the snapshot | That changes the snapshot's format, and the snapshot is written before its certificate exists. |
+| Write without an fsync | A power loss would make a proven receipt `pending` again. |
+| Write a new file and rename it | Two fsyncs for each height instead of one. |
+
+## Cost
+
+One write of 4 KiB and one `fdatasync` for each height, on the replica's thread, before that height's receipts are served. Its effect on latency was not measured.
+
+## Evidence
+
+`proves_the_tip_and_a_snapshot_after_a_restart_at_a_snapshot_height`, `keeps_and_offers_a_provable_snapshot_while_no_state_is_certified`,
+`falls_back_on_the_previous_certificate_if_the_newest_is_damaged` and `serves_a_certificate_that_arrived_many_blocks_early`.
+The testers' scripts for the pause at a snapshot's height (two), the receipts after a restart (two) and the old archive ran once each on real processes, and showed no bug.
