@@ -22,11 +22,15 @@ impl CertificateRecovery {
         Ok(Self { file, certified_parent: None })
     }
 
+    /// Returns the height of the newest stored certificate.
+    pub fn get_stored_height(&self) -> Option<Height> {
+        self.file.get_states().newest.map(|state| state.get_height())
+    }
+
     /// Keeps `parent`, on which recovery is about to execute `header`, if reads may need it. Each
     /// clone makes the next block copy what it changes, so only two states are candidates.
     pub fn inspect_parent(&mut self, parent: &ChainState, header: &Header, last_height: Height) {
-        let stored_height = self.file.get_states().newest.map(|state| state.get_height());
-        if stored_height == Some(parent.tip.height)
+        if self.get_stored_height() == Some(parent.tip.height)
             || (header.height == last_height && header.parent_state_signature.is_some())
         {
             self.certified_parent = Some(Arc::new(parent.clone()));

@@ -26,7 +26,11 @@ pub(super) fn recover_state(
     store: &Store,
     certificates: &mut CertificateRecovery,
 ) -> Result<ChainState, ChainError> {
-    let (base_state, skipped_snapshots) = load_base_state(genesis, store)?;
+    let (base_state, skipped_snapshots) =
+        match rebuild_newest_snapshot(genesis, rules, store, certificates) {
+            Some(state) => (state, Vec::new()),
+            None => load_base_state(genesis, store)?,
+        };
     let base_height = base_state.tip.height;
     let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
@@ -98,6 +102,29 @@ fn load_base_state(
         }
     }
     Ok((genesis.load_state()?, skipped_snapshots))
+}
+
+/// Computes the state of the newest snapshot from an older one, if the newest certified state lies
+/// between them. Reads need that state's ledger during a pause, and this way both share their memory.
+fn rebuild_newest_snapshot(
+    genesis: &Genesis,
+    rules: &Rules,
+    store: &Store,
+    certificates: &mut CertificateRecovery,
+) -> Option<State> {
+    let (heights, certified_height) =
+        (store.snapshots.list_heights(), certificates.get_stored_height()?.0);
+    let newest_height = Height(*heights.last().filter(|&&height| height > certified_height)?);
+    let base_height = Height(*heights.iter().rfind(|&&height| height <= certified_height)?);
+    let mut state = ChainState::from(load_snapshot(genesis, store, base_height).ok()?);
+    while state.tip.height < newest_height {
+        let block = read_next_block(store, &state).ok()??;
+        rules.check_next_block(&state).ok()?;
+        certificates.inspect_parent(&state, &block.block.header, newest_height);
+        state.execute_block(rules, &block.block);
+        state.replicated.tip.certificate = Some(block.certificate);
+    }
+    Some(state.replicated)
 }
 
 pub(super) fn load_snapshot(
