@@ -2,5 +2,6 @@
 
 mod damage;
 mod marketplace;
+mod pauses;
 mod snapshots;
 mod support;

@@ -16,6 +16,7 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
+pub const SNAPSHOT_INTERVAL: u64 = 8;
 const NODE_COUNT: u16 = 4;
 pub const INSTALLATION_EVENT: &str = "snapshot_installed";
 
@@ -27,19 +28,27 @@ pub struct Cluster {
 impl Cluster {
     /// With `has_archives`, nodes 0 and 1 keep every block.
     pub async fn start(has_archives: bool) -> Self {
+        let flags = ChainFlags {
+            // The snapshot has several chunks.
+            accounts: Some(60_000),
+            round_interval: Some(Duration::from_millis(400)),
+            epoch_length: Some(60),
+            ..ChainFlags::default()
+        };
+        Self::start_with(has_archives, flags).await
+    }
+
+    /// Like [`Self::start`], with the chain of `flags`.
+    pub async fn start_with(has_archives: bool, flags: ChainFlags) -> Self {
         let directory = TempDir::new().unwrap();
         let options = DevnetOptions {
             directory: directory.path().join("devnet"),
             chain: ChainFlags {
                 nodes: Some(NODE_COUNT.into()),
                 base_port: Some(find_free_base_port(NODE_COUNT).unwrap()),
-                // The snapshot has several chunks.
-                accounts: Some(60_000),
-                round_interval: Some(Duration::from_millis(400)),
-                epoch_length: Some(60),
-                ..ChainFlags::default()
+                ..flags
             },
-            snapshot_interval: Some(8),
+            snapshot_interval: Some(SNAPSHOT_INTERVAL),
             retained_blocks: Some(4),
             startup_timeout: Some(WAIT_TIMEOUT),
             node_executable: Some(EXECUTABLE.into()),
