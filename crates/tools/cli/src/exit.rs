@@ -1,5 +1,6 @@
 //! Exit codes, and error reports on stderr.
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use dervanta_client::{ClientError, EndpointError, VerificationError};
@@ -58,11 +59,13 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     }
     let (exit_code, code) = classify_error(error);
     let message = format!("{error:#}");
-    if is_json {
-        eprintln!("{}", format_json(&json!({ "code": code, "message": message })));
+    let line = if is_json {
+        format_json(&json!({ "code": code, "message": message }))
     } else {
-        eprintln!("error: {}", escape_text(&message));
-    }
+        format!("error: {}", escape_text(&message))
+    };
+    // On a full disk, the exit code is the only report of a transaction's outcome.
+    _ = writeln!(io::stderr(), "{line}");
     ExitCode::from(exit_code)
 }
 

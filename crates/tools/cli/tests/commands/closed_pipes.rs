@@ -35,12 +35,13 @@ fn preserves_exit_code_if_stderr_is_closed() {
 #[test]
 fn reports_an_applied_payment_on_stderr_if_stdout_is_full() {
     let fixture = Fixture::new();
-    let id = fixture.run_json("transfer 2 1 --output payment.json", 0)["id"].clone();
-    let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let id = fixture.run_json("transfer 2 1 --valid-for 1h --output payment.json", 0)["id"].clone();
+    let open_full_device = || std::fs::File::options().write(true).open("/dev/full").unwrap();
     let mut command = fixture.create_command("transaction send payment.json --json");
-    let output = command.stdout(full_device).output().unwrap();
+    let output = command.stdout(open_full_device()).output().unwrap();
     assert_eq!(output.status.code(), Some(12), "{output:?}");
     let error: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
     assert_eq!(error["code"], "applied");
     assert!(error["message"].as_str().unwrap().contains(id.as_str().unwrap()), "{error}");
+    assert_eq!(command.stderr(open_full_device()).status().unwrap().code(), Some(12));
 }

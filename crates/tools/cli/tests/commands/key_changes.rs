@@ -38,7 +38,8 @@ fn names_no_current_wallet_while_a_key_change_may_execute() {
 fn prepares_a_key_change_for_an_offline_wallet() {
     let fixture = Fixture::new();
     let key = create_wallet(&fixture, "new");
-    fixture.run_command("account change-key new.json --from 1 --output change.json", 0);
+    fixture
+        .run_command("account change-key new.json --from 1 --valid-for 1h --output change.json", 0);
     fixture.run_command("transaction sign change.json", 0);
     fixture.run_command("transaction send change.json", 0);
     assert_eq!(fixture.run_json("account show --wallet new.json", 0)["public_key"], key);

@@ -48,7 +48,7 @@ fn replaces_a_signature_only_with_that_of_the_current_key() {
     let fixture = Fixture::new();
     fixture.save_wallet(2);
     let wrong_signature = "transaction sign payment.json --account 1 --wallet 2.json";
-    fixture.run_command("transfer 2 1 --from 1 --output payment.json", 0);
+    fixture.run_command("transfer 2 1 --from 1 --valid-for 1h --output payment.json", 0);
     fixture.run_command(wrong_signature, 0);
     fixture.run_command("transaction sign payment.json", 0);
 

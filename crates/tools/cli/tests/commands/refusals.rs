@@ -11,7 +11,8 @@ fn ends_a_refused_send_with_a_proof_or_with_the_bytes() {
     let result = fixture.run_json(&format!("transfer 2 1 --valid-for 2s {endpoint}"), 7);
     assert_eq!(result["cause"]["code"], "invalid_signature");
 
-    let result = fixture.run_json(&format!("transfer 2 1 --timeout 3s {endpoint}"), 4);
+    let result =
+        fixture.run_json(&format!("transfer 2 1 --valid-for 1h --timeout 3s {endpoint}"), 4);
     assert_eq!(result["cause"]["code"], "invalid_signature");
     let resend = format!("resend {}", result["transaction"].as_str().unwrap());
     let receipt = fixture.run_json(&resend, 0);
@@ -22,7 +23,7 @@ fn ends_a_refused_send_with_a_proof_or_with_the_bytes() {
 fn never_refuses_a_file_that_another_party_can_complete() {
     let fixture = Fixture::new();
     fixture.save_wallet(3);
-    fixture.run_command("transfer 2 1 --sponsor 3 --output own.json", 0);
+    fixture.run_command("transfer 2 1 --sponsor 3 --valid-for 1h --output own.json", 0);
     let result = fixture.run_json("transaction send own.json", 4);
     assert_eq!(result["cause"]["message"], "account 3 has not signed");
 
@@ -35,7 +36,7 @@ fn never_refuses_a_file_that_another_party_can_complete() {
 #[test]
 fn leaves_the_outcome_of_a_file_that_would_fail_unknown() {
     let fixture = Fixture::new();
-    fixture.run_command("item burn 7 --no-precheck --output burn.json", 0);
+    fixture.run_command("item burn 7 --no-precheck --valid-for 1h --output burn.json", 0);
     fixture.assert_error("transaction send burn.json", 4, "stays valid until height");
     fixture.run_command("transaction send burn.json --no-precheck", 3);
 }

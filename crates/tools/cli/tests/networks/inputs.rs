@@ -47,3 +47,23 @@ fn reports_an_empty_chain_id_file_as_damaged() {
     let start = "testnet start --directory net --host-index 0 --state-directory state";
     workspace.assert_failure(start, "chain-id is damaged");
 }
+
+#[test]
+fn replaces_only_a_bond_request_of_the_same_node() {
+    let workspace = Workspace::new();
+    workspace.run_command(
+        "testnet prepare --hosts 127.0.0.8 --nodes-per-host 1 --accounts 8 --items 0 --seed init \
+         --directory net",
+    );
+    workspace.run_command("wallet new --no-password --wallet wallet.json");
+    let init = "init --genesis net/genesis --address 127.0.0.8:1 --key-directory";
+    for owner in [1, 2] {
+        workspace.run_command(&format!("{init} keys --owner {owner}"));
+    }
+    for (key_directory, name) in [("keys", "wallet.json"), ("other-keys", "bond-request.json")] {
+        let content = std::fs::read(workspace.get_path(name)).unwrap();
+        let command = format!("{init} {key_directory} --owner 1 --output {name}");
+        workspace.assert_failure(&command, "left unchanged");
+        assert_eq!(std::fs::read(workspace.get_path(name)).unwrap(), content);
+    }
+}
