@@ -79,7 +79,7 @@ The first guess was the node. A profile showed 70% of the CPU in its client thre
 
 First attempts are not limited, so a backlog of retries does not hold back a new send. A retry gives up its permit when the node answers `pending`, since a crash of 30% fails about 150 chunks at once, and these must not wait a round for each other. 128 was the only value tried.
 
-A review noted that a faulty node can hold a permit without a penalty: it claims an outcome, and then answers the poll with `unknown` just before it is late. If every retry met such a node, a client would retry about 25 chunks a second (computed). This was not fixed.
+A review noted that a faulty node can hold a permit without a penalty: it claims an outcome, and then answers the poll with `unknown` just before it is late. If every retry met such a node, a client would retry about 25 chunks a second (computed). [Such a node is now avoided](held-retry-permits.md).
 
 The `liars` schedule on 100 processes then had a p99 of 22.8 s, against 12.8 s before the limit. Three more pairs, side by side, gave 11.8, 12.3 and 17.8 s with the limit, and 12.6, 13.7 and 9.6 s without it. Each run has other proposers and only about 20 blocks, so these neither show nor exclude a cost.
 
