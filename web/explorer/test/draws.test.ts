@@ -252,3 +252,23 @@ test('a draw with 10,000 winners has a small document, and reaches each winner',
   expect(await visitor.page.locator('main *').count()).toBeLessThan(1000);
   await visitor.checkPage('draw-large');
 });
+
+test('a prize of 0 coins cannot be created here, and is not shown as a win', async () => {
+  const [player, { index }] = await Promise.all([
+    createPlayer(site),
+    createRecord(
+      site.devnet,
+      0,
+      defineDraw({ ticketCap: 1, prizes: [{ type: 'coins', amount: 0n }] }),
+    ),
+  ]);
+  await player.page.goto(`/draw/${index}`);
+  await player.expectSection('Odds', 'Chance to win 0%');
+  await executeForm(player, 'Buy 1 ticket', 'Buy tickets');
+  await player.expectSection('Your tickets', 'You did not win');
+  await player.page.goto('/wallet?list=tickets');
+  await player.expectSection('Items and activity', 'Lost');
+  await player.page.goto('/draws/new');
+  await player.submitForm('Create the draw', { 'Draw name': 'Empty', 'Coins per prize': 0 });
+  await player.expectContent('These prizes would be 0 coins');
+});

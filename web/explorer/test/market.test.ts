@@ -366,3 +366,27 @@ test('a recovery works in another browser and in the one that lost its key, and 
   await player.expectContent('This account has another key now');
   await recoverAccount(player, account, newFile);
 });
+
+test('the checked rows of a statement replace false ones, and name a purchase', async () => {
+  const [player] = await Promise.all([
+    createPlayer(site),
+    applyOperations(site.devnet, 9, [{ type: 'list_item', item: 9, price: 50n }]),
+  ]);
+  await player.page.goto('/item/9');
+  await executeForm(player, 'Buy item', 'Buy for 50 coins');
+  // Only the page that is displayed has this limit.
+  await player.page.route(/statement\?.*limit=24(&|$)/, async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace('"amount":"100000"', '"amount":"900000"');
+    await route.fulfill({ response, body });
+  });
+  await player.page.goto('/wallet?list=statement');
+  await player.expectSection(
+    'Items and activity',
+    '+900,000',
+    'Item purchase, item 9, paid to account 9',
+  );
+  await player.clickButton('Check the sum');
+  await player.expectSection('Items and activity', 'The sum is correct', '+100,000');
+  expect(await player.getSection('Items and activity').innerText()).not.toContain('900,000');
+});

@@ -165,6 +165,31 @@ test.each<[string, RegExp, ProxyHandler]>([
   await expect.poll(readHeight, { timeout: 45_000 }).toBeGreaterThan(height + 15);
 });
 
+test('one endpoint with old states causes no notice about the clock', async () => {
+  const visitor = await Visitor.create(site);
+  const client = await connectClient(site.devnet);
+  const oldState = await (await fetch(`${site.devnet.endpoints[0]}/v1/state`)).text();
+  // The state is then old for the page, but not yet for the SDK.
+  await client.waitForBeacon((await client.getState()).height + 19);
+  const headers = { 'access-control-allow-origin': '*' };
+  await visitor.page.route(/v1\/state\?min_height=0/, (route) =>
+    route.fulfill({ headers, body: oldState }),
+  );
+  const notices: string[] = [];
+  await visitor.page.exposeFunction('recordNotice', (text: string) => notices.push(text));
+  await visitor.page.addInitScript((title) => {
+    const { recordNotice } = globalThis as unknown as { recordNotice: (text: string) => void };
+    new MutationObserver(() =>
+      recordNotice(document.querySelector(`[aria-label="${title}"]`)?.textContent ?? ''),
+    ).observe(document, { childList: true, subtree: true });
+  }, NOTICE_TITLE);
+  await visitor.page.goto('/');
+  const readHeight = async () =>
+    Number(await visitor.page.locator('.heights td').first().innerText());
+  await expect.poll(readHeight, { timeout: 45_000 }).toBeGreaterThan(client.highestHeight);
+  expect(notices.join()).not.toContain('clock');
+});
+
 test.each([30_000, -300_000])(
   'a clock that is off by %i ms is named, and does not change a duration',
   async (offsetMs) => {

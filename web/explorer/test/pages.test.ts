@@ -150,7 +150,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
         'account 1 35 tickets',
       ],
       ['listings', '/listings', 'Item type 3'],
-      ['search', '/search?q=1', 'Draw 1 Item 1 Account 1 Block 1 Beacon 1 Group 1'],
+      ['search', '/search?q=1', 'Draw 1 Item 1 Account 1 Block 1 Beacon 1 Group 1 Validator 1'],
     ] as const;
     for (const [name, path, ...texts] of pages) {
       await visitor.page.goto(path);
@@ -217,7 +217,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
       ['error-not-final', '/block/999999', 'Not final yet'],
       ['error-pruned', '/block/1', 'Pruned'],
       ['error-route', '/item/sword', 'Page not found'],
-      ['empty', '/draws?status=cancelled', 'No draw is cancelled'],
+      ['empty', '/draws?status=cancelled', 'No recent draw is cancelled'],
     ] as const;
     for (const [name, path, text] of pages) {
       await visitor.page.goto(path);

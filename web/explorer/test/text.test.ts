@@ -1,8 +1,9 @@
 import { describe, expect, test } from 'vitest';
 
-import { explainStall } from '../src/chain/health.js';
+import { explainDelay, explainStall } from '../src/chain/health.js';
 import { parseConfig } from '../src/config.js';
 import {
+  formatAverage,
   formatCoins,
   formatDuration,
   formatProbability,
@@ -126,6 +127,22 @@ test('explainStall reports what most nodes at the verified height say', () => {
   expect(explainStall([syncing, syncing, paused], 7).type).toBe('paused');
   expect(explainStall([liar, paused, paused], 7)).toEqual({ type: 'paused', reason: 'beacon' });
   expect(explainStall([liar, syncing, syncing], 6).type).toBe('lagging');
+});
+
+test('explainDelay blames the clock only if most nodes run at the verified height', () => {
+  const running = { height: 27, state: 'running', reason: null } as const;
+  const paused = { height: 27, state: 'paused', reason: 'beacon' } as const;
+  const lagging = { ...running, height: 7 };
+  expect(explainDelay([running, running, lagging], 26)).toEqual({ type: 'delayed' });
+  expect(explainDelay([running, running, lagging], 7)).toBeUndefined();
+  expect(explainDelay([paused, paused, lagging], 27)?.type).toBe('paused');
+});
+
+test('an average is never rounded up', () => {
+  expect(
+    [499_500n, 1_498_500n, 1999n, 1050n, 1000n, 0n].map((total) => formatAverage(total, 100)),
+  ).toEqual(['4,995', '14,985', '19.99', '10.5', '10', '0']);
+  expect([formatAverage(2n, 3), formatAverage(1n, 101)]).toEqual(['0.66', 'less than 0.01']);
 });
 
 test('a pasted URL leads only to a path of the same origin', () => {

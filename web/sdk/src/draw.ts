@@ -9,7 +9,7 @@ export type DrawDefinition = Pick<Draw, 'terms' | 'rules'>;
 
 /** What some tickets are worth if the draw sells out, which its creator can always bring about. */
 export interface Odds {
-  /** Probability of at least one prize. Fewer sales only raise it. */
+  /** Probability of at least one item or coin. It is 1 only if a loss is impossible. */
   winProbability: number;
   /** Sum of all prizes in coins. */
   totalPrizeCoins: bigint;
@@ -57,6 +57,11 @@ export function listAwardedPrizes({ terms, rules }: DrawDefinition, soldCount: n
   return prizes;
 }
 
+/** Returns `false` for a prize of 0 coins, which the ledger allows and awards like any other. */
+export function isValuablePrize(prize: Prize): boolean {
+  return prize.type === 'item' || prize.amount > 0n;
+}
+
 /** Returns the coins among `prizes`. */
 export function sumCoinPrizes(prizes: readonly Prize[]): bigint {
   return prizes.reduce((sum, prize) => sum + (prize.type === 'coins' ? prize.amount : 0n), 0n);
@@ -74,15 +79,16 @@ export function computeEscrow(prizes: readonly Prize[], rules: readonly DrawRule
 export function computeOddsAtCap(draw: DrawDefinition, ticketCount: number): Odds {
   const { ticketCap } = draw.terms;
   checkArgument('ticketCount', defineInteger(0, ticketCap), ticketCount);
-  const prizes = listAwardedPrizes(draw, ticketCap);
+  const prizes = listAwardedPrizes(draw, ticketCap).filter(isValuablePrize);
   // Each prize goes to one of the tickets that have not won yet. Logarithms keep tiny odds precise.
   const logLossProbability = prizes.reduce(
     (sum, _, index) => sum + Math.log1p(-Math.min(ticketCount / (ticketCap - index), 1)),
     0,
   );
+  const maxProbability = ticketCount + prizes.length > ticketCap ? 1 : 1 - Number.EPSILON;
   const totalPrizeCoins = sumCoinPrizes(prizes);
   return {
-    winProbability: Math.abs(Math.expm1(logLossProbability)),
+    winProbability: Math.min(Math.abs(Math.expm1(logLossProbability)), maxProbability),
     totalPrizeCoins,
     expectedCoins: (Number(totalPrizeCoins) * ticketCount) / ticketCap,
   };

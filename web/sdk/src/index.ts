@@ -14,6 +14,7 @@ export {
   type DrawDefinition,
   filterRules,
   isDrawActive,
+  isValuablePrize,
   listAwardedPrizes,
   type Odds,
 } from './draw.js';

@@ -56,3 +56,22 @@ test.each([
   expect(odds.winProbability).toBeCloseTo(expectedProbability, 12);
   expect(odds).toMatchObject({ totalPrizeCoins: 60n, expectedCoins: 6 * ticketCount });
 });
+
+function computeTierOdds(
+  ticketCap: number,
+  winnerCount: number,
+  amount: bigint,
+  ticketCount: number,
+) {
+  const rules = [{ type: 'prize_tier', winnerCount, amount, revenueSharePpm: 0 } as const];
+  return computeOddsAtCap({ terms: { ...DRAW.terms, ticketCap }, rules }, ticketCount);
+}
+
+test('a prize of 0 coins is not a win', () => {
+  expect(computeTierOdds(10, 9, 0n, 1).winProbability).toBeCloseTo(0.1, 12);
+});
+
+test('the probability is 1 only if a loss is impossible', () => {
+  expect(computeTierOdds(200, 59, 1n, 140).winProbability).toBeLessThan(1);
+  expect(computeTierOdds(200, 59, 1n, 141).winProbability).toBe(1);
+});

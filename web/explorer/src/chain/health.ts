@@ -5,6 +5,9 @@ const MAX_DIAGNOSIS_COUNT = 8;
 /** A paused node waits up to 2 s for its collectors. */
 const DIAGNOSIS_TIMEOUT_MS = 4000;
 
+/** Number of blocks by which a client that follows the tip may trail it. */
+const MAX_TIP_DISTANCE = 3;
+
 type Report = Pick<Diagnosis, 'height' | 'state' | 'reason'>;
 
 /** Whether the verified state is current, and otherwise the cause. */
@@ -38,6 +41,25 @@ export function explainStall(allReports: Report[], verifiedHeight: number): Heal
   const reports = allReports.filter(({ height }) => height >= verifiedHeight);
   if (findMajority(reports.map(({ state }) => state)) !== 'paused') return { type: 'lagging' };
   return { type: 'paused', reason: findMajority(reports.map(({ reason }) => reason)) ?? null };
+}
+
+/**
+ * Returns the cause of new blocks that are old by the device's clock. It is `undefined` unless most
+ * nodes agree, since the blocks may have come from one node that lags.
+ */
+export function explainDelay(reports: Report[], verifiedHeight: number): Health | undefined {
+  const health = explainStall(reports, verifiedHeight);
+  if (health.type === 'paused') return health;
+  const isTipVerified = findMajority(
+    reports.map(
+      ({ state, height }) => state === 'running' && height <= verifiedHeight + MAX_TIP_DISTANCE,
+    ),
+  );
+  return isTipVerified ? { type: 'delayed' } : undefined;
+}
+
+export function isMajorityRunning(reports: Report[]): boolean {
+  return findMajority(reports.map(({ state }) => state)) === 'running';
 }
 
 function findMajority<T>(values: T[]): T | undefined {

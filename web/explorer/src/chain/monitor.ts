@@ -10,7 +10,13 @@ import { computed, type Signal, signal } from '@preact/signals';
 import type { Config } from '../config.js';
 import { waitForDelay } from '../timing.js';
 import { classifyFailure, isFalseAnswer } from './failure.js';
-import { explainStall, fetchDiagnoses, type Health } from './health.js';
+import {
+  explainDelay,
+  explainStall,
+  fetchDiagnoses,
+  type Health,
+  isMajorityRunning,
+} from './health.js';
 import { loadVerifiedHeight, storeVerifiedHeight } from './verified-height.js';
 
 /** Number of heights in the live feed. */
@@ -57,6 +63,10 @@ export class ChainMonitor {
   #arrivalTimeMs = 0;
   #progressTimeMs = -Infinity;
   #refreshCount = 0;
+  /** Whether `state` was old by the device's clock when it arrived. */
+  #isStateOld = false;
+  /** Whether the last diagnosis found the nodes behind. */
+  #wasLagging = false;
 
   private constructor(
     readonly client: Client,
@@ -111,8 +121,8 @@ export class ChainMonitor {
     this.state.value = state.value;
     const ageMs = Date.now() - state.value.certificate.statement.timestampMs;
     this.clockLagMs.value = ageMs < -CLOCK_SKEW_MS ? -ageMs : undefined;
-    if (!this.isAdvancing()) return;
-    this.health.value = { type: ageMs > this.#stallTimeMs + CLOCK_SKEW_MS ? 'delayed' : 'running' };
+    this.#isStateOld = ageMs > this.#stallTimeMs + CLOCK_SKEW_MS;
+    if (this.isAdvancing() && !this.#isStateOld) this.health.value = { type: 'running' };
   }
 
   /** Returns whether the verified height has risen recently. It does not use the device's clock. */
@@ -127,6 +137,10 @@ export class ChainMonitor {
     const chainTimeMs = Math.floor(statement.timestampMs + performance.now() - this.#arrivalTimeMs);
     const isClockAhead = this.isAdvancing() && Date.now() - chainTimeMs > this.#stallTimeMs;
     return isClockAhead ? chainTimeMs : Math.max(Date.now(), chainTimeMs);
+  }
+
+  get #isCurrent(): boolean {
+    return this.isAdvancing() && !this.#isStateOld;
   }
 
   get #stallTimeMs(): number {
@@ -154,14 +168,16 @@ export class ChainMonitor {
   }
 
   async #followEvents(signal: AbortSignal): Promise<void> {
-    // The nodes may have pruned the earlier heights, so only the first attempt requests them.
+    // The nodes may have pruned the earlier heights, so no attempt after a failure requests them.
     let backlogLength = FEED_LENGTH;
     while (!signal.aborted) {
       await this.refreshState();
       const height = this.height.peek();
       if (height !== undefined) {
-        await this.#readEvents(Math.max(height - backlogLength, 0), signal).catch(() => undefined);
-        backlogLength = 0;
+        backlogLength = await this.#readEvents(Math.max(height - backlogLength, 0), signal).then(
+          () => FEED_LENGTH,
+          () => 0,
+        );
       }
       await waitForDelay(CHECK_INTERVAL_MS);
     }
@@ -183,7 +199,10 @@ export class ChainMonitor {
         entries.push({ beacon, unverifiedBlock: event.unverifiedBlock });
         entries.sort((left, right) => right.beacon.height - left.beacon.height);
         this.feed.value = entries.slice(0, FEED_LENGTH);
-        if (event.height > (this.height.peek() ?? 0)) this.#startRefresh();
+        const height = this.height.peek() ?? 0;
+        if (event.height > height) this.#startRefresh();
+        // After a disconnection the stream resumes at its old position, so a new one replaces it.
+        if (event.height < height - 2 * FEED_LENGTH) return;
       }
     }
   }
@@ -192,14 +211,26 @@ export class ChainMonitor {
     for (;;) {
       await waitForDelay(CHECK_INTERVAL_MS);
       if (signal.aborted) return;
-      if (!this.isAdvancing()) await this.#diagnoseStall();
+      if (!this.#isCurrent) await this.#diagnoseStall();
+      else this.#wasLagging = false;
     }
   }
 
   async #diagnoseStall(): Promise<void> {
     const diagnoses = await fetchDiagnoses(this.client, this.endpoints);
-    // One slow node can hold up the stream while the others advance.
-    if (diagnoses.some(({ state }) => state === 'running')) await this.refreshState();
-    if (!this.isAdvancing()) this.health.value = explainStall(diagnoses, this.client.highestHeight);
+    // One slow node can hold up the stream while the others advance. Each read picks a random node.
+    const isRunning = diagnoses.some(({ state }) => state === 'running');
+    const readCount =
+      isMajorityRunning(diagnoses) && this.height.peek() !== undefined
+        ? MAX_REFRESH_COUNT
+        : Number(isRunning);
+    for (let index = 0; index < readCount && !this.#isCurrent; index++) await this.refreshState();
+    if (this.#isCurrent) return;
+    const { highestHeight } = this.client;
+    const health = (this.isAdvancing() ? explainDelay : explainStall)(diagnoses, highestHeight);
+    // Nodes are behind for a moment whenever a pause ends, so that cause counts the second time.
+    const isConfirmed = health?.type !== 'lagging' || this.#wasLagging;
+    this.#wasLagging = health?.type === 'lagging';
+    if (health && isConfirmed) this.health.value = health;
   }
 }

@@ -69,9 +69,13 @@ function createMatch(kind: IndexKind, index: number): Match {
 
 async function findIndexMatches(client: Client, index: number, signal: AbortSignal) {
   const cursor = String(Math.min(index, MAX_RECORD_INDEX));
-  const [{ height, value: state }, groups] = await Promise.all([
+  const [{ height, value: state }, groups, hasValidator] = await Promise.all([
     client.getState({ signal }),
     client.unverified.listGroups({ limit: 1, signal }).getPage(cursor),
+    client.unverified
+      .listValidators({ limit: 1, signal })
+      .getPage(cursor)
+      .then(({ entries }) => entries[0]?.validator === index),
   ]);
   const { accountCount, itemCount, drawCount, collections } = state.summary.ledger;
   const candidates: [IndexKind, boolean][] = [
@@ -82,6 +86,7 @@ async function findIndexMatches(client: Client, index: number, signal: AbortSign
     ['block', index <= height],
     ['beacon', index >= 1 && index <= height],
     ['group', groups.entries[0]?.groupId === index],
+    ['validator', hasValidator],
   ];
   return candidates.filter(([, exists]) => exists).map(([kind]) => createMatch(kind, index));
 }
@@ -126,7 +131,8 @@ async function findHashMatches(client: Client, hash: Hex, parentSignal: AbortSig
         return [];
       } catch (error) {
         const cause = classifyFailure(error);
-        return cause === 'unknown' ? [] : [{ subject, cause }];
+        // A node lists no account for an unknown key, so its denial there is a failure.
+        return cause === 'unknown' && find === findTransaction ? [] : [{ subject, cause }];
       }
     }),
   );

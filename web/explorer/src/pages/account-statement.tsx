@@ -2,6 +2,7 @@ import type { BalanceCause, Statement, StatementRow } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
 import { Form } from '../components/form.js';
+import { LocalPages } from '../components/local-pages.js';
 import { PagedView } from '../components/paged-view.js';
 import { Notice } from '../components/status.js';
 import { IndexLink, Name } from '../components/values.js';
@@ -26,7 +27,10 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
   proposer_reward: 'Block reward',
 };
 
-/** Every change of the balance of `account`, oldest first. Reconciling reads all pages, so it is on request. */
+/**
+ * Every change of the balance of `account`, oldest first. Reconciling reads all pages, so it is on
+ * request. Its rows then replace the unchecked ones, which may have come from another node.
+ */
 export function AccountStatement({ account }: { account: number }) {
   const { client } = useExplorer();
   const [statement, setStatement] = useState<Statement>();
@@ -36,13 +40,25 @@ export function AccountStatement({ account }: { account: number }) {
   }
   return (
     <>
-      <PagedView
-        listKey={`${account}/statement`}
-        openList={(options) => client.unverified.listStatementRows(account, options)}
-        renderEntry={renderStatementRow}
-        layout="entries"
-        emptyText="The balance has never changed."
-      />
+      {statement ? (
+        <LocalPages
+          label="checked rows"
+          entries={statement.rows}
+          renderEntry={(row) => <RowContent row={row} />}
+        />
+      ) : (
+        <PagedView
+          listKey={`${account}/statement`}
+          openList={(options) => client.unverified.listStatementRows(account, options)}
+          renderEntry={(row) => (
+            <li key={`${row.height}/${row.index}`}>
+              <RowContent row={row} />
+            </li>
+          )}
+          layout="entries"
+          emptyText="The balance has never changed."
+        />
+      )}
       <Form submitLabel="Check the sum" isPrimary={false} onSubmit={reconcileStatement} />
       {statement && (
         <div role="status">
@@ -59,13 +75,14 @@ export function AccountStatement({ account }: { account: number }) {
   );
 }
 
-function renderStatementRow(row: StatementRow) {
+function RowContent({ row }: { row: StatementRow }) {
   const { amount, fee, counterparty, item, draw, transactionId, memo } = row;
+  const isPurchase = row.cause === 'item_sale' && amount + fee < 0n;
   return (
-    <li key={`${row.height}/${row.index}`}>
+    <>
       <div>
         <p>
-          {LABEL_BY_CAUSE[row.cause]}
+          {isPurchase ? 'Item purchase' : LABEL_BY_CAUSE[row.cause]}
           {item !== null && (
             <>
               , <IndexLink kind="item" index={item} />
@@ -78,7 +95,7 @@ function renderStatementRow(row: StatementRow) {
           )}
           {counterparty !== null && (
             <>
-              , {amount + fee > 0n ? 'from' : 'to'}{' '}
+              , {amount + fee > 0n ? 'paid by' : 'paid to'}{' '}
               <IndexLink kind="address" index={counterparty} />
             </>
           )}
@@ -104,6 +121,6 @@ function renderStatementRow(row: StatementRow) {
         </strong>
         <p class="muted small">Balance {formatNumber(row.balance)}</p>
       </div>
-    </li>
+    </>
   );
 }

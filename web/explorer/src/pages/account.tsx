@@ -1,4 +1,4 @@
-import type { HistoryEntry, Prize, TicketEntry } from '@dervanta/sdk';
+import type { Hex, HistoryEntry, Prize, TicketEntry } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useLocation } from 'preact-iso/router';
 
@@ -19,6 +19,7 @@ import {
 import { useExplorer } from '../context.js';
 import { formatCoins, formatIdentifier, formatNumber, formatTickets } from '../text/format.js';
 import { summarizePrizes } from '../text/prizes.js';
+import type { Player } from '../wallet/player.js';
 import { AccountStatement } from './account-statement.js';
 
 const LIST_NAMES = ['items', 'tickets', 'history', 'statement'] as const;
@@ -50,22 +51,13 @@ export function AccountView({
 }) {
   const { client, player } = useExplorer();
   const ownKey = player?.account.value === account ? player.publicKey.value : undefined;
-  const query = useQuery(
-    (signal) => client.getAccount(account, { signal }),
-    [account, ownKey],
-    'live',
-  );
+  const query = useQuery((signal) => client.getAccount(account, { signal }), [account], 'live');
   return (
     <QueryView query={query}>
       {({ height, value: { balance, publicKey, keyChange } }) => (
         <>
-          {ownKey !== undefined && ownKey !== publicKey && (
-            <Notice tone="danger" title="This account has another key now">
-              <p>
-                This browser can no longer sign for it.{' '}
-                <a href="/keys">Import its new wallet file, or recover it</a>.
-              </p>
-            </Notice>
+          {player && ownKey !== undefined && ownKey !== publicKey && (
+            <ReplacedKeyNotice player={player} ownKey={ownKey} />
           )}
           <Section title="Balance" trust="verified">
             <div class="row spread">
@@ -97,6 +89,20 @@ export function AccountView({
         </>
       )}
     </QueryView>
+  );
+}
+
+/** It reads the account again, since this browser may hold the new key, or have activated it just now. */
+function ReplacedKeyNotice({ player, ownKey }: { player: Player; ownKey: Hex }) {
+  const query = useQuery((signal) => player.refreshAccount(signal), [ownKey], 'live');
+  if (query.status !== 'ready' || query.value.publicKey === ownKey) return null;
+  return (
+    <Notice tone="danger" title="This account has another key now">
+      <p>
+        This browser can no longer sign for it.{' '}
+        <a href="/keys">Import its new wallet file, or recover it</a>.
+      </p>
+    </Notice>
   );
 }
 
@@ -146,7 +152,9 @@ function AccountLists({ account }: { account: number }) {
 }
 
 function renderTicketRow(account: number, entry: TicketEntry) {
-  const { draw, firstTicket, ticketCount, transactionId, result, wonCoins, wonItems } = entry;
+  const { draw, firstTicket, ticketCount, transactionId, wonCoins, wonItems } = entry;
+  const isEmptyWin = entry.result === 'won' && wonCoins === 0n && wonItems.length === 0;
+  const result = isEmptyWin ? 'lost' : entry.result;
   const { tone, label } = APPEARANCE_BY_RESULT[result];
   const prizes: Prize[] = [
     { type: 'coins', amount: wonCoins },

@@ -34,8 +34,9 @@ function BlockView({ height }: { height: number }) {
           <Section title="Transactions" trust="reported">
             {block.transactionCount > 0 && block.feeRecipient !== null && (
               <p class="muted">
-                {formatCount(block.transactionCount, 'transaction')}, with the fees paid to{' '}
-                <IndexLink kind="address" index={block.feeRecipient} />.
+                {formatCount(block.transactionCount, 'transaction')}. The proposer’s reward went to{' '}
+                <IndexLink kind="address" index={block.feeRecipient} />, and any fees above it were
+                burned.
               </p>
             )}
             {block.transactionCount === 0 ? (

@@ -195,6 +195,10 @@ function readPrizes(values: FormData, tierCount: number) {
       readAmount(values, labels.amount),
       readShare(values, labels.share),
     ];
+    if (amount === 0n && revenueSharePpm === 0)
+      throw new Error(
+        `These prizes would be 0 coins. Raise “${labels.amount}”, or set “${labels.count}” to 0.`,
+      );
     totalPpm += revenueSharePpm;
     // A listed prize has a lower fee than a tier, and is drawn before all tiers.
     if (winnerCount === 1 && revenueSharePpm === 0 && tiers.length === 0)

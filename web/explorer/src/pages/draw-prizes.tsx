@@ -14,9 +14,9 @@ import { Fact, Section } from '../components/layout.js';
 import { LocalPages } from '../components/local-pages.js';
 import { IndexLink, PrizeLabel } from '../components/values.js';
 import {
+  formatAverage,
   formatCoins,
   formatCount,
-  formatEstimate,
   formatNumber,
   formatProbability,
   formatShare,
@@ -120,7 +120,7 @@ function TierRow({ winnerCount, amount, revenueSharePpm }: PrizeTier) {
 
 /** What `ticketCount` tickets are worth at the ticket cap, which the creator can always reach. */
 export function DrawOdds({ draw, ticketCount }: { draw: Draw; ticketCount: number }) {
-  const { winProbability, expectedCoins } = computeOddsAtCap(draw, ticketCount);
+  const { winProbability, totalPrizeCoins } = computeOddsAtCap(draw, ticketCount);
   const { ticketCap, ticketPrice, prizes } = draw.terms;
   return (
     <>
@@ -131,7 +131,7 @@ export function DrawOdds({ draw, ticketCount }: { draw: Draw; ticketCount: numbe
       <dl class="facts">
         <Fact label="Chance to win">{formatProbability(winProbability)}</Fact>
         <Fact label="Average win">
-          {formatEstimate(expectedCoins)} coins for{' '}
+          {formatAverage(totalPrizeCoins * BigInt(ticketCount), ticketCap)} coins for{' '}
           {formatNumber(ticketPrice * BigInt(ticketCount))} paid
           {prizes.some(({ type }) => type === 'item') && ', not counting items'}
         </Fact>

@@ -1,4 +1,4 @@
-import type { Client, Draw, VerifiedTickets } from '@dervanta/sdk';
+import { type Client, type Draw, isValuablePrize, type VerifiedTickets } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
 import { useQuery } from '../chain/use-query.js';
@@ -147,6 +147,12 @@ function ResultNotice({ account, draw, purchases, prizes, result }: VerifiedTick
     account === useExplorer().player?.account.value ? 'You' : `Account ${formatNumber(account)}`;
   switch (result) {
     case 'won':
+      if (!prizes.some(({ prize }) => isValuablePrize(prize)))
+        return (
+          <Notice tone="neutral" title={`${subject} did not win`}>
+            <p>The beacon picked these tickets only for prizes of 0 coins.</p>
+          </Notice>
+        );
       return (
         <Notice
           tone="success"

@@ -4,7 +4,7 @@ import { useQuery } from '../chain/use-query.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Badge } from '../components/status.js';
-import { HexValue, IndexLink } from '../components/values.js';
+import { HexValue, IndexLink, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatIdentifier, formatNumber } from '../text/format.js';
 
@@ -37,6 +37,7 @@ export function GroupPage({ index }: { index: number }) {
                   <Fact label="Public key">
                     <HexValue hex={(activeKey ?? group).publicKey} label="public key" />
                   </Fact>
+                  <StateHeightFact height={keys.height} />
                 </dl>
               </Section>
               <Membership {...group} />

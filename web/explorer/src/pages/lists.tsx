@@ -21,15 +21,24 @@ export function DrawList({
   previewLength?: number;
 }) {
   const { client } = useExplorer();
+  // A finished draw leaves the state, and so the lists, after a while.
+  const isFinished = status !== 'open' && status !== 'closed';
   return (
-    <PagedView
-      listKey={status}
-      openList={(options) => client.unverified.listDraws({ ...options, status })}
-      renderEntry={renderDrawTile}
-      layout="tiles"
-      emptyText={`No draw is ${status}.`}
-      previewLength={previewLength}
-    />
+    <>
+      <PagedView
+        listKey={status}
+        openList={(options) => client.unverified.listDraws({ ...options, status })}
+        renderEntry={renderDrawTile}
+        layout="tiles"
+        emptyText={`No ${isFinished ? 'recent ' : ''}draw is ${status}.`}
+        previewLength={previewLength}
+      />
+      {isFinished && previewLength === undefined && (
+        <p class="muted small">
+          The list has only recent draws. Search for an older one by its number.
+        </p>
+      )}
+    </>
   );
 }
 

@@ -1,4 +1,4 @@
-import { useEffect } from 'preact/hooks';
+import { useEffect, useState } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
 import { findMatches, type Gap, searchCount, SEARCHED_BLOCK_COUNT } from '../chain/search.js';
@@ -8,6 +8,7 @@ import { Page } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
+import { formatNumber } from '../text/format.js';
 import { parseSearchQuery, type SearchQuery } from '../text/parse.js';
 import { NameSearch } from './search-names.js';
 
@@ -34,9 +35,24 @@ export function SearchResults({ text }: { text: string }) {
 
 /** Lists the pages that match `searchQuery`, or opens the only one. */
 function IdentifierSearch({ searchQuery }: { searchQuery: SearchQuery }) {
-  const { client } = useExplorer();
+  const { client, monitor } = useExplorer();
   const { route } = useLocation();
-  const query = useQuery((signal) => findMatches(client, searchQuery, signal), []);
+  const [attemptIndex, setAttemptIndex] = useState(0);
+  const query = useQuery(
+    async (signal) => ({
+      ...(await findMatches(client, searchQuery, signal)),
+      height: client.highestHeight,
+    }),
+    [attemptIndex],
+  );
+  // The first answers may have come from a node that lags, so an empty result is checked once more.
+  const isOutdated =
+    query.status === 'ready' &&
+    query.value.matches.length + query.value.gaps.length === 0 &&
+    (monitor.height.value ?? 0) > query.value.height;
+  useEffect(() => {
+    if (isOutdated) setAttemptIndex(1);
+  }, [isOutdated]);
   const onlyHref =
     query.status === 'ready' && query.value.matches.length === 1
       ? query.value.matches[0]?.href
@@ -48,12 +64,13 @@ function IdentifierSearch({ searchQuery }: { searchQuery: SearchQuery }) {
   return (
     <Page title="Search">
       <QueryView query={query}>
-        {({ matches, gaps }) =>
+        {({ matches, gaps, height }) =>
           gaps.length > 0 ? (
             <IncompleteSearch gaps={gaps} onRetry={query.retryQuery} />
           ) : matches.length === 0 ? (
             <div role="status">
               <Notice tone="neutral" title="Nothing matches">
+                <p>The search covers the chain up to block {formatNumber(height)}.</p>
                 <p>
                   Enter a number such as “12” or “draw 12”, an address, a transaction ID, a public
                   key, or the ID of one of the last {SEARCHED_BLOCK_COUNT} blocks.

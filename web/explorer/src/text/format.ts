@@ -64,13 +64,22 @@ export function formatShare(sharePpm: number): string {
   return `${sharePpm / 10_000}%`;
 }
 
+/** Formats the average `total / count`, rounded down to two decimals, so that it never overstates. */
+export function formatAverage(total: bigint, count: number): string {
+  const hundredths = (100n * total) / BigInt(count);
+  if (hundredths === 0n && total > 0n) return 'less than 0.01';
+  const fraction = `.${String(hundredths % 100n).padStart(2, '0')}`.replace(/\.?0*$/, '');
+  return formatNumber(hundredths / 100n) + fraction;
+}
+
 /** Formats an estimate with three significant digits. */
-export function formatEstimate(value: number): string {
+function formatEstimate(value: number): string {
   return value.toLocaleString(LOCALE, { maximumSignificantDigits: 3 });
 }
 
 /** Formats a probability, such as "1 in 250" or "62.5%". Only a certainty is "100%". */
 export function formatProbability(probability: number): string {
+  if (probability === 0) return '0%';
   if (probability < 0.5) return `1 in ${formatEstimate(1 / probability)}`;
   return `${formatEstimate(probability < 1 ? Math.min(100 * probability, 99.9) : 100)}%`;
 }
