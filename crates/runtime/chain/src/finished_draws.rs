@@ -43,7 +43,7 @@ impl Chain {
         read: impl FnOnce(&[DrawRecord], usize) -> Option<T>,
     ) -> ReadResult<T> {
         let height = self.find_finish_height(state, id, access)?;
-        let value = self.load_cached_results(&state.recent, height, access)?.and_then(|entry| {
+        let value = self.load_results(&state.recent, height, access)?.and_then(|entry| {
             let records = &entry.results.finished_draws;
             read(records, records.iter().position(|record| record.draw_id == id)?)
         });

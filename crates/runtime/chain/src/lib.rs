@@ -77,7 +77,6 @@ pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
-use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;
 use self::version1_keys::Version1Keys;
 pub use self::writer::ChainWriter;
@@ -117,7 +116,6 @@ pub struct Chain {
     /// It is locked before `head`.
     certificate_file: Mutex<CertificateFile>,
     clock: Arc<NodeClock>,
-    ticket_list_cache: TicketListCache,
     version1_keys: Version1Keys,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
@@ -148,7 +146,6 @@ pub fn open_chain(
         clock,
         state: RwLock::new(state),
         pending: Mutex::default(),
-        ticket_list_cache: TicketListCache::default(),
         version1_keys: Version1Keys::default(),
         indexed_height: AtomicU64::new(u64::MAX),
         diagnosis: SharedDiagnosis::default(),

@@ -1,23 +1,10 @@
 //! Pages and proofs of a draw's ticket list.
 
-use std::sync::Arc;
-
 use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
 use dervanta_types::{DrawId, Height, Purchase, TicketListFormat, prove_tickets};
-use parking_lot::Mutex;
 
 use super::Chain;
-use super::recent::{IndexedResults, RecentBlocks};
-
-/// A shorter ticket list is cheap to load again, so it does not evict a long one from the cache.
-const MIN_CACHED_PURCHASE_COUNT: usize = 1000;
-
-/// The results with a long ticket list that were last loaded.
-///
-/// A settled list is one record, so without this each page would read and decode all of it.
-#[derive(Default)]
-pub(super) struct TicketListCache(Mutex<Option<Arc<IndexedResults>>>);
 
 impl Chain {
     pub(super) fn load_ticket_page(
@@ -44,7 +31,7 @@ impl Chain {
         };
         let recent = state.recent.clone();
         drop(state);
-        let results = self.load_cached_results(&recent, settlement_height, access)?;
+        let results = self.load_results(&recent, settlement_height, access)?;
         let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
         let settled_draw = settled_draws.find(|settled| settled.draw == id).ok_or_else(|| {
             self.create_absence_error(&self.store.results, "ticket list", settlement_height)
@@ -67,9 +54,8 @@ impl Chain {
             );
             return Err(self.create_error(ErrorCode::NotFound, message).into());
         }
-        let entry = self
-            .load_cached_results(&recent, record.status_height, Access::Disk)?
-            .ok_or_else(|| {
+        let entry =
+            self.load_results(&recent, record.status_height, Access::Disk)?.ok_or_else(|| {
                 self.create_absence_error(&self.store.results, "ticket list", record.status_height)
             })?;
         let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
@@ -83,24 +69,5 @@ impl Chain {
             root,
             proof: TicketProof { draw, leaves, next_cursor },
         })
-    }
-
-    pub(super) fn load_cached_results(
-        &self,
-        recent: &RecentBlocks,
-        height: Height,
-        access: Access,
-    ) -> ReadResult<Option<Arc<IndexedResults>>> {
-        let cache = &self.ticket_list_cache.0;
-        if let Some(results) = cache.lock().clone().filter(|entry| entry.results.height == height) {
-            return Ok(Some(results));
-        }
-        let results = self.load_results(recent, height, access)?;
-        let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
-        if settled_draws.any(|settled| settled.purchases.len() >= MIN_CACHED_PURCHASE_COUNT) {
-            // The old results are freed after the lock is released.
-            let _old_results = std::mem::replace(&mut *cache.lock(), results.clone());
-        }
-        Ok(results)
     }
 }
