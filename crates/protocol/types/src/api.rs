@@ -371,6 +371,22 @@ pub struct ReceiptsRequest {
     pub wait_ms: u64,
 }
 
+/// The reason that a receipt search ended as `unknown`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UnknownCause {
+    /// No block up to the response's height includes the transaction, and the node does not hold it.
+    NotIncluded,
+    /// The query has no `expiry`, and the last 128 blocks do not include the transaction.
+    NoExpiry,
+    /// The request has used all of its disk reads. Repeat the query.
+    ReadLimit,
+    /// The node does not retain a block that the search needs. Ask an archive.
+    Pruned,
+    /// A record that the search needs is damaged or missing at this node. Ask another node.
+    Unavailable,
+}
+
 /// The answer for one [`ReceiptQuery`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptResult {
@@ -386,6 +402,10 @@ pub struct ReceiptResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expiry_proof: Option<ExpiryProof>,
+    /// Present if the status is `unknown`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub cause: Option<UnknownCause>,
 }
 
 /// Response to [`ReceiptsRequest`].

@@ -98,7 +98,7 @@ impl Chain {
         if !new_transactions.is_empty() {
             (self.submit)(new_transactions);
         }
-        let findings = self.find_outcomes(&queries, access).unwrap_or_default();
+        let (_, findings) = self.find_outcomes(&queries, access).unwrap_or_default();
         for (query_index, result_index) in decided_indices.into_iter().enumerate() {
             results[result_index].status =
                 findings.get(query_index).map_or(TransactionStatus::Unknown, Finding::get_status);

@@ -117,6 +117,12 @@ impl Chain {
         Ok(results.inspect(|results| recent.retain_loaded_results(results)))
     }
 
+    /// Returns whether the record of a final `height` is older than all that the node retains.
+    pub(super) fn is_pruned(&self, log: &HeightLog, height: Height) -> bool {
+        height < self.get_oldest_height()
+            && !log.get_range().is_some_and(|range| range.contains(&height.0))
+    }
+
     /// Explains why `log` did not yield its record of a final `height`.
     pub(super) fn create_absence_error(
         &self,
@@ -124,12 +130,10 @@ impl Chain {
         record_name: &str,
         height: Height,
     ) -> ApiError {
-        let is_retained = height >= self.get_oldest_height()
-            || log.get_range().is_some_and(|range| range.contains(&height.0));
-        let (code, cause) = if is_retained {
-            (ErrorCode::Unavailable, "is damaged at this node; use another node")
-        } else {
+        let (code, cause) = if self.is_pruned(log, height) {
             (ErrorCode::Pruned, "is not retained by this node; use an archive node")
+        } else {
+            (ErrorCode::Unavailable, "is damaged at this node; use another node")
         };
         self.create_error(code, format!("the {record_name} of height {height} {cause}"))
     }

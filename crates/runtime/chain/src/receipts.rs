@@ -10,8 +10,8 @@ use dervanta_types::*;
 use super::Chain;
 use super::recent::{IndexedResults, RECENT_BLOCK_COUNT, RecentBlocks, RetiredNeighbors};
 
-/// Maximum number of disk reads in each of a search's two passes. It exceeds a validity window, so
-/// a client that repeats the queries that stay `unknown` makes progress.
+/// Maximum number of disk reads in each of a search's two passes. It exceeds the number of
+/// candidate heights of one query, so a client that repeats the unresolved queries makes progress.
 const MAX_DISK_READ_COUNT: usize = MAX_EXPIRY_DISTANCE as usize + 4;
 
 /// What a search knows about one transaction.
@@ -22,6 +22,8 @@ pub(super) enum Finding {
     NotIncluded,
     /// Possibly included, but no receipt has been found. Holds the height of its block, if known.
     Unresolved(Option<Height>),
+    /// Possibly included, but the search could not read a block that it needs.
+    Incomplete(UnknownCause),
     /// Its expiry is height 0, at which nothing executes and which has no history entry to prove.
     NeverValid,
     Included(Height, LeafProof<Receipt>),
@@ -40,7 +42,9 @@ impl Finding {
     pub fn get_status(&self) -> TransactionStatus {
         match self {
             Self::Pending => TransactionStatus::Pending,
-            Self::NotIncluded | Self::Unresolved(_) => TransactionStatus::Unknown,
+            Self::NotIncluded | Self::Unresolved(_) | Self::Incomplete(_) => {
+                TransactionStatus::Unknown
+            }
             Self::NeverValid | Self::Expired(..) => TransactionStatus::Expired,
             Self::Included(_, proof) => match proof.leaf.outcome {
                 Outcome::Applied(_) => TransactionStatus::Applied,
@@ -56,33 +60,38 @@ impl Chain {
         queries: &[ReceiptQuery],
         access: Access,
     ) -> ReadResult<ReceiptsResponse> {
-        let findings = self.find_outcomes(queries, access)?;
+        // It is read first, so that it is not newer than the response's height.
         let certified_state = self.get_newest_certified_state();
+        let (height, findings) = self.find_outcomes(queries, access)?;
         let root_height = certified_state.map_or(Height(0), |state| state.get_height());
         let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
         let (reader, mut proofs) = (self.open_history(access), BTreeMap::new());
         for &height in heights.range(..=root_height) {
-            match reader.prove_entry(height, root_height) {
-                Ok(proof) => _ = proofs.insert(height, proof),
-                Err(ReadError::Api(_)) => {}
+            let proof = match reader.prove_entry(height, root_height) {
+                Ok(proof) => Ok(proof),
+                Err(ReadError::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
+                    Err(UnknownCause::Pruned)
+                }
+                Err(ReadError::Api(_)) => Err(UnknownCause::Unavailable),
                 Err(error) => return Err(error),
-            }
+            };
+            proofs.insert(height, proof);
         }
         let results: Vec<_> = (queries.iter().zip(findings))
-            .map(|(query, finding)| build_result(query.id, finding, root_height, &proofs))
+            .map(|(query, finding)| build_result(query, finding, &proofs))
             .collect();
         let has_proof = (results.iter())
             .any(|result| result.receipt_proof.is_some() || result.expiry_proof.is_some());
         let certified_state = certified_state.filter(|_| has_proof);
-        Ok(ReceiptsResponse { height: self.get_height(), state: certified_state, results })
+        Ok(ReceiptsResponse { height, state: certified_state, results })
     }
 
-    /// Returns one finding for each query.
+    /// Returns the height of the state that was searched, and one finding for each query.
     pub(super) fn find_outcomes(
         &self,
         queries: &[ReceiptQuery],
         access: Access,
-    ) -> ReadResult<Vec<Finding>> {
+    ) -> ReadResult<(Height, Vec<Finding>)> {
         let (state, pending) = self.lock_pending();
         let tip_height = state.tip.height;
         let findings = queries.iter().map(|ReceiptQuery { id, expiry }| match *expiry {
@@ -98,49 +107,45 @@ impl Chain {
         let (findings, recent) = (findings.collect(), state.recent.clone());
         drop((pending, state));
 
-        let mut search = Search { chain: self, recent, tip_height, access, queries, findings };
+        let causes = vec![None; queries.len()];
+        let mut search =
+            Search { chain: self, recent, tip_height, access, queries, findings, causes };
         search.find_cached_receipts();
         search.find_expired_transactions()?;
         search.find_stored_receipts()?;
-        Ok(search.findings)
+        Ok((tip_height, search.into_findings()))
     }
 }
 
+/// `proofs` has an entry for each certified height of a finding.
 fn build_result(
-    id: TransactionId,
+    &ReceiptQuery { id, expiry }: &ReceiptQuery,
     finding: Finding,
-    root_height: Height,
-    proofs: &BTreeMap<Height, LeafProof<HistoryEntry>>,
+    proofs: &BTreeMap<Height, Result<LeafProof<HistoryEntry>, UnknownCause>>,
 ) -> ReceiptResult {
-    let prove_history = |height| proofs.get(&height).cloned();
-    let awaits_certificate = finding.get_height() > Some(root_height);
     let status = finding.get_status();
-    let mut result = ReceiptResult { id, status, receipt_proof: None, expiry_proof: None };
-    match finding {
-        Finding::Included(height, receipt) => {
-            result.receipt_proof =
-                prove_history(height).map(|history| ReceiptProof { receipt, history });
+    let result = ReceiptResult { id, status, receipt_proof: None, expiry_proof: None, cause: None };
+    let history = finding.get_height().and_then(|height| proofs.get(&height).cloned());
+    let cause = match (finding, history) {
+        (Finding::Included(_, receipt), Some(Ok(history))) => {
+            return ReceiptResult {
+                receipt_proof: Some(ReceiptProof { receipt, history }),
+                ..result
+            };
         }
-        Finding::Expired(height, [predecessor, successor]) => {
-            result.expiry_proof = prove_history(height).map(|history| ExpiryProof {
-                predecessor,
-                successor,
-                history,
-            });
+        (Finding::Expired(_, [predecessor, successor]), Some(Ok(history))) => {
+            let expiry_proof = Some(ExpiryProof { predecessor, successor, history });
+            return ReceiptResult { expiry_proof, ..result };
         }
-        Finding::NeverValid => {
-            return ReceiptResult { status: TransactionStatus::Unknown, ..result };
+        (Finding::Incomplete(cause), _) | (_, Some(Err(cause))) => cause,
+        (Finding::Pending | Finding::Included(..) | Finding::Expired(..), _) => {
+            return ReceiptResult { status: TransactionStatus::Pending, ..result };
         }
-        Finding::Pending | Finding::NotIncluded | Finding::Unresolved(_) => return result,
-    }
-    if result.receipt_proof.is_none() && result.expiry_proof.is_none() {
-        result.status = if awaits_certificate {
-            TransactionStatus::Pending
-        } else {
-            TransactionStatus::Unknown
-        };
-    }
-    result
+        (Finding::NotIncluded | Finding::NeverValid, _) => UnknownCause::NotIncluded,
+        (Finding::Unresolved(_), _) if expiry.is_none() => UnknownCause::NoExpiry,
+        (Finding::Unresolved(_), _) => UnknownCause::Unavailable,
+    };
+    ReceiptResult { status: TransactionStatus::Unknown, cause: Some(cause), ..result }
 }
 
 /// A search of the blocks up to `tip_height`. It holds no lock.
@@ -151,9 +156,25 @@ struct Search<'a> {
     access: Access,
     queries: &'a [ReceiptQuery],
     findings: Vec<Finding>,
+    /// For each query, why the first of its blocks that could not be read was not.
+    causes: Vec<Option<UnknownCause>>,
+}
+
+/// The disk reads of one pass. Damaged records count separately, so that they starve no intact one.
+#[derive(Default)]
+struct ReadCounts {
+    intact: usize,
+    damaged: usize,
 }
 
 impl Search<'_> {
+    fn into_findings(self) -> Vec<Finding> {
+        Vec::from_iter(self.findings.into_iter().zip(self.causes).map(|entry| match entry {
+            (Finding::Unresolved(_), Some(cause)) => Finding::Incomplete(cause),
+            (finding, _) => finding,
+        }))
+    }
+
     /// The common case: a long poll for a transaction in the newest block.
     fn find_cached_receipts(&mut self) {
         for index in self.list_unresolved_indices() {
@@ -171,7 +192,7 @@ impl Search<'_> {
         let indices_by_height = self.group_unresolved_queries(|index| {
             self.queries[index].expiry.filter(|&expiry| expiry <= self.tip_height)
         });
-        self.scan_results(indices_by_height, |results, id| {
+        self.scan_results(indices_by_height, &mut ReadCounts::default(), |results, id| {
             Some(match results.search_retired_ids(id)? {
                 Ok(index) => Finding::Unresolved(results.results.get_inclusion_height(index)),
                 Err(index) => {
@@ -181,10 +202,25 @@ impl Search<'_> {
         })
     }
 
+    /// Reads first the blocks that are known to hold a receipt, then the candidates of included
+    /// transactions, and last those of transactions whose expiry block is lost.
     fn find_stored_receipts(&mut self) -> ReadResult<()> {
-        let indices_by_height =
-            self.group_unresolved_queries(|index| self.iter_candidate_heights(index));
-        self.scan_results(indices_by_height, find_receipt)
+        let get_priority = |entry: (&Finding, &Option<UnknownCause>)| match entry {
+            (_, Some(UnknownCause::ReadLimit)) => None,
+            (Finding::Unresolved(Some(_)), _) => Some(0),
+            (_, None) => Some(1),
+            (_, Some(_)) => Some(2),
+        };
+        let priorities = Vec::from_iter(self.findings.iter().zip(&self.causes).map(get_priority));
+        let mut read_counts = ReadCounts::default();
+        for priority in (0..3).map(Some) {
+            let indices_by_height = self.group_unresolved_queries(|index| {
+                let is_selected = priorities[index] == priority;
+                is_selected.then(|| self.iter_candidate_heights(index)).into_iter().flatten()
+            });
+            self.scan_results(indices_by_height, &mut read_counts, find_receipt)?;
+        }
+        Ok(())
     }
 
     /// Returns the heights that may hold the receipt of the query at `index`, newest first.
@@ -229,27 +265,59 @@ impl Search<'_> {
     fn scan_results(
         &mut self,
         indices_by_height: BTreeMap<Height, Vec<usize>>,
+        read_counts: &mut ReadCounts,
         find: impl Fn(&IndexedResults, &TransactionId) -> Option<Finding>,
     ) -> ReadResult<()> {
-        let mut disk_read_count = 0;
         for (height, mut indices) in indices_by_height.into_iter().rev() {
             indices.retain(|&index| self.is_unresolved(index));
-            let is_cached = self.recent.get_results(height).is_some();
-            if indices.is_empty() || (!is_cached && disk_read_count == MAX_DISK_READ_COUNT) {
+            if indices.is_empty() {
                 continue;
             }
-            disk_read_count += usize::from(!is_cached);
-            let Some(results) = self.chain.load_results(&self.recent, height, self.access)? else {
-                continue;
-            };
+            let results = self.load_results(height, read_counts)?;
             for index in indices {
-                let finding = find(&results, &self.queries[index].id);
-                if let Some(finding) = finding {
-                    self.findings[index] = finding;
+                match &results {
+                    Ok(results) => {
+                        if let Some(finding) = find(results, &self.queries[index].id) {
+                            self.findings[index] = finding;
+                        }
+                    }
+                    Err(cause) => _ = self.causes[index].get_or_insert(*cause),
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns the results of `height` if `read_counts` allow it, or else why they are missing.
+    fn load_results(
+        &self,
+        height: Height,
+        read_counts: &mut ReadCounts,
+    ) -> ReadResult<Result<Arc<IndexedResults>, UnknownCause>> {
+        let log = &self.chain.store.results;
+        if self.recent.get_results(height).is_none() {
+            self.access.require_disk()?;
+            if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
+                return Ok(Err(self.explain_absence(height)));
+            }
+            let (read_count, cause) = match log.is_damaged(height.0) {
+                true => (&mut read_counts.damaged, UnknownCause::Unavailable),
+                false => (&mut read_counts.intact, UnknownCause::ReadLimit),
+            };
+            if *read_count == MAX_DISK_READ_COUNT {
+                return Ok(Err(cause));
+            }
+            *read_count += 1;
+        }
+        let results = self.chain.load_results(&self.recent, height, self.access)?;
+        Ok(results.ok_or_else(|| self.explain_absence(height)))
+    }
+
+    fn explain_absence(&self, height: Height) -> UnknownCause {
+        match self.chain.is_pruned(&self.chain.store.results, height) {
+            true => UnknownCause::Pruned,
+            false => UnknownCause::Unavailable,
+        }
     }
 }
 

@@ -201,6 +201,7 @@ fn create_json_seeds() -> Vec<Vec<u8>> {
         status: TransactionStatus::Applied,
         receipt_proof: Some(FIXTURE.prove_receipt(0)),
         expiry_proof: Some(expiry_proof),
+        cause: None,
     };
     let transactions = FIXTURE.transactions[..2].iter().map(EncodedTransaction::from).collect();
     let queries = vec![ReceiptQuery { id, expiry: Some(height) }];

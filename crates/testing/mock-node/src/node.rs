@@ -231,7 +231,7 @@ impl Node {
             }
             _ => TransactionStatus::Pending,
         };
-        ReceiptResult { id, status, receipt_proof, expiry_proof }
+        ReceiptResult { id, status, receipt_proof, expiry_proof, cause: None }
     }
 
     fn read_receipts(&self, queries: &[ReceiptQuery]) -> ReceiptsResponse {

@@ -15,7 +15,8 @@ fn check_leaf<T: Serialize>(proof: &LeafProof<T>, root: &dervanta_crypto::merkle
 
 /// Checks every proof against the response's state, and returns the statuses.
 fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
-    for ReceiptResult { id, status, receipt_proof, expiry_proof } in &response.results {
+    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause } in &response.results {
+        assert_eq!(cause.is_some(), *status == Unknown);
         assert_eq!(receipt_proof.is_some(), matches!(status, Applied | Failed));
         assert_eq!(expiry_proof.is_some(), *status == Expired);
         if let Some(ReceiptProof { receipt, history }) = receipt_proof {
@@ -88,7 +89,9 @@ async fn reports_unknown_for_an_included_transaction_whose_receipt_is_lost() {
     let query = [fixture.create_query(&transaction[0])];
     for block_count in [1, 10] {
         node.commit_empty_blocks(block_count);
-        assert_eq!(verify_response(&node.api.get_receipts(&query, 0).await), [Unknown]);
+        let response = node.api.get_receipts(&query, 0).await;
+        assert_eq!(verify_response(&response), [Unknown]);
+        assert_eq!(response.results[0].cause, Some(UnknownCause::Unavailable));
         assert_eq!(node.api.submit_transactions(&transaction).await, Ok(vec![Unknown]));
     }
     assert!(node.submitted_ids.lock().is_empty());
@@ -149,4 +152,44 @@ async fn keeps_proving_final_outcomes_while_the_newest_block_has_no_certificate(
     node.stop_node().await;
     let node = fixture.start_node().await;
     assert_eq!(verify_response(&node.api.get_receipts(&queries, 0).await), [Applied, Expired]);
+}
+
+#[tokio::test]
+async fn resolves_old_receipts_with_distinct_distant_expiries_in_two_requests() {
+    let mut fixture = Fixture::new();
+    fixture.options.snapshot_interval = 0;
+    let mut node = fixture.start_node().await;
+    let mut queries = Vec::from_iter((0..70).map(|index| {
+        let transaction = fixture.sign_transfer(0, 151 + index, 1);
+        let query = fixture.create_query(&transaction);
+        node.commit_transactions(&[transaction]);
+        query
+    }));
+    node.commit_empty_blocks(280);
+
+    let response = node.api.get_receipts(&queries, 0).await;
+    assert_eq!(verify_response(&response)[6..], [Applied; 64]);
+    let causes = Vec::from_iter(response.results.iter().filter_map(|result| result.cause));
+    assert_eq!(causes, [UnknownCause::ReadLimit; 6]);
+    queries.truncate(6);
+    assert_eq!(verify_response(&node.api.get_receipts(&queries, 0).await), [Applied; 6]);
+}
+
+#[tokio::test]
+async fn states_the_cause_of_each_unknown_outcome() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    let mut node = fixture.start_node().await;
+    // The expiries are pruned, retained and in the future.
+    let included = [5, 135, 200].map(|expiry| fixture.sign_transfer(0, expiry, 1));
+    node.commit_transactions(&included);
+    node.commit_empty_blocks(139);
+    let mut queries = Vec::from_iter(included.iter().map(|entry| fixture.create_query(entry)));
+    let absent_query = fixture.create_query(&fixture.sign_transfer(0, 150, 2));
+    queries.extend([absent_query, ReceiptQuery { expiry: None, ..absent_query }]);
+
+    let response = node.api.get_receipts(&queries, 0).await;
+    let causes = Vec::from_iter(response.results.iter().filter_map(|result| result.cause));
+    use UnknownCause::{NoExpiry, NotIncluded, Pruned};
+    assert_eq!(causes, [Pruned, Pruned, Pruned, NotIncluded, NoExpiry]);
 }
