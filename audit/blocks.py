@@ -5,11 +5,8 @@ from collections import deque
 from dataclasses import dataclass
 from io import BytesIO
 
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
-
 from audit.crypto import ProofError, hash_parts
-from audit.encoding import HEADER, Json, encode_integer, encode_text
+from audit.encoding import HEADER, Json, encode_integer
 
 
 @dataclass(frozen=True)
@@ -17,18 +14,6 @@ class Batch:
     id: bytes
     entries: bytes
     check_height: int
-    signature: bytes | None  # None in the proposer's own batch.
-
-    def is_signed_by(self, chain_id: bytes, identity_key: str) -> bool:
-        if self.signature is None:
-            return False
-        domain = "dervanta/lane-batch"
-        message = encode_text(domain) + hash_parts(domain, chain_id, self.id)
-        try:
-            VerifyKey(bytes.fromhex(identity_key)).verify(message, self.signature)
-        except BadSignatureError:
-            return False
-        return True
 
 
 def read_integer(stream: BytesIO) -> int:
@@ -71,9 +56,9 @@ def read_segment(stream: BytesIO, segment: Json) -> list[Batch]:
             position + previous_id + encode_integer(check_height),
             entries_hash + encode_integer(size_bytes),
         )
-        signature = stream.read(64)
+        stream.read(64)  # No block ID covers the signature.
         entries = read_entries(stream, size_bytes, entries_hash)
-        batches.append(Batch(batch_id, entries, check_height, signature))
+        batches.append(Batch(batch_id, entries, check_height))
     if batches[-1].id.hex() != segment["tip_id"]:
         raise ProofError(f"segment {segment} ends with batch {batches[-1].id.hex()}")
     return batches
@@ -88,7 +73,7 @@ def parse_body(header: Json, body: bytes) -> list[Batch]:
     for reference in header["batches"]:
         batch_id = bytes.fromhex(reference["id"])
         entries = read_entries(stream, reference["size_bytes"], batch_id)
-        proposer_batches.append(Batch(batch_id, entries, header["height"] - 1, None))
+        proposer_batches.append(Batch(batch_id, entries, header["height"] - 1))
     batch_count = sum(segment["batch_count"] for segment in header["lanes"])
     read_expected(stream, encode_integer(batch_count), "count of lane batches")
     segments = deque(read_segment(stream, segment) for segment in header["lanes"])

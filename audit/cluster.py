@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import signal
 import socket
@@ -163,6 +164,14 @@ class Cluster:
             if node not in self._children:
                 self.start_node(node)
 
+    def read_term_producers(self) -> dict[str, int]:
+        """Returns the producer of each lane term whose start a node has logged."""
+        matches = re.findall(rb'"term_started" term=(\S+) producer=(\d+)', self._read_logs())
+        return {term.decode(): int(producer) for term, producer in matches}
+
     def count_log_messages(self, message: str) -> int:
+        return self._read_logs().count(message.encode())
+
+    def _read_logs(self) -> bytes:
         log_paths = (self._get_directory(node) / "node.log" for node in self.all_nodes)
-        return sum(path.read_bytes().count(message.encode()) for path in log_paths)
+        return b"".join(path.read_bytes() for path in log_paths)

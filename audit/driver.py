@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
-from audit.blocks import parse_body
 from audit.cluster import ARCHIVE_NODES
 from audit.readers import MAX_PAGE_SIZE, read_statement
 from audit.record import DiskState, Outage, Wait, get_time_ms
@@ -103,17 +102,12 @@ class Driver:
             self.record.outages.append(Outage(start_ms, get_time_ms(), components))
 
     async def find_producers(self) -> set[int]:
-        """Returns the validators that signed a lane batch of the newest block."""
-        chain_id = bytes.fromhex(self.record.chain_id)
-        validators = await fetch_from_archive(self.client, "validators?allow_stale=true")
-        block = await fetch_from_archive(self.client, f"blocks/{validators['height']}")
-        body = await fetch_from_archive(self.client, f"blocks/{validators['height']}/body")
-        batches = parse_body(block["header"], bytes.fromhex(body))
-        return {
-            entry["validator"]
-            for entry in validators["entries"]
-            if any(batch.is_signed_by(chain_id, entry["identity_key"]) for batch in batches)
-        }
+        """Returns the producers of the lane batches of the newest block."""
+        status = await fetch_from_archive(self.client, "status")
+        block = await fetch_from_archive(self.client, f"blocks/{status['height']}")
+        terms = ["{lane}@{start_height}".format(**lane["term"]) for lane in block["header"]["lanes"]]
+        producers = self.cluster.read_term_producers()
+        return {producers[term] for term in terms if term in producers}
 
     async def wait_for_producers(self, candidates: list[int]) -> set[int]:
         """Returns the producers among `candidates`; none if only others were sampled."""

@@ -14,4 +14,4 @@ mod served_block;
 pub use fetcher::{BlockFetcher, FinalityVerdict, MAX_HEIGHT_COUNT, OutlineVerifier};
 pub use message::{BlockOutline, BlockPiece, BlockRequest};
 pub use scheduler::{Scheduler, SchedulerConfig, SourcePeer};
-pub use served_block::{ServedBlock, answer_from_block};
+pub use served_block::{ServedBlock, answer_from_block, erase_lane_signatures};

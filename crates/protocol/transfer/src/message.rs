@@ -58,7 +58,8 @@ pub struct BlockOutline {
     pub header: Arc<Header>,
     /// A commit certificate for it.
     pub certificate: Certificate,
-    /// The hash chains that end in [`Header::lanes`]. No block ID covers the signatures.
+    /// The hash chains that end in [`Header::lanes`]. No block ID covers the signatures; see
+    /// [`erase_lane_signatures`](crate::erase_lane_signatures).
     pub lane_headers: Vec<(LaneBatchHeader, Ed25519Signature)>,
 }
 

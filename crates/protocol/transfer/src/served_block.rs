@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use dervanta_crypto::Ed25519Signature;
 use dervanta_types::encoding::{Versioned, decode_versioned, encode};
 use dervanta_types::{FinalBlock, Header};
 use serde::de::DeserializeOwned;
@@ -18,6 +19,8 @@ pub struct ServedBlock {
     outline: BlockOutline,
     payloads: Vec<Bytes>,
     parts: Vec<Range<usize>>,
+    /// For each lane batch, the number of bytes of the encoding that follow its signature.
+    signature_distances: Vec<usize>,
 }
 
 impl ServedBlock {
@@ -60,15 +63,37 @@ impl ServedBlock {
         for _ in 0..take_value::<usize>(bytes)? {
             payloads.push(take_payload(bytes)?);
         }
+        let mut signature_distances = Vec::new();
         for _ in 0..take_value::<usize>(bytes)? {
             lane_headers.push(take_value(bytes)?);
+            signature_distances.push(bytes.len());
             payloads.push(take_payload(bytes)?);
         }
         let outline =
             BlockOutline { header: header.into(), certificate: take_value(bytes)?, lane_headers };
         let parts = split_into_parts(&outline.list_references());
-        bytes.is_empty().then_some(Self { outline, payloads, parts })
+        bytes.is_empty().then_some(Self { outline, payloads, parts, signature_distances })
     }
+}
+
+/// Replaces the signature of each lane batch in the versioned encoding of a [`FinalBlock`] with zeros.
+///
+/// No block ID covers those signatures, and a node cannot verify them once their producers have
+/// left its state, so a peer could put any bytes there.
+pub fn erase_lane_signatures(record: Vec<u8>) -> Vec<u8> {
+    // Format 1 has no lanes.
+    if record.first() != Some(&FinalBlock::FORMAT_VERSION) {
+        return record;
+    }
+    let record = Bytes::from(record);
+    let distances =
+        ServedBlock::split_encoding(record.slice(1..)).map(|block| block.signature_distances);
+    let mut record = Vec::from(record);
+    for distance in distances.unwrap_or_default() {
+        let end = record.len() - distance;
+        record[end - size_of::<Ed25519Signature>()..end].fill(0);
+    }
+    record
 }
 
 /// Answers `request` for a host that holds its blocks decoded. It encodes all of `block`.

@@ -12,6 +12,7 @@ use dervanta_storage::{
     DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, write_file_atomically,
 };
 use dervanta_sync::ResultsDigest;
+use dervanta_transfer::erase_lane_signatures;
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
@@ -116,9 +117,16 @@ impl Store {
         self.results_digests.is_some()
     }
 
+    /// Stores `block` at its height, without the signatures of its lane batches.
+    pub fn write_block(&self, block: &FinalBlock) -> Result<(), ChainError> {
+        let record = erase_lane_signatures(encode_versioned(block));
+        Ok(self.blocks.write(block.get_height().0, &record)?)
+    }
+
     /// Returns the checksummed record of a block, and remembers `height` if it is damaged.
     pub fn read_block_bytes(&self, height: Height) -> Option<Vec<u8>> {
-        read_log_record(&self.blocks, "a block", height)
+        // Earlier releases stored the signatures that peers had sent.
+        read_log_record(&self.blocks, "a block", height).map(erase_lane_signatures)
     }
 
     pub fn read_block(&self, height: Height) -> Option<FinalBlock> {

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
-use dervanta_types::encoding::encode_versioned;
 use dervanta_types::{Block, FinalBlock, Height};
 
 use super::execution_thread::{Execution, ExecutionThread};
@@ -70,7 +69,7 @@ impl ChainWriter {
             _ => self.start_execution(block.block.clone())?,
         };
         // Nobody sees the result before the block is durable, so the two steps overlap.
-        chain.store.blocks.write(header.height.0, &encode_versioned(block))?;
+        chain.store.write_block(block)?;
         chain.store.blocks.sync()?;
         let (mut state, applied_block) = execution.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
@@ -136,7 +135,7 @@ impl ChainWriter {
             let certificate = &mut Arc::make_mut(&mut state).replicated.tip.certificate;
             certificate.get_or_insert_with(|| block.certificate.clone());
         }
-        chain.store.blocks.write(height.0, &encode_versioned(block))?;
+        chain.store.write_block(block)?;
         tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use dervanta_chain::ChainError;
-use dervanta_crypto::Hash;
+use dervanta_crypto::{Ed25519Signature, Hash};
 use dervanta_state::State;
 use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::api::ErrorCode::*;
@@ -300,6 +300,46 @@ async fn does_not_store_a_block_that_does_not_extend_the_state() {
     }
     node.apply_block(&valid_block);
     assert_eq!(node.chain.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
+}
+
+#[tokio::test]
+async fn neither_stores_nor_serves_the_signatures_of_lane_batches() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let empty_block = node.build_block(&[], get_unix_time_ms());
+    let [false_block, expected_block] = [7, 0].map(|signature_byte| {
+        let create_batch = |lane: u8| {
+            let transaction = fixture.sign_transfer(0, 5, lane.into());
+            let payload = Batch::from_entries(&[Entry::Account(transaction)]);
+            let header = LaneBatchHeader {
+                term: TermId { lane, start_height: Height(1) },
+                sequence: 0,
+                previous_id: LaneBatchId::ZERO,
+                check_height: Height(0),
+                payload: payload.compute_reference(),
+            };
+            let signature = Ed25519Signature([signature_byte; 64]);
+            Arc::new(LaneBatch { header, signature, payload })
+        };
+        let mut block = empty_block.clone();
+        block.block.lane_batches = vec![create_batch(0), create_batch(1)];
+        let segments = block.block.lane_batches.chunks(1).flat_map(LaneSegment::from_batches);
+        Arc::make_mut(&mut block.block.header).lanes = segments.collect();
+        block
+    });
+    node.apply_block(&false_block);
+    node.stop_node().await;
+    let (log, expected_record) = (
+        HeightLog::open(fixture.get_data_path("blocks")).unwrap(),
+        encode_versioned(&expected_block),
+    );
+    assert_eq!(log.read(1).unwrap().unwrap(), expected_record);
+
+    // An earlier release has stored what a faulty peer sent.
+    log.repair(1, &encode_versioned(&false_block)).unwrap();
+    let node = fixture.start_node().await;
+    let response = node.api.build_get("/v1/blocks/1/body").send().await.unwrap();
+    assert_eq!(response.bytes().await.unwrap(), expected_record);
 }
 
 /// One closing budget covers 1,020 of these draws.
