@@ -3,6 +3,7 @@
 //! These are the damaged heights of a log, and on an archive also those below its range.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
 
 use dervanta_storage::{HeightLog, HeightSet};
 use dervanta_types::{FinalBlock, Height};
@@ -44,6 +45,18 @@ impl Chain {
     /// they can be executed once a peer has supplied that one.
     pub fn load_unexecuted_block(&self) -> Option<FinalBlock> {
         self.store.read_block(self.get_height().get_next())
+    }
+
+    /// Records that no peer supplies the block of `height`, so that an archive's index continues above
+    /// it. `None` makes the index wait for the repair of each missing block.
+    pub fn set_unavailable_height(&self, height: Option<Height>) {
+        let height = height.filter(|_| self.is_archive()).unwrap_or_default();
+        self.store.unavailable_height.store(height.0, Ordering::Relaxed);
+    }
+
+    /// Returns the height of [`Self::set_unavailable_height`], or 0.
+    pub(super) fn get_unavailable_height(&self) -> Height {
+        Height(self.store.unavailable_height.load(Ordering::Relaxed))
     }
 
     /// Returns the heights up to the tip that are missing from `log`.

@@ -70,6 +70,7 @@ impl Chain {
     fn list_stored_heights(&self) -> Vec<Height> {
         let heights = iter::once(Height(0)).chain(self.list_snapshot_heights());
         heights
+            .filter(|&height| height >= self.get_unavailable_height())
             .filter(|&height| {
                 height == self.get_height() || is_connected(&self.store.blocks, height)
             })
@@ -131,7 +132,8 @@ impl Replay for StateReplay {
         let Self { chain, state } = self;
         let height = state.tip.height.get_next();
         let Some(block) = chain.store.read_block(height).map(|block| block.block) else {
-            let is_retained = height >= chain.get_oldest_height();
+            let is_retained =
+                height >= chain.get_oldest_height() && height > chain.get_unavailable_height();
             return Err(if is_retained {
                 BlockAbsence::AwaitingRepair
             } else {

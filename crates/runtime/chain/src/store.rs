@@ -51,6 +51,8 @@ pub(super) struct Store {
     pub snapshots: SnapshotStore,
     /// The lowest height that a peer has fetched since the last pruning.
     pub lowest_requested_height: AtomicU64,
+    /// The highest missing block that no peer has supplied for a long time, or 0.
+    pub unavailable_height: AtomicU64,
     /// Held while pruning, and by a repair between its range check and its write.
     pub pruning_lock: Mutex<()>,
     marker_path: PathBuf,
@@ -107,6 +109,7 @@ impl Store {
             history: HistoryStore::open(directory, history, is_archive)?,
             snapshots,
             lowest_requested_height: AtomicU64::new(u64::MAX),
+            unavailable_height: AtomicU64::new(0),
             pruning_lock: Mutex::default(),
             marker_path: directory.join(MARKER_FILE_NAME),
             _lock: lock,

@@ -10,6 +10,7 @@ use dervanta_storage::HeightLog;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::*;
 
+use crate::marketplace::{start_index, wait_for_history};
 use crate::support::*;
 use crate::transfer::install_snapshot;
 
@@ -67,6 +68,19 @@ impl Archive {
 
     fn get_segment_path(&self, log_name: &str, first_height: u64) -> PathBuf {
         self.fixture.get_data_path(&format!("{log_name}/{first_height:020}.segment"))
+    }
+
+    /// Replaces the directory with one that has skipped the heights 26 to 80 by a snapshot sync.
+    async fn sync_with_gap(&self) {
+        let peer = self.fixture.start_node().await;
+        let payload = peer.chain.read_snapshot_chunk(Height(80), 0).unwrap();
+        peer.stop_node().await;
+        fs::remove_dir_all(&self.fixture.options.data_directory).unwrap();
+        let mut node = self.fixture.start_node().await;
+        self.blocks[..25].iter().for_each(|block| node.apply_block(block));
+        install_snapshot(&mut node, &payload, &self.blocks[80].block.header);
+        self.blocks[80..].iter().for_each(|block| node.apply_block(block));
+        node.stop_node().await;
     }
 
     /// Supplies blocks as a peer does, until the node lacks nothing.
@@ -226,16 +240,7 @@ async fn starts_from_the_older_snapshot_and_keeps_an_unreadable_one() {
 #[tokio::test]
 async fn archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap() {
     let archive = Archive::create().await;
-    let peer = archive.fixture.start_node().await;
-    let payload = peer.chain.read_snapshot_chunk(Height(80), 0).unwrap();
-    peer.stop_node().await;
-    fs::remove_dir_all(&archive.fixture.options.data_directory).unwrap();
-    let mut node = archive.fixture.start_node().await;
-    archive.blocks[..25].iter().for_each(|block| node.apply_block(block));
-    install_snapshot(&mut node, &payload, &archive.blocks[80].block.header);
-    archive.blocks[80..].iter().for_each(|block| node.apply_block(block));
-    node.stop_node().await;
-
+    archive.sync_with_gap().await;
     let node = archive.fixture.start_node().await;
     node.chain.find_lost_records();
     assert_eq!(node.chain.list_block_gaps(), [26..=80]);
@@ -246,6 +251,17 @@ async fn archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap() {
         assert_eq!(node.api.get_refusal(path).await, (503, Unavailable));
     }
     archive.assert_complete_after_repair(node, "after the backfill").await;
+}
+
+#[tokio::test]
+async fn index_waits_at_a_gap_and_skips_it_once_no_peer_supplies_its_blocks() {
+    let archive = Archive::create().await;
+    archive.sync_with_gap().await;
+    let node = archive.fixture.start_node().await;
+    let (indexer, _) = start_index(&archive.fixture, &node).await;
+    wait_for_history(&indexer, 25).await;
+    node.chain.set_unavailable_height(Some(Height(80)));
+    wait_for_history(&indexer, BLOCK_COUNT).await;
 }
 
 #[tokio::test]

@@ -35,7 +35,7 @@ pub async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
     (indexer, api)
 }
 
-async fn wait_for_history(indexer: &Indexer, height: u64) {
+pub async fn wait_for_history(indexer: &Indexer, height: u64) {
     let index = indexer.get_index();
     let mut advances = index.subscribe_advances();
     indexer.wake_threads();

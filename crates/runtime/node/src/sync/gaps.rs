@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_chain::Chain;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use dervanta_types::Height;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer's copy of a record costs less than a replay, which starts if none arrives for this long.
@@ -34,9 +35,11 @@ pub(super) fn fill_gaps(chain: &Chain) -> anyhow::Result<()> {
         }
         let gaps = chain.list_block_gaps();
         if gaps != previous_gaps {
+            chain.set_unavailable_height(None);
             (previous_gaps, warning_time) = (gaps, Instant::now() + FIRST_WARNING_DELAY);
         } else if let Some(gap) = gaps.last().filter(|_| Instant::now() >= warning_time) {
             warning_time = Instant::now() + WARNING_INTERVAL;
+            chain.set_unavailable_height(Some(Height(*gap.end())));
             tracing::warn!(
                 event = "blocks_unavailable",
                 first_height = gap.start(),

@@ -1,8 +1,8 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use dervanta_storage::{HeightLog, MAX_HEIGHT_RECORD_BYTES, StorageError};
+use dervanta_storage::{HeightLog, HeightSet, MAX_HEIGHT_RECORD_BYTES, StorageError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
@@ -115,6 +115,58 @@ fn matches_a_map_under_random_operations() {
             }
         }
     }
+}
+
+#[test]
+fn takes_records_in_any_order_and_lists_the_lost_ones() {
+    for seed in 0..4 {
+        let (mut rng, directory) = (ChaCha8Rng::seed_from_u64(seed), tempdir().unwrap());
+        let mut log = HeightLog::open(directory.path()).unwrap();
+        let mut heights = BTreeSet::new();
+        for step in 0..120 {
+            let height = rng.random_range(1..200);
+            log.write(height, &generate_bytes(height, 10)).unwrap();
+            heights.insert(height);
+            if step % 10 == 9 {
+                log = HeightLog::open(directory.path()).unwrap();
+                log.find_lost_records();
+            }
+            let range = log.get_range().unwrap();
+            assert!(
+                heights.iter().all(|height| range.contains(height)),
+                "seed {seed}, step {step}"
+            );
+            let lost_heights = Vec::from_iter(range.filter(|height| !heights.contains(height)));
+            let damaged_heights = Vec::from_iter(log.get_damaged_heights().into_iter().flatten());
+            assert_eq!(damaged_heights, lost_heights, "seed {seed}, step {step}");
+            assert_eq!(find_corrupt_heights(&log, 10), lost_heights, "seed {seed}, step {step}");
+        }
+    }
+}
+
+#[test]
+fn descending_writes_fill_whole_segments() {
+    let directory = tempdir().unwrap();
+    let log = HeightLog::open(directory.path()).unwrap();
+    (1..=97).rev().for_each(|height| log.write(height, &generate_bytes(height, 10)).unwrap());
+    assert_heights(&log, 1..=97, 10);
+    assert_eq!(list_files(directory.path()).len(), 4);
+}
+
+/// A process maps nothing at its lowest addresses, so each read of this segment fails with EIO.
+#[cfg(target_os = "linux")]
+#[test]
+fn repair_keeps_a_segment_that_it_cannot_read() {
+    let directory = tempdir().unwrap();
+    let log = HeightLog::open(directory.path()).unwrap();
+    append_heights(&log, 1..=40, 10);
+    let path = list_files(directory.path()).remove(0);
+    std::fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    assert!(log.read(32).unwrap_err().is_unreadable() && log.is_damaged(32));
+    log.repair(32, &generate_bytes(32, 10)).unwrap();
+    assert!(path.with_added_extension("0.unreadable").is_symlink());
+    assert_eq!(log.get_damaged_heights(), HeightSet::from_iter([1..=31]));
 }
 
 /// A concurrent removal or rewrite must never appear to a reader as corruption.
