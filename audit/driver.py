@@ -105,7 +105,9 @@ class Driver:
         """Returns the producers of the lane batches of the newest block."""
         status = await fetch_from_archive(self.client, "status")
         block = await fetch_from_archive(self.client, f"blocks/{status['height']}")
-        terms = ["{lane}@{start_height}".format(**lane["term"]) for lane in block["header"]["lanes"]]
+        terms = [
+            "{lane}@{start_height}".format(**lane["term"]) for lane in block["header"]["lanes"]
+        ]
         producers = self.cluster.read_term_producers()
         return {producers[term] for term in terms if term in producers}
 
