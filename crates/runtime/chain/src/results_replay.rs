@@ -47,10 +47,14 @@ impl Chain {
     }
 
     /// Returns the heights of the snapshots from which missing records can be recomputed, once
-    /// their blocks have arrived.
+    /// their blocks have arrived, and from which the index continues if those never arrive.
     pub(super) fn list_replay_bases(&self) -> Vec<Height> {
-        let gaps = self.get_incomplete_heights().into_iter();
-        gaps.filter_map(|gap| self.find_base_height(*gap.start(), &[])).collect()
+        let snapshot_heights = self.list_snapshot_heights();
+        let find_bases = |gap: RangeInclusive<u64>| {
+            let upper_height = snapshot_heights.iter().find(|height| height.0 >= *gap.end());
+            [self.find_base_height(*gap.start(), &[]), upper_height.copied()]
+        };
+        self.get_incomplete_heights().into_iter().flat_map(find_bases).flatten().collect()
     }
 
     /// Executes blocks while that leads to missing records. Returns the cause of a failure to.

@@ -257,11 +257,14 @@ async fn archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap() {
 async fn index_waits_at_a_gap_and_skips_it_once_no_peer_supplies_its_blocks() {
     let archive = Archive::create().await;
     archive.sync_with_gap().await;
-    let node = archive.fixture.start_node().await;
+    let mut node = archive.fixture.start_node().await;
+    node.chain.find_lost_records();
+    node.commit_empty_blocks(35);
+    assert_eq!(node.chain.list_snapshot_heights(), [20, 80, 120, 140].map(Height));
     let (indexer, _) = start_index(&archive.fixture, &node).await;
     wait_for_history(&indexer, 25).await;
     node.chain.set_unavailable_height(Some(Height(80)));
-    wait_for_history(&indexer, BLOCK_COUNT).await;
+    wait_for_history(&indexer, 140).await;
 }
 
 #[tokio::test]
