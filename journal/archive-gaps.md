@@ -1,0 +1,42 @@
+# Gaps in place of deletion
+
+## Problem
+
+A model testing storage truncated an archive's last results segment. The next start deleted every older segment, back to
+genesis, and logged nothing. Losing two history segments did the same to the history. With one flipped bit in a block above
+the newest snapshot, the start deleted all later blocks, although no other node had them.
+
+A model reviewing the causes found the common one: each log held one contiguous range that ended at the tip, and recovery
+restored that by deletion. It listed further triggers: two damaged snapshots cleared all blocks, lost block segments removed the
+intact snapshots above them, and a failed read of results truncated all later ones.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Choose an older base that all logs reach | Fails when no such snapshot is left, and moves the tip back. |
+| Rename the records aside | Keeps the bytes, but serves none of them. |
+| Record the missing heights as lost | Chosen. The format already had lost records, so no stored format changes. |
+
+## What was built
+
+- `HeightLog::write` takes a record at any height. The heights between become lost records.
+- Each log keeps its damaged heights as ranges. That replaced three capped sets in the chain.
+- Recovery starts from the newest intact snapshot, stops at a damaged block, and keeps what lies above. No read passes the tip.
+  Once a peer supplies that block, the executor continues from the disk.
+- Stored results are replaced one at a time, and only by recomputed ones.
+
+A repair descends, so `repair` created one file for each height of a lost range. A new segment now starts at an aligned height, with
+lost records below the first write. The price is that each repair rewrites its segment, on average half of it.
+
+## Evidence
+
+`keeps_every_intact_record_and_restores_the_others_under_seeded_faults` flips, truncates, removes or makes unreadable each file
+of an archive, with two further random faults and a failing write. It requires every intact record after the restart, and the
+original bytes of all records after the repair. It does not make a log's last segment unreadable, which stops the start.
+`keeps_older_records_if_a_log_ends_below_the_newest_snapshot` and
+`keeps_the_blocks_above_a_damaged_one_and_serves_none_before_it_is_executed` are the reported cases. All three failed with
+the deletion put back. The tester's three scripts no longer show the bugs on real processes.
+
+Three tests asserted the old choice of a base, and now assert the new one: a snapshot above a shortened log is kept, a crash during an
+installation recovers the snapshot as soon as that is durable, and a node that lost its log has it from height 20 only if it prunes.
