@@ -155,6 +155,9 @@ fn assert_error(result: Result<Value, String>, expected_text: &str) {
 /// Restarts the genesis node `index` as one that prunes, since an archive lets peers sync by blocks.
 fn restart_without_archive(network: &mut TestNetwork, index: usize) {
     network.devnet.kill_node(index);
+    // This file keeps the directory an archive, and a wiped directory lacks it.
+    let data_directory = &network.devnet.get_manifest().nodes[index].data_directory;
+    _ = fs::remove_file(data_directory.join("results-digests"));
     network
         .devnet
         .edit_node_command(index, |command| command.retain(|argument| argument != "--archive"));
