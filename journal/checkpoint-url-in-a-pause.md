@@ -22,4 +22,4 @@ The first URL to answer may be a lagging node, so a reader can start from an old
 
 ## Evidence
 
-`serves_an_unexpired_checkpoint_without_being_synced`, and every devnet test that uses a checkpoint URL.
+`serves_an_unexpired_checkpoint_without_being_synced`, and every devnet test that uses a checkpoint URL. The consensus tester's script ran once, and the chain resumed.

@@ -32,3 +32,6 @@ To consensus this is a partition, which it already tolerates, so no voting rule 
 ## Evidence
 
 `validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation` and `extends_an_expired_tip_only_if_its_url_has_stopped_there_too`.
+
+The tester's script failed in its set-up, because its forgers ran the fixed program and refused their own expired tips. In a copy whose forgers run the previous release, the victim stayed at its old height,
+neither synced nor voting. The stored devnets of versions 1 and 2 produced new blocks by their URLs with the nodes' clocks 30 days ahead.

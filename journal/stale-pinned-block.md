@@ -15,3 +15,4 @@ Ignoring every pin below the tip would have ended the hang too. But a pin is als
 ## Evidence
 
 `remembers_a_verified_checkpoint_and_pinned_block_after_their_height_is_gone` and `remembers_a_checkpoint_and_a_pinned_block_that_a_snapshot_skips`.
+In the storage tester's script the node now catches up.

@@ -34,3 +34,5 @@ One write of 4 KiB and one `fdatasync` for each height, on the replica's thread,
 `proves_the_tip_and_a_snapshot_after_a_restart_at_a_snapshot_height`, `keeps_and_offers_a_provable_snapshot_while_no_state_is_certified`,
 `falls_back_on_the_previous_certificate_if_the_newest_is_damaged` and `serves_a_certificate_that_arrived_many_blocks_early`.
 The testers' scripts for the pause at a snapshot's height (two), the receipts after a restart (two) and the old archive ran once each on real processes, and showed no bug.
+
+`resumes_after_every_pause_once_a_needed_validator_has_synced` is a seeded schedule of four such pauses on pruning nodes. It kills a node when it sees the chosen height, so under load a pause can begin a block later.

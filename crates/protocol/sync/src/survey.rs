@@ -43,6 +43,7 @@ pub(crate) struct Survey {
     sample_size: usize,
     pub start_time: Duration,
     pinned_block: Option<PinnedBlock>,
+    has_reported_offer: bool,
 }
 
 impl Survey {
@@ -69,6 +70,7 @@ impl Survey {
             respondents: BTreeSet::new(),
             start_time: env.now,
             pinned_block,
+            has_reported_offer: false,
         }
     }
 
@@ -107,7 +109,7 @@ impl Survey {
         for offer in snapshots {
             match self.verify_anchor(verifier, &offer) {
                 FinalityVerdict::Proven => proven_offers.push(offer),
-                FinalityVerdict::Unverifiable => {}
+                FinalityVerdict::Unverifiable => self.report_unverifiable_offer(peer, &offer),
                 FinalityVerdict::Invalid => {
                     return env.ban_peer(peer, BanCause::InvalidSnapshotAnchor(offer.height));
                 }
@@ -156,6 +158,19 @@ impl Survey {
             let rank = (needs_long_lease.then_some(height.0.trailing_zeros()), height);
             (self.is_corroborated(candidate).then_some(rank), candidate.supporters.len(), height)
         })
+    }
+
+    /// Logs the first such offer of the survey.
+    fn report_unverifiable_offer(&mut self, peer: ValidatorId, offer: &Offer) {
+        if !std::mem::replace(&mut self.has_reported_offer, true) {
+            tracing::info!(
+                event = "snapshot_unverifiable",
+                peer = peer.0,
+                height = offer.height.0,
+                has_anchor_proof = offer.anchor_proof.is_some(),
+                "ignoring a snapshot whose anchor does not follow from the node's root of trust"
+            );
+        }
     }
 
     /// The pinned block needs no certificate, and neither does a repeated anchor.
