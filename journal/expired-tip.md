@@ -31,7 +31,8 @@ To consensus this is a partition, which it already tolerates, so no voting rule 
 
 ## Evidence
 
-`validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation` and `extends_an_expired_tip_only_if_its_url_has_stopped_there_too`.
+`validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation` and `extends_an_expired_tip_only_if_its_url_has_stopped_there_too`, and on real processes
+`validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url`.
 
 The tester's script failed in its set-up, because its forgers ran the fixed program and refused their own expired tips. In a copy whose forgers run the previous release, the victim stayed at its old height,
 neither synced nor voting. The stored devnets of versions 1 and 2 produced new blocks by their URLs with the nodes' clocks 30 days ahead.

@@ -1,6 +1,4 @@
-//! A seeded schedule of pauses that only a validator which needs a snapshot can end.
-//!
-//! `DERVANTA_PAUSE_SEED` and `DERVANTA_PAUSE_COUNT` select another or a longer schedule.
+//! Pauses that only a validator which needs a snapshot can end, or that outlast the evidence period.
 
 use std::env;
 use std::time::Duration;
@@ -66,6 +64,7 @@ async fn wait_for_trigger(
     wait_for_height(cluster, index, Height(height)).await;
 }
 
+/// `DERVANTA_PAUSE_SEED` and `DERVANTA_PAUSE_COUNT` select another or a longer schedule.
 #[tokio::test]
 async fn resumes_after_every_pause_once_a_needed_validator_has_synced() {
     let seed = read_variable("DERVANTA_PAUSE_SEED", 1);
@@ -119,4 +118,37 @@ async fn resumes_after_every_pause_once_a_needed_validator_has_synced() {
         cluster.devnet.wait_until_ready(indices, WAIT_TIMEOUT).await.unwrap();
         cluster.check_state_root(lagging).await;
     }
+}
+
+#[tokio::test]
+async fn validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url() {
+    let flags = ChainFlags {
+        accounts: Some(8),
+        round_interval: Some(Duration::from_millis(400)),
+        epoch_length: Some(EPOCH_LENGTH),
+        evidence_period: Some(50),
+        ..ChainFlags::default()
+    };
+    let mut cluster = Cluster::start_with(true, flags).await;
+    let command = cluster.devnet.get_manifest().nodes[3].command.clone();
+    cluster.devnet.kill_nodes();
+    cluster.devnet.edit_node_command(3, |command| {
+        command.retain(|argument| {
+            argument != "--checkpoint-url" && !argument.ends_with("/checkpoint")
+        });
+    });
+    cluster.devnet.restart_node(3).unwrap();
+    let has_expired = async || cluster.count_log_events(3, "checkpoint_required") > 0;
+    wait_until("the expiry of the tip", has_expired).await;
+    let expired_height = cluster.get_status(3).await.height;
+
+    // The URLs of the others report the pause. For node 3 they could be validators without a bond.
+    (0..3).for_each(|index| cluster.devnet.restart_node(index).unwrap());
+    wait_for_height(&cluster, 0, Height(expired_height.0 + 10)).await;
+    let status = cluster.get_status(3).await;
+    assert_eq!((status.height, status.synced, status.voting), (expired_height, false, false));
+
+    cluster.devnet.kill_node(3);
+    cluster.devnet.edit_node_command(3, |edited_command| *edited_command = command);
+    cluster.restart_and_check(3).await;
 }
