@@ -95,6 +95,8 @@ async function buyTickets(
   total: bigint,
   cosigners: Wallet[],
 ): Promise<void> {
+  // Once the client knows the close time, a late purchase expires within a few blocks.
+  await client.getDraw(draw);
   const jobs = buyers.map(({ name, wallet }) => ({
     key: `ticket/${draw}/${name}`,
     signTransaction: () =>

@@ -87,11 +87,15 @@ export class Outbox {
     return JSON.parse(text) as Receipt;
   }
 
-  /** Only a new transaction is checked. A stored one may fail the check because it has executed. */
+  /**
+   * Only a replacement is checked, so that a job that nodes refuse is not signed again for ever. A
+   * stored transaction may fail the check because it has executed.
+   */
   async #loadOrSignTransaction({ key, signTransaction }: Job): Promise<Transaction | JobError> {
     const text = this.store.getValue(`transaction/${key}`);
     if (text) return parseTransaction(this.client.chainId, text);
     const transaction = await signTransaction();
+    if (text === undefined) return transaction;
     const failure = await this.client.predictFailure(transaction);
     return failure ? new JobError(key, failure.code, failure.message) : transaction;
   }
