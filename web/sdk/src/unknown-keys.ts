@@ -4,7 +4,7 @@
  */
 
 import { FormatError } from './errors.js';
-import { checkObject, convertField } from './schema/codec.js';
+import { checkObject, convertField, type Parser } from './schema/codec.js';
 
 /** Fails if the object `value` has a key outside `knownKeys`. */
 export function checkKeys(value: unknown, knownKeys: readonly string[]): void {
@@ -30,4 +30,31 @@ export function checkEncodedKeys(value: unknown, decodedValue: unknown): void {
   for (const [key, field] of Object.entries(decodedValue)) {
     convertField(key, () => checkEncodedKeys((value as Record<string, unknown>)[key], field));
   }
+}
+
+/** Returns a parser that also fails if the JSON has a key, at any depth, that `parser` does not read. */
+export function rejectUnreadKeys<T>(parser: Parser<T>): Parser<T> {
+  return {
+    parse(json) {
+      const unreadPaths = new Map<string, string[]>();
+      const trackReads = (value: unknown, path: string[]): unknown => {
+        if (typeof value !== 'object' || value === null) return value;
+        if (Array.isArray(value))
+          return value.map((element, index) => trackReads(element, [...path, String(index)]));
+        const copy = {};
+        for (const [key, field] of Object.entries(value)) {
+          const fieldPath = [...path, key];
+          const name = JSON.stringify(fieldPath);
+          unreadPaths.set(name, fieldPath);
+          const trackedField = trackReads(field, fieldPath);
+          const get = () => (unreadPaths.delete(name), trackedField);
+          Object.defineProperty(copy, key, { get, enumerable: true });
+        }
+        return copy;
+      };
+      const result = parser.parse(trackReads(json, []));
+      for (const path of unreadPaths.values()) throw new FormatError('unknown key', path);
+      return result;
+    },
+  };
 }

@@ -78,6 +78,12 @@ test('a first send predicts each refusal, and sends nothing', async () => {
   expect(listSubmissions()).toEqual([]);
 });
 
+test('a plain operation is sent although no node serves its precheck', async () => {
+  const endpoints = [await startProxy(nodeUrl, /accounts/, answerWithError(503, 'not_synced'))];
+  const other = await connectClient({ endpoints });
+  expect((await other.executeOperation(seller, TRANSFER)).status).toBe('applied');
+});
+
 test('predictFailure verifies the signatures that are present', async () => {
   const unsigned = await client.prepareOperation(seller.account, TRANSFER);
   const predictFailure = async (signer: Signer) =>

@@ -5,6 +5,7 @@ import {
   decodeTransaction,
   encodeTransaction,
   type Operation,
+  parseEvidence,
   verifyDrawProof,
   verifyPlayerProof,
 } from '../src/index.js';
@@ -83,4 +84,13 @@ test.each<object>([
   const transaction = await client.signOperation(buyer, operation as Operation);
   const { body } = decodeTransaction(encodeTransaction(transaction));
   expect((await client.signOperation(buyer, body.operation)).body.operation).toEqual(operation);
+});
+
+test('rejects an unknown key in a file of evidence', () => {
+  const message = ['01'.repeat(32), '00'.repeat(64)];
+  const evidence = { offender: 0, height: 1, view: 0, conflict: { proposals: [message, message] } };
+  expect(parseEvidence(JSON.stringify(evidence))).toMatchObject({ offender: 0, height: 1n });
+  expect(() => parseEvidence(JSON.stringify({ ...evidence, memo: '' }))).toThrow(
+    'memo: unknown key',
+  );
 });

@@ -1,5 +1,6 @@
 /** Builds, signs, checks and sends new transactions. */
 
+import { ClientError } from '../errors.js';
 import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Semaphore } from '../semaphore.js';
@@ -168,10 +169,16 @@ export class Sender {
     };
     const { ledger } = await this.reader.getRecentContext(options);
     const scope = { checkKey, isSimulated: options.precheck ?? needsSimulation(body, ledger) };
-    if (!(await this.#runPrecheck(body, scope, options))) return undefined;
+    const findFailure = () =>
+      this.#runPrecheck(body, scope, options).catch((error: unknown) => {
+        // Nodes that serve no read at the moment may still admit a plain operation.
+        if (scope.isSimulated || !(error instanceof ClientError)) throw error;
+        return undefined;
+      });
+    if (!(await findFailure())) return undefined;
     // Until then, a node may lack a block that the caller knows of through another client.
     await waitUntil(performance.now() + this.#pacing.spreadDelayMs, options.signal);
-    return this.#runPrecheck(body, scope, options);
+    return findFailure();
   }
 
   async #runPrecheck(body: TransactionBody, scope: PrecheckScope, options: CallOptions) {
