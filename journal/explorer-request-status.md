@@ -1,0 +1,9 @@
+# `/sign` invited a second payment
+
+A model that tested the explorer opened the link of an executed swap while no node had its receipt, and read "The request has expired". It also signed two equal sponsored payments without the warning that the forms give.
+
+The page took a missing receipt for a proof. It now says "expired" only after `Client.verifyExpiry`, and otherwise that the outcome is unknown. Before the expiry nothing can prove that a request has not executed, so "cannot execute now" says that it may have.
+
+The page never asked the outbox for a repeat. It does now, and the outbox compares single operations of the visitor instead of whole transactions, because the other party could add a step to hide the repeat. As before, the outbox forgets a resolved transaction when the next one is added.
+
+`an executed request is not called expired while no node proves its outcome` and `a request that repeats a payment warns first` in `web/explorer/test/requests.test.ts` fail on the released explorer. The first simulates pruned nodes in the browser.
