@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use dervanta_types::api::ApiError;
+use dervanta_types::api::{ApiError, BlockResponse};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::sync::watch;
@@ -110,6 +110,9 @@ pub trait IndexBackend: Send + Sync + 'static {
 
     /// Reads a page of bounded size from the disk.
     fn read_account_events(&self, request: &AccountEventRequest) -> IndexResult<AccountEventPage>;
+
+    /// Reads the description of the block at `height` from the disk, if the history holds it.
+    fn find_block(&self, height: Height) -> IndexResult<Option<BlockResponse>>;
 
     /// Reads the transactions of the block at `height` from the disk, in execution order.
     fn read_block_transactions(

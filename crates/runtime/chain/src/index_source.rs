@@ -1,6 +1,7 @@
 //! The chain as the source of the marketplace index.
 
 use std::iter;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -10,7 +11,7 @@ use dervanta_state::{State, Tip};
 use dervanta_types::{ChainId, DrawRecord, Height, SettledDraw, TransactionId};
 
 use super::recovery::{is_connected, load_snapshot};
-use super::{Chain, ChainError};
+use super::{Chain, ChainError, ChainState};
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
@@ -37,6 +38,13 @@ impl ChainSource for Chain {
         self.list_replay_heights(height).first().copied()
     }
 
+    fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
+        self.store.blocks.find_lost_records();
+        !self
+            .get_missing_heights(&self.store.blocks)
+            .overlaps(&(heights.start().0..=heights.end().0))
+    }
+
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
         let tip = Some(self.read_state()).filter(|state| state.tip.height <= height);
         let state = tip
@@ -47,6 +55,10 @@ impl ChainSource for Chain {
 
     fn retain_blocks_after(&self, height: Height) {
         self.indexed_height.store(height.0, Ordering::Relaxed);
+    }
+
+    fn retain_proofs_from(&self, height: Height) {
+        self.store.min_provable_height.store(height.0, Ordering::Relaxed);
     }
 }
 
@@ -144,6 +156,7 @@ impl Replay for StateReplay {
             tracing::warn!(%error, "cannot execute a block for the index");
             return Err(BlockAbsence::AwaitingRepair);
         }
+        let description = ChainState::from(state.clone()).describe_block(&block);
         let has_trace = block.header.version > 1;
         if has_trace {
             state.ledger.start_trace();
@@ -168,6 +181,6 @@ impl Replay for StateReplay {
             state.clone_from(&tip.replicated);
         }
         let transactions = block.iter_identified_transactions(&state.chain_id).collect();
-        Ok(ReplayedBlock { transactions, results, trace })
+        Ok(ReplayedBlock { description, transactions, results, trace })
     }
 }

@@ -1,7 +1,7 @@
 //! The data directory.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use dervanta_crypto::hash_bytes;
@@ -53,6 +53,8 @@ pub(super) struct Store {
     pub lowest_requested_height: AtomicU64,
     /// The highest missing block that no peer has supplied for a long time, or 0.
     pub unavailable_height: AtomicU64,
+    /// Pruning keeps the history records from this height, since the index serves their states.
+    pub min_provable_height: AtomicU64,
     /// Held while pruning, and by a repair between its range check and its write.
     pub pruning_lock: Mutex<()>,
     marker_path: PathBuf,
@@ -110,6 +112,7 @@ impl Store {
             snapshots,
             lowest_requested_height: AtomicU64::new(u64::MAX),
             unavailable_height: AtomicU64::new(0),
+            min_provable_height: AtomicU64::new(u64::MAX),
             pruning_lock: Mutex::default(),
             marker_path: directory.join(MARKER_FILE_NAME),
             _lock: lock,
@@ -226,7 +229,8 @@ impl Store {
         self.blocks.prune_before(height.0)?;
         let height = self.blocks.get_range().map_or(height.0, |range| height.0.min(*range.start()));
         self.results.prune_before(height)?;
-        Ok(self.history.log.prune_before(height.saturating_sub(1))?)
+        let provable_height = self.min_provable_height.load(Ordering::Relaxed);
+        Ok(self.history.log.prune_before(height.saturating_sub(1).min(provable_height))?)
     }
 
     /// Removes every block, result and history record.

@@ -43,11 +43,17 @@ impl ChainSource for StaticChain {
         None
     }
 
+    fn has_blocks(&self, _: std::ops::RangeInclusive<Height>) -> bool {
+        false
+    }
+
     fn start_replay(self: Arc<Self>, _: Height) -> Option<Box<dyn Replay>> {
         None
     }
 
     fn retain_blocks_after(&self, _: Height) {}
+
+    fn retain_proofs_from(&self, _: Height) {}
 }
 
 fn build_ledger(item_count: usize, rng: &mut ChaCha8Rng) -> Ledger {

@@ -38,6 +38,7 @@ impl Indexer {
     ) -> io::Result<Self> {
         // The height of the stored history is unknown until the store is open.
         chain.retain_blocks_after(Height(0));
+        chain.retain_proofs_from(Height(0));
         let index = Arc::new(Index {
             chain,
             records: RwLock::default(),

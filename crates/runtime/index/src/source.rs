@@ -1,8 +1,10 @@
 //! What the index needs from the chain.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dervanta_ledger::{Ledger, TraceEvent};
+use dervanta_types::api::BlockResponse;
 use dervanta_types::{
     BlockResults, ChainId, CheckedTransaction, Height, StateSummary, TransactionId,
 };
@@ -39,12 +41,18 @@ pub trait ChainSource: Send + Sync + 'static {
     /// `height`, or else the oldest above it.
     fn find_replay_height(&self, height: Height) -> Option<Height>;
 
+    /// Returns whether the node has stored every block of `heights`. It can open each of its files.
+    fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool;
+
     /// Starts a replay at the tip if that is at or below `height`, or else at the state of
     /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>>;
 
     /// Requests that pruning keeps what a replay needs to reach `height`, and all later blocks.
     fn retain_blocks_after(&self, height: Height);
+
+    /// Requests that pruning keeps what proves the states from `height`.
+    fn retain_proofs_from(&self, height: Height);
 }
 
 /// A private copy of the state, which executes final blocks again with the ledger's trace on.
@@ -73,6 +81,8 @@ pub struct StateDescription {
 /// What a [`Replay`] reports about one block.
 #[derive(Debug, Clone)]
 pub struct ReplayedBlock {
+    /// The header, and what else `GET /v1/blocks/{height}` answers.
+    pub description: BlockResponse,
     /// The account transactions, in order.
     pub transactions: Vec<CheckedTransaction>,
     /// Their results. Under protocol version 1, `finished_draws` holds the settled draws.

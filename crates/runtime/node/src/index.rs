@@ -47,9 +47,11 @@ fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
         "index/ exists but --index is off; pruning waits until end_height, and then cuts its history"
     );
     chain.retain_blocks_after(Height(0));
+    chain.retain_proofs_from(Height(0));
     let mut progress = chain.subscribe_progress();
     runtime.spawn(async move {
         while chain.get_height() < end_height && progress.changed().await.is_ok() {}
         chain.retain_blocks_after(Height(u64::MAX));
+        chain.retain_proofs_from(Height(u64::MAX));
     });
 }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use dervanta_types::api::{BeaconResponse, BlockResponse};
+use dervanta_types::api::{BeaconResponse, BlockResponse, ErrorCode};
 use dervanta_types::{GenesisHeader, Height};
 use utoipa_axum::routes;
 
@@ -11,6 +11,7 @@ use super::openapi::errors::{CapacityErrors, HeightErrors};
 use super::{ApiRouter, ContextState, JsonResult};
 use crate::error::HttpResult;
 use crate::extract::PathValue;
+use crate::{Access, Backend, ReadError};
 
 pub(super) fn build_block_router() -> ApiRouter {
     ApiRouter::new()
@@ -58,7 +59,18 @@ async fn get_block(
     State(context): ContextState,
     PathValue(height): PathValue<Height>,
 ) -> JsonResult<BlockResponse> {
-    context.run_read(move |backend, access| backend.read_block(height, access)).await.map(Json)
+    let index = context.index.clone();
+    let read_block = move |backend: &dyn Backend, access: Access| {
+        match (backend.read_block(height, access), &index) {
+            // The header proves a state whose balances the index serves.
+            (Err(ReadError::Api(error)), Some(index)) if error.code == ErrorCode::Pruned => {
+                access.require_disk()?;
+                Ok(index.find_block(height)?.ok_or(error)?)
+            }
+            (result, _) => result,
+        }
+    };
+    context.run_read(read_block).await.map(Json)
 }
 
 /// Returns a final block and its certificate in the versioned binary encoding.

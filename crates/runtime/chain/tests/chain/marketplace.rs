@@ -11,7 +11,7 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_chain::open_chain;
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
-use dervanta_types::api::{ApiError, HistoryResponse, StatusResponse, TicketProof};
+use dervanta_types::api::{ApiError, BlockResponse, HistoryResponse, StatusResponse, TicketProof};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -248,6 +248,28 @@ async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
     assert_eq!(page.first_height, Height(1));
     assert_eq!(page.entries.iter().map(|row| row.amount.0).sum::<i128>(), i128::from(balance.0));
     assert_eq!(page.entries.iter().filter(|row| row.cause == BalanceCause::Transfer).count(), 85);
+}
+
+/// A client verifies a past balance with the next block's header and history entry.
+#[tokio::test]
+async fn pruning_node_proves_every_height_that_it_indexes() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    let mut node = fixture.start_node().await;
+    let (indexer, api) = start_index(&fixture, &node).await;
+    commit_transfers(&fixture, &mut node, 1);
+    let expected_block: BlockResponse = api.get_json("/v1/blocks/1").await;
+    for height in 2..=170 {
+        commit_transfers(&fixture, &mut node, 1);
+        wait_for_history(&indexer, height).await;
+    }
+    assert_eq!(api.get_refusal("/v1/blocks/1/body").await, (410, Pruned));
+    assert_eq!(node.api.get_refusal("/v1/blocks/1").await, (410, Pruned));
+
+    assert_eq!(api.get_json::<BlockResponse>("/v1/blocks/1").await, expected_block);
+    let response: HistoryResponse<LeafProof<HistoryEntry>> =
+        api.get_json("/v1/history/blocks/1?root_height=170").await;
+    assert_eq!(response.proof.path.leaf_index, 0);
 }
 
 /// A link to itself fails each read with ELOOP, as a disk does with EIO.

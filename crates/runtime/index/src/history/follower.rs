@@ -127,9 +127,12 @@ impl HistoryFollower {
             return Ok(true);
         }
         self.has_lost_partition = false;
-        while let Some(height) = chain.find_replay_height(store.get_height())
-            && store.skip_to_later_run(height)
-        {}
+        while let Some(later_height) = store.get_later_base_height()
+            && let Some(height) = chain.find_replay_height(store.get_height())
+            && (height >= later_height || !chain.has_blocks(height.get_next()..=later_height))
+        {
+            store.skip_to_later_run(later_height);
+        }
         store.sync_journal()?;
         self.replay.take_if(|replay| replay.get_state().height > store.get_height());
         info!(height = %store.get_height(), duration = ?start_time.elapsed(), "opened the history");
@@ -172,7 +175,11 @@ impl HistoryFollower {
         };
         let parent = replay.get_state();
         if parent.height > store_height {
-            return skip_gap(index, replay).map(|()| true);
+            skip_gap(index, replay)?;
+            // A later run needs a replay of its own last height.
+            let store_height = read_store(index).get_height();
+            self.replay.take_if(|replay| replay.get_state().height != store_height);
+            return Ok(true);
         }
         let store = read_store(index);
         if parent.height == store_height
@@ -246,6 +253,7 @@ fn edit_store<T>(index: &Index, edit: impl FnOnce(&mut HistoryStore) -> T) -> Hi
 /// Reports the heights of the durable `store` to the chain and to readers.
 fn publish_range(index: &Index, store: &HistoryStore) {
     index.chain.retain_blocks_after(store.get_height());
+    index.chain.retain_proofs_from(store.get_base_height());
     *index.history_height.lock() = Some(store.get_height());
 }
 

@@ -79,6 +79,7 @@ enum Tag {
     OldBalances,
     OldKeys,
     BalanceTables,
+    Headers,
 }
 
 /// The key of the format version, the chain ID and the base height.
@@ -125,6 +126,8 @@ pub(super) enum List {
     OldKeys(AccountId),
     /// All balances after some of the blocks, in chunks.
     BalanceTables,
+    /// The description of each block, whose header proves the state before it.
+    Headers,
 }
 
 /// The key of an entry of a [`List`]. It is inline, since a block has several for each transaction.
@@ -166,6 +169,7 @@ impl List {
             Self::OldBalances => (Tag::OldBalances, &[]),
             Self::OldKeys(account) => (Tag::OldKeys, &account.0.to_be_bytes()),
             Self::BalanceTables => (Tag::BalanceTables, &[]),
+            Self::Headers => (Tag::Headers, &[]),
         };
         let (mut bytes, mut length) = ([0; MAX_KEY_BYTES], 0);
         for part in

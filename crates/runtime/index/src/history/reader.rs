@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use dervanta_types::Height;
+use dervanta_types::api::BlockResponse;
 use dervanta_types::encoding::decode;
 
 use super::HistoryStore;
@@ -26,6 +27,12 @@ pub(crate) struct HistoryReader<'a> {
 impl<'a> HistoryReader<'a> {
     pub fn new(store: &'a HistoryStore) -> Self {
         Self { store, first_height: store.get_base_height().get_next(), height: store.get_height() }
+    }
+
+    /// Returns `None` for a block of protocol version 1, or one that an earlier release indexed.
+    pub fn find_block(&self, height: Height) -> HistoryResult<Option<BlockResponse>> {
+        let value = self.store.find_value(List::Headers, Position::for_block_end(height))?;
+        Ok(value.map(|value| decode(&value)).transpose()?)
     }
 
     /// `start` is at most at the reader's height.

@@ -125,7 +125,7 @@ impl HistoryStore {
     pub(super) fn append_block(
         &self,
         parent: StateDescription,
-        ReplayedBlock { transactions, results, trace }: ReplayedBlock,
+        ReplayedBlock { description, transactions, results, trace }: ReplayedBlock,
         state: Option<Arc<TipState>>,
     ) -> HistoryResult<()> {
         let Tip { mut untraced_height, state: parent_state, .. } = self.tip.lock().clone();
@@ -144,6 +144,7 @@ impl HistoryStore {
                 &state.ledger,
                 self.load_revert_cost(parent.height)?,
             );
+            writer.insert_at_end(List::Headers, &description);
             writer.insert_at_end(List::Blocks, &BlockValue { parent, revert_cost });
         } else {
             writer.add_prizes(results.finished_draws.iter());

@@ -6,7 +6,7 @@ mod statements;
 use dervanta_api::{
     AccountEventPage, AccountEventRequest, IndexBackend, IndexResult, PageRequest, RecordPageResult,
 };
-use dervanta_types::api::{ApiError, ErrorCode};
+use dervanta_types::api::{ApiError, BlockResponse, ErrorCode};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::sync::watch;
@@ -129,6 +129,15 @@ impl IndexBackend for Index {
             self.check_retention(reader, request.ids.start().height)?;
             self.check_result(reader.list_events(request))
         })
+    }
+
+    fn find_block(&self, height: Height) -> IndexResult<Option<BlockResponse>> {
+        match self.history.read().as_ref().map(HistoryReader::new) {
+            Some(reader) if (reader.first_height..=reader.height).contains(&height) => {
+                self.check_result(reader.find_block(height))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn read_block_transactions(

@@ -1,11 +1,13 @@
 //! A chain in memory that keeps every block and every state.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dervanta_crypto::Hash;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::{Ledger, LedgerBuilder};
+use dervanta_types::api::BlockResponse;
 use dervanta_types::*;
 use parking_lot::{Mutex, RwLock};
 
@@ -108,6 +110,10 @@ impl ChainSource for TestChain {
         Some(self.availability.lock().base_height.max(snapshot_height))
     }
 
+    fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
+        self.availability.lock().damaged_height.is_none_or(|height| !heights.contains(&height))
+    }
+
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
         let height = self.find_replay_height(height)?;
         let state = self.states.read().get(height.to_index())?.clone();
@@ -117,6 +123,8 @@ impl ChainSource for TestChain {
     fn retain_blocks_after(&self, height: Height) {
         *self.retention_height.lock() = Some(height);
     }
+
+    fn retain_proofs_from(&self, _: Height) {}
 }
 
 struct TestReplay {
@@ -160,6 +168,20 @@ impl Replay for TestReplay {
             body,
         };
         let transactions = transactions.into_iter().map(identify).collect();
-        Ok(ReplayedBlock { transactions, results, trace: Some(self.state.ledger.take_trace()) })
+        let description = BlockResponse {
+            height,
+            block_id: BlockId([0; 32]),
+            parent_id: BlockId([0; 32]),
+            timestamp_ms: self.state.timestamp_ms,
+            transaction_count: 0,
+            fee_recipient: None,
+            header: None,
+        };
+        Ok(ReplayedBlock {
+            description,
+            transactions,
+            results,
+            trace: Some(self.state.ledger.take_trace()),
+        })
     }
 }

@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-use crate::chain::TestChain;
+use crate::chain::{Availability, TestChain};
 use crate::support::{Node, list_batch_offsets};
 
 /// A chain, and a data directory whose stopped index holds all of its blocks.
@@ -287,8 +287,14 @@ fn archive_rebuilds_only_the_damaged_partition() {
 fn keeps_the_heights_before_a_gap_and_serves_them_once_it_is_filled() {
     let scenario = Scenario::create();
     scenario.chain.execute_random_blocks(18);
-    for (base_height, first_height) in [(20, 21), (20, 21), (10, 1)] {
-        scenario.chain.availability.lock().base_height = Height(base_height);
+    for (base_height, damaged_height, first_height) in
+        [(20, None, 21), (20, None, 21), (10, Some(Height(15)), 21), (10, None, 1)]
+    {
+        *scenario.chain.availability.lock() = Availability {
+            base_height: Height(base_height),
+            damaged_height,
+            ..Availability::default()
+        };
         scenario.check_restart(Height(first_height));
     }
 }
@@ -310,8 +316,11 @@ fn retention_deletes_the_heights_before_a_gap() {
 #[test]
 fn failed_read_deletes_nothing() {
     let scenario = Scenario::create_partitioned();
-    let (path, backup_path) =
-        (scenario.get_path("keyspaces/0/current"), scenario.get_path("backup"));
+    let manifest_number = fs::read(scenario.get_path("keyspaces/1/current")).unwrap()[0];
+    let (path, backup_path) = (
+        scenario.get_path(&format!("keyspaces/1/v{manifest_number}")),
+        scenario.get_path("backup"),
+    );
     fs::rename(&path, &backup_path).unwrap();
     symlink(&path, &path).unwrap();
     scenario.chain.id_request_count.store(0, Ordering::Relaxed);

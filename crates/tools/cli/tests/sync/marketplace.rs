@@ -146,12 +146,9 @@ async fn index_survives_kills_deletion_and_snapshot_sync() {
 
     // Without the archive, node 1 can reach the chain only through a snapshot.
     cluster.erase_node(1);
-    cluster.devnet.edit_node_command(1, |command| {
-        command.retain(|argument| argument != "--archive");
-        // The proofs of its opening balances need the history entry of the snapshot's height.
-        let index = command.iter().position(|argument| argument == "--retained-blocks").unwrap();
-        command[index + 1] = "100000".into();
-    });
+    cluster
+        .devnet
+        .edit_node_command(1, |command| command.retain(|argument| argument != "--archive"));
     cluster.wait_until_pruned(&[2, 3], Height(1)).await;
     cluster.devnet.kill_node(0);
     cluster.devnet.restart_node(1).unwrap();
