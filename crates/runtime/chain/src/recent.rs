@@ -309,7 +309,8 @@ mod tests {
         let results = BlockResults { retired_ids, ..expected_results.clone() };
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(directory.path(), &ChainId([0; 32]), false).unwrap();
-        store.results.append(300, &encode_versioned(&results)).unwrap();
+        store.write_results(&results).unwrap();
+        assert!(store.read_results_bytes(Height(300)) == Some(encode_versioned(&results)));
 
         let loaded = store.read_indexed_results(Height(300)).unwrap();
         assert_eq!(loaded.results.retired_ids.len(), 0);

@@ -1,5 +1,6 @@
 //! Finds an archive's damaged block results, and replaces them with a peer's copy.
 
+use dervanta_storage::RecordReader;
 use dervanta_sync::ResultsDigest;
 use dervanta_types::encoding::{Versioned, encode_versioned};
 use dervanta_types::{BlockResults, Height};
@@ -14,6 +15,12 @@ impl Chain {
             return Some(record);
         }
         self.store.read_results(height).map(|results| encode_versioned(&results))
+    }
+
+    /// Opens the intact record of `height` for ranged reads, in the format in which it is stored.
+    pub fn open_results_record(&self, height: Height) -> Option<RecordReader> {
+        let reader = self.store.results.open_record(height.0).ok()??;
+        reader.verify_checksum().is_ok().then_some(reader)
     }
 
     /// Reads an archive's results of `height`, and restores their digest and their entries of the

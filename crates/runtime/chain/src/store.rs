@@ -11,7 +11,6 @@ use dervanta_state::migration::decode_results;
 use dervanta_storage::{
     DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, write_file_atomically,
 };
-use dervanta_sync::ResultsDigest;
 use dervanta_transfer::erase_lane_signatures;
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
@@ -23,7 +22,7 @@ use super::history_store::HistoryStore;
 use super::log_reads::read_log_record;
 use super::recent::IndexedResults;
 use super::results_digests::{DigestFile, has_digest_from};
-use super::stored_ids::decode_without_ids;
+use super::stored_ids::{ResultsRecord, decode_without_ids};
 use super::{AppliedBlock, ChainError};
 
 /// Version of the data directory. It rises with each new format of a record, so that an older
@@ -175,12 +174,14 @@ impl Store {
     /// Stores `results` at their height, with their digest and their entries of the draw index.
     pub fn write_results(&self, results: &BlockResults) -> Result<(), ChainError> {
         self.index_finished_draws(results)?;
-        let record = encode_versioned(results);
+        let (height, record) = (results.height.0, ResultsRecord::new(results));
         if let Some(file) = &self.results_digests {
-            let digest = ResultsDigest::from_record(results.height, &record);
-            file.write_digest(&digest).map_err(ChainError::ResultsDigests)?;
+            file.write_digest(&record.compute_digest()).map_err(ChainError::ResultsDigests)?;
         }
-        Ok(self.results.write(results.height.0, &record)?)
+        if self.results.get_range().is_none_or(|range| range.end() + 1 == height) {
+            return Ok(self.results.append_payload(height, &record)?);
+        }
+        Ok(self.results.write(height, &encode_versioned(results))?)
     }
 
     pub fn index_finished_draws(&self, results: &BlockResults) -> Result<(), ChainError> {
@@ -193,7 +194,10 @@ impl Store {
         &self,
         AppliedBlock { results, history_records, .. }: &AppliedBlock,
     ) -> bool {
-        self.read_results(results.height).as_ref() == Some(results)
+        let reader = self.results.open_record(results.height.0).ok().flatten();
+        // Decoding also accepts an older format, but takes two copies of the retired IDs.
+        (reader.is_some_and(|reader| ResultsRecord::new(results).matches_record(&reader))
+            || self.read_results(results.height).as_ref() == Some(results))
             && history_records.last().is_none_or(|record| {
                 self.history.read_record(results.height).as_ref() == Some(record)
             })

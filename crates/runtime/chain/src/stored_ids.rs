@@ -1,13 +1,81 @@
-//! Decodes a large results record without its retired IDs, which are read from the disk on demand.
+//! Writes and reads a results record without a copy of its retired IDs, of which it can have millions.
 
+use std::borrow::Cow;
+use std::iter;
 use std::ops::Range;
 
-use dervanta_storage::RecordReader;
-use dervanta_types::encoding::{Versioned, decode};
+use dervanta_crypto::Hash;
+use dervanta_storage::{Payload, RecordReader};
+use dervanta_sync::ResultsDigest;
+use dervanta_types::encoding::{Versioned, decode, encode, encode_with_version};
 use dervanta_types::{BlockResults, Height, Receipt, TransactionId};
+use sha2::{Digest, Sha256};
 
 const ID_BYTES: usize = size_of::<TransactionId>();
 const INITIAL_PREFIX_BYTES: usize = 1 << 20;
+/// Number of IDs that are copied at once.
+const PART_ID_COUNT: usize = 1 << 15;
+
+/// The versioned encoding of [`BlockResults`], which borrows their retired IDs.
+pub(super) struct ResultsRecord<'a> {
+    height: Height,
+    prefix: Vec<u8>,
+    ids: &'a [TransactionId],
+    suffix: Vec<u8>,
+}
+
+impl<'a> ResultsRecord<'a> {
+    pub fn new(results: &'a BlockResults) -> Self {
+        let BlockResults {
+            height,
+            receipts,
+            retired_ids: ids,
+            inclusion_distances,
+            finished_draws,
+            settled_draws,
+            draw_changes,
+        } = results;
+        Self {
+            height: *height,
+            prefix: encode_with_version(
+                BlockResults::FORMAT_VERSION,
+                &(height, receipts, ids.len()),
+            ),
+            ids,
+            suffix: encode(&(inclusion_distances, finished_draws, settled_draws, draw_changes)),
+        }
+    }
+
+    pub fn compute_digest(&self) -> ResultsDigest {
+        let hash = self.iter_parts().fold(Sha256::new(), Digest::chain_update).finalize();
+        ResultsDigest {
+            height: self.height,
+            size_bytes: self.get_size_bytes(),
+            hash: Hash(hash.into()),
+        }
+    }
+
+    /// Returns whether `reader` has an intact record with the same bytes.
+    pub fn matches_record(&self, reader: &RecordReader) -> bool {
+        let end_offset = self.iter_parts().try_fold(0, |offset, part| {
+            let end_offset = offset + part.len();
+            (reader.read_range(offset..end_offset).ok()? == *part).then_some(end_offset)
+        });
+        end_offset == Some(reader.get_payload_bytes()) && reader.verify_checksum().is_ok()
+    }
+}
+
+impl Payload for ResultsRecord<'_> {
+    fn get_size_bytes(&self) -> usize {
+        self.prefix.len() + self.ids.len() * ID_BYTES + self.suffix.len()
+    }
+
+    fn iter_parts(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
+        let id_parts = (self.ids.chunks(PART_ID_COUNT))
+            .map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)).into_flattened().into());
+        iter::once(Cow::from(&self.prefix)).chain(id_parts).chain([Cow::from(&self.suffix)])
+    }
+}
 
 /// The location of the retired IDs in a results record.
 pub(super) struct StoredIds {

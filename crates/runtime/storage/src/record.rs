@@ -1,5 +1,7 @@
 //! The record framing of both logs: sequence number, payload length, CRC-32, payload.
 
+use std::borrow::Cow;
+use std::iter;
 use std::ops::Range;
 use std::path::Path;
 
@@ -17,21 +19,40 @@ pub(crate) struct Record {
     pub end_offset: u64,
 }
 
+/// The content of a record, which need not be in memory at once.
+pub trait Payload {
+    /// Returns the total size of the parts.
+    fn get_size_bytes(&self) -> usize;
+
+    /// Returns the same consecutive parts at each call.
+    fn iter_parts(&self) -> impl Iterator<Item = Cow<'_, [u8]>>;
+}
+
+impl Payload for [u8] {
+    fn get_size_bytes(&self) -> usize {
+        self.len()
+    }
+
+    fn iter_parts(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
+        iter::once(self.into())
+    }
+}
+
 /// Returns the size on disk of the record that holds `payload`.
-pub(crate) fn get_record_size_bytes(payload: &[u8]) -> u64 {
-    (RECORD_HEADER_BYTES + payload.len()) as u64
+pub(crate) fn get_record_size_bytes(payload: &(impl Payload + ?Sized)) -> u64 {
+    (RECORD_HEADER_BYTES + payload.get_size_bytes()) as u64
 }
 
 pub(crate) fn validate_payload_size(
     store_path: &Path,
-    payload: &[u8],
+    payload: &(impl Payload + ?Sized),
     max_payload_bytes: usize,
 ) -> Result<()> {
-    if payload.len() <= max_payload_bytes {
+    let size_bytes = payload.get_size_bytes();
+    if size_bytes <= max_payload_bytes {
         return Ok(());
     }
-    let cause =
-        format!("record of {} bytes exceeds the maximum {max_payload_bytes}", payload.len());
+    let cause = format!("record of {size_bytes} bytes exceeds the maximum {max_payload_bytes}");
     Err(StorageError::new_invalid_input("write to", store_path, cause))
 }
 
@@ -40,11 +61,12 @@ pub(crate) fn write_record(
     file: &DataFile,
     offset: u64,
     sequence: u64,
-    payload: &[u8],
+    payload: &(impl Payload + ?Sized),
 ) -> Result<u64> {
     file.write_at(offset, &encode_record_header(sequence, payload))?;
-    file.write_at(offset + RECORD_HEADER_BYTES as u64, payload)?;
-    Ok(offset + get_record_size_bytes(payload))
+    payload.iter_parts().try_fold(offset + RECORD_HEADER_BYTES as u64, |offset, part| {
+        file.write_at(offset, &part).map(|()| offset + part.len() as u64)
+    })
 }
 
 /// Reads the record at `offset`. An incomplete or damaged record is reported as corruption.
@@ -56,10 +78,10 @@ pub(crate) fn read_record(
     let RecordHeader { bytes, sequence, payload_bytes } =
         read_record_header(file, offset, max_payload_bytes)?;
     let payload = file.read_at(offset + RECORD_HEADER_BYTES as u64, payload_bytes)?;
-    if bytes != encode_record_header(sequence, &payload) {
+    if bytes != encode_record_header(sequence, &payload[..]) {
         return Err(create_record_error(file, offset, "has a checksum mismatch"));
     }
-    Ok(Record { sequence, end_offset: offset + get_record_size_bytes(&payload), payload })
+    Ok(Record { sequence, end_offset: offset + get_record_size_bytes(&payload[..]), payload })
 }
 
 struct RecordHeader {
@@ -142,14 +164,18 @@ impl RecordReader {
 }
 
 /// The checksum covers the other header fields too, so zero fill is never a valid record.
-fn encode_record_header(sequence: u64, payload: &[u8]) -> [u8; RECORD_HEADER_BYTES] {
-    let payload_bytes = u32::try_from(payload.len()).expect("the payload size is validated");
+fn encode_record_header(
+    sequence: u64,
+    payload: &(impl Payload + ?Sized),
+) -> [u8; RECORD_HEADER_BYTES] {
+    let payload_bytes =
+        u32::try_from(payload.get_size_bytes()).expect("the payload size is validated");
     let mut header = [0; RECORD_HEADER_BYTES];
     header[..8].copy_from_slice(&sequence.to_le_bytes());
     header[8..12].copy_from_slice(&payload_bytes.to_le_bytes());
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&header[..12]);
-    hasher.update(payload);
+    payload.iter_parts().for_each(|part| hasher.update(&part));
     header[12..].copy_from_slice(&hasher.finalize().to_le_bytes());
     header
 }

@@ -47,6 +47,11 @@ impl Fixture {
     }
 
     pub fn with_parameters(parameters: Parameters) -> Self {
+        Self::with_ledger(parameters, LedgerBuilder::new())
+    }
+
+    /// Adds the genesis accounts to `ledger`.
+    pub fn with_ledger(parameters: Parameters, mut ledger: LedgerBuilder) -> Self {
         let directory = TempDir::new().unwrap();
         let identities: Vec<_> = (0..4).map(get_identity).collect();
         let registrations = (identities.iter())
@@ -54,7 +59,6 @@ impl Fixture {
         let parameters = Parameters { group_count: 3, state_byte_price: Amount(0), ..parameters };
         let ceremony = Ceremony::new(parameters, registrations.collect(), 4).unwrap();
         let ceremony = run_local_ceremony(ceremony, &identities, |_| {}).unwrap();
-        let mut ledger = LedgerBuilder::new();
         ledger.set_bonded_coins(ceremony.membership.compute_bonded_coins());
         for (index, balance) in (0..).zip(BALANCES) {
             let public_key = get_account_key(index).get_public_key();

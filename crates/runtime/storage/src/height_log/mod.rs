@@ -18,7 +18,7 @@ pub use self::repair::HeightSet;
 use self::segment::Segment;
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, HeightDirectory};
-use crate::record::{RecordReader, validate_payload_size};
+use crate::record::{Payload, RecordReader, validate_payload_size};
 use crate::write_guard::WriteGuard;
 
 /// Maximum size of one record in a [`HeightLog`].
@@ -123,13 +123,18 @@ impl HeightLog {
     ///
     /// `height` must follow the last height, unless the log is empty.
     pub fn append(&self, height: u64, record: &[u8]) -> Result<()> {
+        self.append_payload(height, record)
+    }
+
+    /// Performs [`append`](Self::append) for a record in several parts.
+    pub fn append_payload(&self, height: u64, record: &(impl Payload + ?Sized)) -> Result<()> {
         self.write_guard.lock().run_write(|| {
             validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
             self.append_record(height, record)
         })
     }
 
-    fn append_record(&self, height: u64, record: &[u8]) -> Result<()> {
+    fn append_record(&self, height: u64, record: &(impl Payload + ?Sized)) -> Result<()> {
         let tail = match self.get_tail() {
             None => self.create_segment(height, Some(record))?,
             Some(tail) if tail.get_last_height().checked_add(1) != Some(height) => {
@@ -176,7 +181,7 @@ impl HeightLog {
             let segment = match discard_corruption(self.load_segment(index, first_height))? {
                 Some(segment) if segment.get_record_index(height).is_some() => segment,
                 // The file that held `height` is lost, but the range must still end there.
-                _ => self.create_segment(height, None)?,
+                _ => self.create_segment::<[u8]>(height, None)?,
             };
             let removed_heights = {
                 let mut index = self.index.write();
@@ -278,7 +283,11 @@ impl HeightLog {
     }
 
     /// Creates a segment that holds only `height`. A `record` of `None` is recorded as lost.
-    fn create_segment(&self, height: u64, record: Option<&[u8]>) -> Result<Segment> {
+    fn create_segment<P: Payload + ?Sized>(
+        &self,
+        height: u64,
+        record: Option<&P>,
+    ) -> Result<Segment> {
         Segment::create(&self.directory.get_file_path(height), height, height, |_| Ok(record))
     }
 

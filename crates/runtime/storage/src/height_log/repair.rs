@@ -129,7 +129,7 @@ impl HeightLog {
             tail.sync()?;
             first_height = tail.get_last_height() + 1;
         }
-        self.insert_segment(self.create_segment(last_height, None)?);
+        self.insert_segment(self.create_segment::<[u8]>(last_height, None)?);
         self.mark_damaged(first_height..=last_height);
         Ok(())
     }

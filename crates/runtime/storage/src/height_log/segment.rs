@@ -4,13 +4,14 @@
 //! It locates each record independently of the others, and marks where a torn tail can start.
 //! Records also carry their own height and length, so a scan replaces a damaged header.
 
+use std::ops::Deref;
 use std::path::Path;
 
 use super::MAX_HEIGHT_RECORD_BYTES;
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile, keep_unreadable_file};
 use crate::header::{DATA_OFFSET, HeaderFormat};
-use crate::record::{RecordReader, get_record_size_bytes, read_record, write_record};
+use crate::record::{Payload, RecordReader, get_record_size_bytes, read_record, write_record};
 
 pub(super) const MAX_SEGMENT_HEIGHTS: usize = 32;
 
@@ -34,18 +35,18 @@ pub(super) struct Segment {
 impl Segment {
     /// Atomically and durably writes the heights `first_height..=last_height` to `path`.
     /// `read_payload` returns `None` for a lost record.
-    pub fn create<Payload: AsRef<[u8]>>(
+    pub fn create<Pointer: Deref<Target: Payload>>(
         path: &Path,
         first_height: u64,
         last_height: u64,
-        mut read_payload: impl FnMut(u64) -> Result<Option<Payload>>,
+        mut read_payload: impl FnMut(u64) -> Result<Option<Pointer>>,
     ) -> Result<Self> {
         let staged = StagedFile::create(path, PUBLIC_FILE_MODE)?;
         let mut end_offsets = Vec::new();
         let mut offset = DATA_OFFSET;
         for height in first_height..=last_height {
             if let Some(payload) = read_payload(height)? {
-                offset = write_record(&staged.file, offset, height, payload.as_ref())?;
+                offset = write_record(&staged.file, offset, height, &*payload)?;
             }
             end_offsets.push(offset);
         }
@@ -104,7 +105,7 @@ impl Segment {
     }
 
     /// Returns whether a record above the last height is within the limits of this segment.
-    pub fn has_capacity(&self, height: u64, payload: &[u8]) -> bool {
+    pub fn has_capacity(&self, height: u64, payload: &(impl Payload + ?Sized)) -> bool {
         let size_bytes = self.get_size_bytes() + get_record_size_bytes(payload);
         self.get_record_index(height).is_some() && size_bytes <= DATA_OFFSET + MAX_SEGMENT_BYTES
     }
@@ -162,7 +163,7 @@ impl Segment {
     }
 
     /// Appends the record of the next height. The caller has checked [`Self::has_capacity`].
-    pub fn append(&mut self, payload: &[u8]) -> Result<()> {
+    pub fn append(&mut self, payload: &(impl Payload + ?Sized)) -> Result<()> {
         let height = self.get_last_height() + 1;
         self.end_offsets.push(write_record(&self.file, self.get_size_bytes(), height, payload)?);
         Ok(())

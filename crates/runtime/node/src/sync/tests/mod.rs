@@ -3,3 +3,5 @@
 mod checkpoints;
 mod tip_trust;
 mod trust;
+
+pub(super) use self::trust::Fixture;
