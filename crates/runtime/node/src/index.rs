@@ -11,6 +11,9 @@ use tokio::runtime::Runtime;
 
 use crate::NodeOptions;
 
+/// A disabled index of fewer heights, as from a devnet's first start, does not defer pruning.
+const MIN_PROTECTED_HEIGHT: Height = Height(33);
+
 /// Follows `chain` until `runtime` shuts down, if `options` enable the index.
 pub(crate) fn start_index(
     chain: &Arc<Chain>,
@@ -20,7 +23,7 @@ pub(crate) fn start_index(
     let mut progress = chain.subscribe_progress();
     let directory = options.data_directory.join("index");
     if !options.index {
-        if !options.archive && directory.exists() {
+        if !chain.is_archive() && chain.get_height() >= MIN_PROTECTED_HEIGHT && directory.exists() {
             defer_pruning(chain.clone(), runtime);
         }
         return Ok(None);
