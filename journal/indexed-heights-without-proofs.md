@@ -18,4 +18,4 @@ One header and one history record for each indexed height, which `index_retentio
 
 ## Tests
 
-`pruning_node_proves_every_height_that_it_indexes`. `index_survives_kills_deletion_and_snapshot_sync` prunes again. KNOWN_RESULT
+`pruning_node_proves_every_height_that_it_indexes`. `index_survives_kills_deletion_and_snapshot_sync` prunes again. With only a real pruning indexed node, all four commands of the original report succeeded (one run).
