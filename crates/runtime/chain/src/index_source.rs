@@ -144,8 +144,9 @@ impl Replay for StateReplay {
         let Self { chain, state } = self;
         let height = state.tip.height.get_next();
         let Some(block) = chain.store.read_block(height).map(|block| block.block) else {
-            let is_retained =
-                height >= chain.get_oldest_height() && height > chain.get_unavailable_height();
+            // An archive also fetches the blocks below its oldest one.
+            let is_retained = (chain.is_archive() || height >= chain.get_oldest_height())
+                && height > chain.get_unavailable_height();
             return Err(if is_retained {
                 BlockAbsence::AwaitingRepair
             } else {

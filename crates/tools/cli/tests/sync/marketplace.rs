@@ -156,7 +156,20 @@ async fn index_survives_kills_deletion_and_snapshot_sync() {
     cluster.devnet.restart_node(0).unwrap();
     cluster.devnet.wait_until_ready([0, 1], WAIT_TIMEOUT).await.unwrap();
     cluster.send_load().await;
-    assert!(check_index(&cluster).await > Height(1));
+    let first_height = check_index(&cluster).await;
+    assert!(first_height > Height(1));
+
+    // A run without the index leaves no gap, although the other nodes prune its first blocks.
+    cluster.devnet.kill_node(1);
+    let height = cluster.get_status(0).await.height;
+    cluster.devnet.edit_node_command(1, |command| command.retain(|argument| argument != "--index"));
+    cluster.restart_and_check(1).await;
+    cluster.wait_until_pruned(&[2, 3], height.get_next()).await;
+    cluster.check_state_root(1).await;
+    cluster.devnet.kill_node(1);
+    cluster.devnet.edit_node_command(1, |command| command.push("--index".into()));
+    cluster.restart_and_check(1).await;
+    assert_eq!(check_index(&cluster).await, first_height);
 }
 
 /// Two of the client's four endpoints have no index.
