@@ -21,6 +21,7 @@ There were two causes. Every error outside a list of ten errnos counted as damag
 - fjall resolves a journal's keyspace by its name, so a new partition never gets the name of a quarantined one.
 - fjall's write stalls do not end after a failed flush. They are off, and the index's own wait checks for that failure.
 - My first test of a failed read passed without the fix: it hid `current`, whose check was already classed as harmless. It now hides the manifest.
+- The first deferral of pruning applied to any `index/`. A devnet creates one at its first start, so a node from which a test removed the option never pruned. It now needs 33 blocks.
 - I wrote a timeout for a block that no peer supplies, and removed it, because the repair of an archive's gaps came to report that itself.
 
 ## Cost and limits
