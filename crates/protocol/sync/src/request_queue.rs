@@ -25,6 +25,10 @@ const REGISTERED_WEIGHT: u64 = 3;
 const HALVING_BYTES_PER_PEER: u64 = 32 << 20;
 /// While more registered peers wait, grid neighbours get at least half of their bytes.
 const MAX_UNCONGESTED_PEER_COUNT: usize = 32;
+/// A peer gets no further response while this many bytes of earlier ones wait in its send queue.
+pub(crate) const MAX_UNSENT_BYTES: usize = 4 << 20;
+/// Time after which the send queue of such a peer is checked again.
+const UNSENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The unanswered requests of all peers.
 pub struct RequestQueue<Request> {
@@ -81,6 +85,24 @@ impl<Request> RequestQueue<Request> {
             requests.pop_front();
         }
         requests.push_back((request, now + REQUEST_LIFETIME));
+    }
+
+    /// Postpones the requests of the peers that have not read their earlier responses.
+    /// `get_unsent_bytes` returns the size of those that wait in a peer's send queue.
+    pub fn defer_slow_peers(
+        &mut self,
+        now: Duration,
+        get_unsent_bytes: impl Fn(ValidatorId) -> usize,
+    ) {
+        if now < self.ready_time {
+            return;
+        }
+        for &peer in
+            self.requests.keys().filter(|&&peer| get_unsent_bytes(peer) >= MAX_UNSENT_BYTES)
+        {
+            let ready_time = self.peer_ready_times.entry(peer).or_default();
+            *ready_time = (now + UNSENT_POLL_INTERVAL).max(*ready_time);
+        }
     }
 
     /// Returns a request that may be answered now. The caller then calls [`Self::charge_response`].

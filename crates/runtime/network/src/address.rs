@@ -69,7 +69,7 @@ pub(crate) fn is_internal(address: IpAddr) -> bool {
     }
 }
 
-/// Whether the chain is private: at least half of its registered peers have internal addresses.
+/// Whether the chain is private: at least half of its validators have internal addresses.
 #[derive(Default)]
 pub(crate) struct PrivateChainCheck {
     /// Selects the sample. It is constant, so that repeated samples give faulty peers no more chances.

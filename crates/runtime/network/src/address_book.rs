@@ -1,6 +1,6 @@
 //! The mapping between keys and IDs: registered peers, seeds and guests.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::{Peer, PeerId, PeerKey, guests::Guests};
 
@@ -9,12 +9,15 @@ pub(crate) struct AddressBook {
     peers: BTreeMap<PeerId, Peer>,
     ids_by_key: HashMap<PeerKey, PeerId>,
     seeds: Vec<Peer>,
+    /// The current validator set, once the caller has named it.
+    pub validator_ids: Option<HashSet<PeerId>>,
     pub guests: Guests,
 }
 
 impl AddressBook {
     pub fn new(seeds: Vec<Peer>) -> Self {
-        Self { peers: BTreeMap::new(), ids_by_key: HashMap::new(), seeds, guests: Guests::new() }
+        let (peers, ids_by_key) = Default::default();
+        Self { peers, ids_by_key, seeds, validator_ids: None, guests: Guests::new() }
     }
 
     pub fn set_peers(&mut self, peers: BTreeMap<PeerId, Peer>) {
@@ -22,8 +25,15 @@ impl AddressBook {
         self.peers = peers;
     }
 
-    pub fn iter_registered_peers(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.values()
+    /// Returns the registered peers in `validator_ids`, or all of them while it is `None`.
+    pub fn iter_validators(&self) -> impl Iterator<Item = &Peer> {
+        let is_validator = |id| self.validator_ids.as_ref().is_none_or(|ids| ids.contains(id));
+        self.peers.iter().filter(move |&(id, _)| is_validator(id)).map(|(_, peer)| peer)
+    }
+
+    /// Returns the address of each registered peer and seed.
+    pub fn list_addresses(&self) -> HashSet<&str> {
+        self.peers.values().chain(&self.seeds).map(|peer| peer.address.as_str()).collect()
     }
 
     /// Returns whether the operator configured `peer`, with that address.

@@ -15,6 +15,8 @@ pub(crate) enum ConnectionError {
     Timeout { operation: &'static str, timeout: Duration },
     #[error("{0:?} is not in the address book")]
     UnknownPeer(PeerId),
+    #[error("the lookup of {0:?} returned no address")]
+    UnresolvedName(String),
     #[error("{0:?} resolves to no public address")]
     NoPublicAddress(String),
     #[error("{0:?} is banned, is the local key, or exceeds the guest limits")]

@@ -21,6 +21,7 @@ mod handshake;
 mod link;
 mod listener;
 mod liveness;
+mod lookup;
 mod network;
 mod peer;
 mod priority;

@@ -14,8 +14,12 @@ use parking_lot::Mutex;
 use tokio::{task::AbortHandle, time::Instant};
 
 use crate::{
-    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, link::Link,
-    listener::accept_connections, liveness::compute_probe_factor, shared::Shared,
+    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts,
+    link::Link,
+    listener::accept_connections,
+    liveness::compute_probe_factor,
+    queue::PushError,
+    shared::{Inbox, Shared},
     socket::bind_listener,
 };
 
@@ -60,8 +64,9 @@ impl Network {
 
     /// Queues `message` for `peer`, and dials it if there is no connection.
     ///
-    /// The message is dropped and counted if it is oversized, if a queue limit is reached, if the
-    /// next dial fails, or if `peer` is unknown, banned or this node.
+    /// The message is dropped and counted if it is oversized, if the queue of `peer` is full, if
+    /// the next dial fails, or if `peer` is unknown, banned or this node. If the limit on all queues
+    /// is reached, the peers with the oldest messages lose their queues and connections.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
         self.queue_message(peer, priority, message, None);
     }
@@ -85,7 +90,7 @@ impl Network {
         message: Bytes,
         expiry: Option<Instant>,
     ) {
-        let is_queued = self.shared.update_link(peer, |inbox| {
+        let push_message = |inbox: &mut Inbox| {
             let budget = match (peer.is_guest(), inbox.is_persistent) {
                 (true, _) => &self.shared.guest_queue_budget,
                 (false, true) => &self.shared.persistent_queue_budget,
@@ -93,11 +98,22 @@ impl Network {
             };
             let expired_count = inbox.queue.remove_expired_messages(priority, Instant::now());
             self.shared.counters.dropped_messages.add(expired_count);
-            !inbox.is_banned() && inbox.queue.push_message(priority, message, expiry, budget)
-        });
-        if is_queued != Some(true) {
-            self.shared.counters.dropped_messages.add(1);
+            (!inbox.is_banned())
+                .then(|| inbox.queue.push_message(priority, message.clone(), expiry, budget))
+        };
+        loop {
+            match self.shared.update_link(peer, push_message).flatten() {
+                Some(Ok(())) => return,
+                Some(Err(PushError::TotalLimit))
+                    if self.shared.reset_slowest_link(peer.is_guest(), priority) => {}
+                _ => return self.shared.counters.dropped_messages.add(1),
+            }
         }
+    }
+
+    /// Returns the size of the messages of `priority` that are queued for `peer`.
+    pub fn get_queued_bytes(&self, peer: PeerId, priority: Priority) -> usize {
+        self.shared.read_link(peer, |inbox| inbox.queue.get_queued_bytes(priority)).unwrap_or(0)
     }
 
     /// Reserves reassembly memory for `Bulk` messages from `peer`, until 48 other peers have been
@@ -147,6 +163,12 @@ impl Network {
         for &peer in persistent_peers.iter() {
             shared.update_link(peer, |inbox| inbox.is_persistent = true);
         }
+    }
+
+    /// Names the registered peers whose addresses decide whether the chain is private, so that its
+    /// internal addresses are dialed. Before the first call, all registered peers decide.
+    pub fn set_validators(&self, validators: Vec<PeerId>) {
+        self.shared.address_book.write().validator_ids = Some(HashSet::from_iter(validators));
     }
 
     /// Disconnects `peer`, and neither dials nor accepts it for at least `duration`.

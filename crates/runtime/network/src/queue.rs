@@ -48,8 +48,18 @@ impl QueueBudget {
     }
 }
 
+/// Why a message was not queued.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum PushError {
+    /// The message, or the queue of its peer, would exceed its limit.
+    PeerLimit,
+    /// The queues of all peers together would exceed their limit.
+    TotalLimit,
+}
+
 struct QueuedMessage {
     bytes: Bytes,
+    queued_at: Instant,
     expiry: Option<Instant>,
     _reservation: Option<Reservation>,
 }
@@ -79,34 +89,35 @@ impl PriorityQueue {
 pub(crate) struct SendQueue(PerPriority<PriorityQueue>);
 
 impl SendQueue {
-    /// Returns `false`, and drops `message`, if it would exceed a limit.
+    /// Fails, and drops `message`, if it would exceed a limit.
     pub fn push_message(
         &mut self,
         priority: Priority,
         message: Bytes,
         expiry: Option<Instant>,
         budget: &QueueBudget,
-    ) -> bool {
+    ) -> Result<(), PushError> {
         let queue = &mut self.0[priority as usize];
         let byte_count = message.len() + MESSAGE_OVERHEAD_BYTES;
         if message.len() > priority.get_max_message_bytes()
             || queue.queued_bytes + byte_count > budget.max_peer_bytes[priority as usize]
         {
-            return false;
+            return Err(PushError::PeerLimit);
         }
         let reservation = budget.total.reserve_bytes(priority, byte_count);
         if reservation.is_none()
             && queue.queued_bytes + byte_count > budget.guaranteed_bytes[priority as usize]
         {
-            return false;
+            return Err(PushError::TotalLimit);
         }
         queue.queued_bytes += byte_count;
         queue.messages.push_back(QueuedMessage {
             bytes: message,
+            queued_at: Instant::now(),
             expiry,
             _reservation: reservation,
         });
-        true
+        Ok(())
     }
 
     /// Removes the expired messages at the front that have not started, and returns their number.
@@ -144,6 +155,15 @@ impl SendQueue {
         self.0.iter_mut().for_each(|queue| queue.offset = 0);
     }
 
+    /// Returns when the oldest message of `priority` was queued.
+    pub fn get_oldest_time(&self, priority: Priority) -> Option<Instant> {
+        Some(self.0[priority as usize].messages.front()?.queued_at)
+    }
+
+    pub fn get_queued_bytes(&self, priority: Priority) -> usize {
+        self.0[priority as usize].queued_bytes
+    }
+
     pub fn get_message_count(&self) -> usize {
         self.0.iter().map(|queue| queue.messages.len()).sum()
     }
@@ -160,7 +180,7 @@ mod tests {
         budget: &QueueBudget,
     ) -> (SendQueue, usize) {
         let (mut queue, message) = (SendQueue::default(), Bytes::from(vec![0; message_bytes]));
-        while queue.push_message(priority, message.clone(), None, budget) {}
+        while queue.push_message(priority, message.clone(), None, budget).is_ok() {}
         let message_count = queue.get_message_count();
         (queue, message_count)
     }

@@ -1,7 +1,7 @@
 //! The state that the [`Network`](crate::Network) handles and the tasks share.
 //!
-//! The lock order is `links`, then one inbox, then one of the other fields. No lock is held while
-//! the handler runs.
+//! The lock order is `links`, then one inbox, then one of the other fields, then
+//! `name_lookups`. No lock is held while the handler runs.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -14,13 +14,14 @@ use parking_lot::{Mutex, RwLock};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 
 use crate::{
-    Config, Handler, Peer, PeerId, PeerKey, Timeouts,
+    Config, Handler, Peer, PeerId, PeerKey, Priority, Timeouts,
     address::PrivateChainCheck,
     address_book::AddressBook,
     budget::ReassemblyBudget,
     conditions::Emulator,
     error::ConnectionError,
     guests::GuestSlot,
+    lookup::{NameLookups, query_system_resolver},
     queue::{QueueBudget, SendQueue},
     rate_limit::{Rate, RateLimiter},
     session::{NoiseIdentity, Session},
@@ -107,6 +108,7 @@ pub(crate) struct Shared {
     pub guest_pacer: Mutex<RateLimiter>,
     pub reassembly_budget: ReassemblyBudget,
     pub address_book: RwLock<AddressBook>,
+    pub name_lookups: Arc<NameLookups>,
     pub private_chain_check: PrivateChainCheck,
     pub blocked_peers: watch::Sender<HashSet<PeerId>>,
     /// `None` after shutdown. It is outside the accept task so that shutdown frees the port at once.
@@ -144,6 +146,7 @@ impl Shared {
             guest_pacer: Mutex::new(RateLimiter::new(Rate::GUEST_OUTBOUND, Instant::now())),
             reassembly_budget: ReassemblyBudget::new(),
             address_book: RwLock::new(AddressBook::new(config.seeds)),
+            name_lookups: Arc::new(NameLookups::new(query_system_resolver)),
             private_chain_check: PrivateChainCheck::default(),
             blocked_peers: watch::Sender::default(),
             listener: Mutex::new(Some(listener)),
@@ -158,6 +161,7 @@ impl Shared {
     /// Replaces the registered peers, and resets each link whose ID now names another key or none.
     pub fn set_peers(&self, peers: BTreeMap<PeerId, Peer>) {
         self.address_book.write().set_peers(peers);
+        self.name_lookups.retain_names(&self.address_book.read().list_addresses());
         let local_id = self.address_book.read().find_id(&self.identity.key);
         if let Some((emulator, local_id)) = self.emulator.as_ref().zip(local_id) {
             *emulator.local_id.lock() = local_id;
@@ -251,6 +255,18 @@ impl Shared {
         for (&peer, inbox) in self.links.read().iter() {
             update_inbox(inbox, |inbox| update(peer, inbox));
         }
+    }
+
+    /// Resets the link with the oldest queued message of `priority`, among the guests or among the
+    /// other peers. Returns `false` if none has such a message.
+    pub fn reset_slowest_link(&self, is_guest: bool, priority: Priority) -> bool {
+        let links = self.links.read();
+        let slowest = (links.iter().filter(|(peer, _)| peer.is_guest() == is_guest))
+            .filter_map(|(_, inbox)| Some((inbox.lock().queue.get_oldest_time(priority)?, inbox)))
+            .min_by_key(|&(queued_at, _)| queued_at);
+        let Some((_, inbox)) = slowest else { return false };
+        update_inbox(inbox, |inbox| inbox.reset_link(&self.counters));
+        true
     }
 
     /// Removes the link of `peer` if `predicate` holds for it. Its task must then exit.

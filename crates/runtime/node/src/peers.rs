@@ -109,6 +109,11 @@ impl Peers {
         }
     }
 
+    /// Names the current validator set to the transport.
+    pub fn set_validators(&self, validators: &[ValidatorId]) {
+        self.network.set_validators(to_peer_ids(validators));
+    }
+
     /// Replaces the peers that stay connected for `owner`.
     pub fn set_persistent_peers(&self, owner: LinkOwner, peers: &[ValidatorId]) {
         let mut persistent_peers = self.persistent_peers.lock();

@@ -7,9 +7,9 @@ use dervanta_chain::Chain;
 use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay};
 use dervanta_context::build_overlay;
 use dervanta_crypto::Hash;
-use dervanta_membership::{Identity, Membership, Validator, ValidatorStage};
+use dervanta_membership::{Identity, Membership, Validator, ValidatorStage, ValidatorStatus};
 use dervanta_network::{Peer, PeerId, PeerKey};
-use dervanta_types::ValidatorId;
+use dervanta_types::{Height, ValidatorId};
 use tracing::info;
 
 use crate::mailbox::Mailbox;
@@ -22,19 +22,34 @@ pub fn describe_peer(validator: &Validator) -> Peer {
     Peer { key: PeerKey(validator.network_key.0), address: validator.address.clone() }
 }
 
-/// Returns the validators that have a bond to lose. Any other connects as a guest.
-fn iter_bonded_validators(
+/// Returns whether a validator with `status` has a bond to lose, or a duty at `height`.
+fn is_registered_peer(status: &ValidatorStatus, height: Height) -> bool {
+    match status.stage {
+        ValidatorStage::Withdrawn => false,
+        ValidatorStage::Slashed => {
+            status.group_count > 0
+                || status.exit_height.is_none_or(|exit_height| height < exit_height)
+        }
+        _ => true,
+    }
+}
+
+/// Returns the validators of the address book. Any other connects as a guest.
+fn iter_registered_peers(
     membership: &Membership,
 ) -> impl Iterator<Item = (ValidatorId, &Validator)> {
-    membership.iter_validators().filter(|&(id, _)| {
-        let stage = membership.get_validator_status(id).map(|status| status.stage);
-        !matches!(stage, None | Some(ValidatorStage::Withdrawn | ValidatorStage::Slashed))
+    // The group of the newest block signs its state and the next beacon, even if it has retired.
+    let tip_members = membership.get_tip_group().map_or(&[][..], |group| &group.members);
+    membership.iter_validators().filter(move |&(id, _)| {
+        let status = membership.get_validator_status(id);
+        status.is_some_and(|status| is_registered_peer(&status, membership.get_height()))
+            || tip_members.contains(&id)
     })
 }
 
 /// Returns the transport's address book, in which a peer's ID is its validator ID.
 pub fn list_peers(membership: &Membership) -> BTreeMap<PeerId, Peer> {
-    let validators = iter_bonded_validators(membership);
+    let validators = iter_registered_peers(membership);
     validators.map(|(id, validator)| (PeerId(id.0), describe_peer(validator))).collect()
 }
 
@@ -42,23 +57,36 @@ pub(crate) struct RegistryFollower {
     identity: Arc<Identity>,
     peers: Peers,
     mailbox: Arc<Mailbox>,
-    /// The registry hash and the size of the address book. The loss of a bond alters only the size.
+    /// The registry hash and the size of the address book. A departure alters only the size.
     book_version: Option<(Hash, usize)>,
+    validators: Arc<[ValidatorId]>,
     overlay: Option<Overlay>,
 }
 
 impl RegistryFollower {
     pub fn new(identity: Arc<Identity>, peers: Peers, mailbox: Arc<Mailbox>) -> Self {
-        Self { identity, peers, mailbox, book_version: None, overlay: None }
+        Self {
+            identity,
+            peers,
+            mailbox,
+            book_version: None,
+            validators: Arc::default(),
+            overlay: None,
+        }
     }
 
     /// Applies the chain's current state. It precedes the replica's start of the next height.
     pub fn follow_state(&mut self, chain: &Chain) {
         let membership = &chain.read_state().membership;
-        let peer_count = iter_bonded_validators(membership).count();
+        let peer_count = iter_registered_peers(membership).count();
         let book_version = Some((membership.get_registry_hash(), peer_count));
         if std::mem::replace(&mut self.book_version, book_version) != book_version {
             self.peers.network.set_peers(list_peers(membership));
+        }
+        let validators = membership.get_validator_set(membership.get_height().get_next());
+        if self.validators != *validators {
+            self.peers.set_validators(validators);
+            self.validators = validators.clone();
         }
         let overlay = build_overlay(membership, &self.identity, self.peers.list_seeds());
         if self.overlay.as_ref().is_some_and(|previous| previous.local_id != overlay.local_id) {
@@ -67,6 +95,32 @@ impl RegistryFollower {
         if self.overlay.as_ref() != Some(&overlay) {
             self.mailbox.post_input(Input::OverlayChanged(overlay.clone()));
             self.overlay = Some(overlay);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_types::Amount;
+
+    use super::*;
+
+    #[test]
+    fn slashed_validator_is_registered_until_it_has_left_the_set_and_its_groups() {
+        for (exit_height, group_count, is_expected) in
+            [(None, 0, true), (Some(11), 0, true), (Some(10), 1, true), (Some(10), 0, false)]
+        {
+            let status = ValidatorStatus {
+                stage: ValidatorStage::Slashed,
+                bond: Amount(0),
+                join_height: Some(Height(1)),
+                exit_height: exit_height.map(Height),
+                unlock_height: None,
+                unlock_timestamp_ms: None,
+                group_count,
+                last_seen_height: Height(1),
+            };
+            assert_eq!(is_registered_peer(&status, Height(10)), is_expected, "{status:?}");
         }
     }
 }

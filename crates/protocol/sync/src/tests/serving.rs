@@ -6,7 +6,9 @@ use std::time::Duration;
 use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::ValidatorId;
 
-use crate::request_queue::{PEER_BYTES_PER_SECOND, RequestQueue, TOTAL_BYTES_PER_SECOND};
+use crate::request_queue::{
+    MAX_UNSENT_BYTES, PEER_BYTES_PER_SECOND, RequestQueue, TOTAL_BYTES_PER_SECOND,
+};
 
 const DURATION_SECONDS: u64 = 20;
 const RESPONSE_BYTES: u64 = 1 << 20;
@@ -92,4 +94,34 @@ fn congested_queue_divides_its_rate_among_guests_neighbours_and_other_validators
     let count_responses = |ids| response_times.range(ids).map(|(_, times)| times.len()).sum();
     let response_counts: [usize; 3] = [GUEST..GUEST + 1, 1..3, 101..150].map(count_responses);
     assert_eq!(response_counts, [25, 38, 37]);
+}
+
+#[test]
+fn serves_a_peer_only_while_it_reads_its_responses() {
+    let (mut queue, [slow_peer, peer]) = (RequestQueue::default(), [1, 2].map(ValidatorId));
+    [slow_peer, peer].into_iter().for_each(|id| queue.push_request(Duration::ZERO, id, ()));
+    queue.defer_slow_peers(Duration::ZERO, |id| MAX_UNSENT_BYTES - usize::from(id == peer));
+    assert_eq!(queue.pop_request(Duration::ZERO), Some((peer, ())));
+    assert_eq!(queue.pop_request(Duration::ZERO), None);
+
+    let deadline = queue.get_next_deadline().unwrap();
+    assert!(deadline > Duration::ZERO);
+    queue.defer_slow_peers(deadline, |_| 0);
+    assert_eq!(queue.pop_request(deadline), Some((slow_peer, ())));
+}
+
+/// 3,000 faulty validators request one chunk every 10 s. The requester is no grid neighbour of the
+/// server, and repeats its request as often.
+#[test]
+#[should_panic(expected = "known issue: a flood by idle validators starves a distant requester")]
+fn known_issue_flood_by_idle_validators_starves_a_distant_requester() {
+    const REQUESTER: u32 = 9999;
+    let response_times = serve_requests_in_grid(10_000, |time_ms| match time_ms % 10_000 {
+        0 => (100..3100).chain([REQUESTER]).collect(),
+        _ => Vec::new(),
+    });
+    assert!(
+        response_times.contains_key(&REQUESTER),
+        "known issue: a flood by idle validators starves a distant requester"
+    );
 }

@@ -111,3 +111,26 @@ async fn drops_only_the_messages_that_expire_in_the_queue() {
     assert_eq!(peer.wait_for_numbers(2).await, [1, 3]);
     node.wait_for_drops(2).await;
 }
+
+/// The blocked peers neither read nor fail a dial, so their messages stay queued.
+#[tokio::test]
+async fn delivers_to_a_reading_peer_after_stalled_peers_fill_the_total() {
+    for (priority, stalled_count) in [(Priority::Bulk, 17), (Priority::Normal, 33)] {
+        let cluster = Cluster::new(2 + stalled_count);
+        let timeouts = Timeouts { handshake: LONG_DURATION, ..Timeouts::default() };
+        let (sender, receiver) = cluster.start_pair(timeouts).await;
+        let stalled_peers = Vec::from_iter((2..2 + stalled_count).map(PeerId));
+        sender.network.set_blocked_peers(stalled_peers.clone());
+        let message = Bytes::from(vec![0; MAX_NORMAL_MESSAGE_BYTES - 64]);
+        for &peer in &stalled_peers {
+            (0..64).for_each(|_| sender.network.send(peer, priority, message.clone()));
+        }
+        sender.network.send(receiver.id, priority, message.clone());
+
+        let get_queued_bytes = |peer| sender.network.get_queued_bytes(peer, priority);
+        assert_eq!(get_queued_bytes(receiver.id), MAX_NORMAL_MESSAGE_BYTES, "{priority:?}");
+        let evicted_peers = stalled_peers.iter().filter(|&&peer| get_queued_bytes(peer) == 0);
+        assert!(evicted_peers.eq(&stalled_peers[..2]), "{priority:?}");
+        assert!(receiver.wait_for_messages(1).await == [(sender.id, priority, message)]);
+    }
+}

@@ -128,3 +128,14 @@ async fn blocked_link_times_out_and_heals() {
         assert_eq!(receiver.wait_for_numbers(1).await, [3]);
     }
 }
+
+/// The peers with a public address are never dialed.
+#[tokio::test]
+async fn dials_internal_addresses_if_only_peers_outside_the_validator_set_are_public() {
+    let mut cluster = Cluster::new(7);
+    cluster.peers[2..].iter_mut().for_each(|peer| peer.address = "192.0.2.1:7000".to_owned());
+    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
+    node.network.set_validators(vec![node.id, peer.id]);
+    node.send_number(peer.id, 1);
+    assert_eq!(peer.wait_for_numbers(1).await, [1]);
+}
