@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_crypto::Hash;
-use dervanta_overlay::Now;
+use dervanta_overlay::{Now, is_guest};
 use dervanta_types::{ChainId, ValidatorId};
 
 use crate::dissemination::{Dissemination, Report, RoundPhase};
@@ -44,6 +44,11 @@ impl DataPath {
         let Self { env, mempool, dissemination, .. } = self;
         env.clock.set_time(now);
         match input {
+            // A message can follow its sender's disconnection, and no later event would remove
+            // the state that it creates.
+            Input::Message(peer, message)
+                if (is_guest(peer) || matches!(message.content, Content::Subscription(_)))
+                    && !env.connected_peers.contains(&peer) => {}
             Input::Message(
                 peer,
                 Message {
@@ -68,6 +73,7 @@ impl DataPath {
             }
             Input::Executed { tip, included_ids } => {
                 env.set_tip(*tip);
+                env.fallback_relays.remove_expired_peers(env.clock.get_time());
                 dissemination.follow_tip(env);
                 mempool.follow_tip(env, &included_ids);
                 self.publish_links();
@@ -103,8 +109,12 @@ impl DataPath {
             env.actions.push(Action::Notify(event));
         }
         let is_blocking = dissemination.poll_verification(env, mempool.awaits_entries(env));
+        let previous_relays = env.fallback_relays.peers.clone();
         mempool.move_entries(env, !is_blocking);
-        std::mem::take(&mut env.actions)
+        if env.fallback_relays.peers != previous_relays {
+            self.publish_links();
+        }
+        std::mem::take(&mut self.env.actions)
     }
 
     /// Returns the monotonic time of the next poll.
@@ -137,11 +147,12 @@ impl DataPath {
         }
     }
 
-    /// Keeps open the mesh, the links between a region's gateways, and a producer's links to its
-    /// gateways. A successor thus dials before its term.
+    /// Keeps open the mesh, the fallback relays, the links between a region's gateways, and a
+    /// producer's links to its gateways. A successor thus dials before its term.
     fn publish_links(&mut self) {
         let ChainTip { height, local_id, ref schedule, ref topology, .. } = self.env.tip;
         let mut links = self.env.mesh_peers.clone();
+        links.extend(&self.env.fallback_relays.peers);
         for term in schedule.get_terms().iter().filter(|term| height < term.end_height) {
             let gateway_lists = topology.get_gateways(term.id.lane).values();
             let is_needed = |ids: &&Vec<_>| term.producer == local_id || ids.contains(&local_id);

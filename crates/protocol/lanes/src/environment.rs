@@ -8,6 +8,7 @@ use dervanta_overlay::{BanCause, Clock, TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, ValidatorId};
 
+use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
 use crate::limits::Limits;
 use crate::{Action, ChainTip, Content, Message, TermTip};
 
@@ -34,6 +35,7 @@ pub(crate) struct Environment {
     pub mesh_peers: BTreeSet<ValidatorId>,
     /// The peers through which a node outside the validator set follows the chain.
     pub sources: Vec<ValidatorId>,
+    pub fallback_relays: FallbackRelays,
     /// Until when the lanes count as carrying more than the node can verify.
     pub verification_overload_end: Duration,
     /// When the host reported `tip`.
@@ -53,6 +55,7 @@ impl Environment {
             actions: Vec::new(),
             connected_peers: BTreeSet::new(),
             sources: Vec::new(),
+            fallback_relays: FallbackRelays::default(),
             verification_overload_end: Duration::ZERO,
             tip_time: Duration::ZERO,
             sampler: Sampler::new(seed),
@@ -113,6 +116,20 @@ impl Environment {
     pub fn sample_peers(&mut self, peers: &[ValidatorId], count: usize) -> Vec<ValidatorId> {
         let indices = self.sampler.sample_distinct(peers.len() as u64, count);
         indices.into_iter().map(|index| peers[index as usize]).collect()
+    }
+
+    /// Samples new fallback relays, if that is due and the node is outside the validator set.
+    pub fn rotate_fallback_relays(&mut self) {
+        let (now, topology) = (self.get_time(), self.tip.topology.clone());
+        let is_observer = topology.get_region(self.tip.local_id).is_none();
+        if !is_observer || !self.fallback_relays.is_rotation_due(now) {
+            return;
+        }
+        let mut validators = Vec::from_iter(topology.get_members().iter().map(|&(id, _)| id));
+        validators
+            .retain(|id| !self.sources.contains(id) && !self.fallback_relays.peers.contains(id));
+        let peers = self.sample_peers(&validators, ROTATED_RELAY_COUNT);
+        self.fallback_relays.rotate_peers(now, self.limits.delay, peers);
     }
 
     pub fn verify_batch_signature(

@@ -10,6 +10,7 @@ mod consensus_interface;
 mod data_path;
 mod dissemination;
 mod environment;
+mod fallback_relays;
 mod interface;
 mod limits;
 mod mempool;

@@ -31,7 +31,7 @@ impl Replica {
         if env.is_in_both_grids {
             env.sources = Sources::default();
         } else {
-            env.sources.remove_expired_peers(&mut env.clock);
+            env.sources.remove_expired_peers(&mut env.clock, &env.timing);
             self.add_sources();
         }
         let env = &mut self.env;

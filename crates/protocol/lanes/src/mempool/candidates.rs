@@ -14,12 +14,19 @@ use crate::{Action, Admission, Payer};
 /// An entry's check is out of date after this many blocks. Its entry node then sends it again.
 const RETAINED_HEIGHT_COUNT: u64 = 3;
 
+/// Returns whether `entry` is an atomic group, which a block skips once its budget of group
+/// operations is used.
+pub(super) fn is_group(entry: &Entry) -> bool {
+    matches!(entry, Entry::Account(transaction) if !transaction.body.get_group_operations().is_empty())
+}
+
 /// An entry that is queued, or published and not final.
 struct Record {
     /// `needs_verification` is cleared once the entry has passed.
     admission: Admission,
     ticket: Ticket,
     check_height: Height,
+    is_group: bool,
 }
 
 type Queue = FairQueue<Payer, (TransactionId, Entry)>;
@@ -79,8 +86,10 @@ impl Candidates {
         let class = self.classes.entry(payer.class).or_default();
         class.has_limited_share = !matches!(payer.class, Payer::PLAIN_CLASS | Payer::LARGE_CLASS);
         let queue = class.get_queue(&admission);
+        let is_group = is_group(&entry);
         let ticket = queue.push_value(payer, priority, get_encoded_size(&entry), (id, entry));
-        self.records.insert(id, Record { admission, ticket, check_height: env.tip.height });
+        self.records
+            .insert(id, Record { admission, ticket, check_height: env.tip.height, is_group });
         self.has_new_entries = true;
 
         let evicted: Vec<_> =
@@ -202,7 +211,11 @@ impl Candidates {
         included_ids.iter().chain(&stale_ids).for_each(|id| self.remove_entry(id));
     }
 
-    fn remove_entry(&mut self, id: &TransactionId) {
+    pub fn iter_group_ids(&self) -> impl Iterator<Item = &TransactionId> {
+        self.records.iter().filter(|(_, record)| record.is_group).map(|(id, _)| id)
+    }
+
+    pub fn remove_entry(&mut self, id: &TransactionId) {
         let Some(Record { admission, ticket, .. }) = self.records.remove(id) else { return };
         let Admission { payer, cost, .. } = admission;
         self.classes.entry(payer.class).or_default().get_queue(&admission).remove_value(ticket);

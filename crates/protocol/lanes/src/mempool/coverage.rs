@@ -99,6 +99,11 @@ impl Coverage {
         self.batch_keys.get(&get_prefix(id)).is_some_and(|&key| self.is_reliable(env, key))
     }
 
+    /// Returns whether a verified batch that is not final holds `id`.
+    pub fn contains_entry(&self, id: &TransactionId) -> bool {
+        self.batch_keys.contains_key(&get_prefix(id))
+    }
+
     /// Returns the active terms whose producers are publishing, ascending by lane.
     pub fn list_live_terms(&self, env: &Environment) -> Vec<Term> {
         let is_live = |progress: &Progress| {

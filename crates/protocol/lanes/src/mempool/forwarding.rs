@@ -79,13 +79,14 @@ fn choose_next_hops(env: &mut Environment, route: Route) -> Vec<ValidatorId> {
     next_hops
 }
 
-/// Returns the connected grid and mesh peers outside `relays`. Every faulty validator can connect,
-/// so other registered peers are returned only if there are none, as at an observer.
+/// Returns the connected grid peers, mesh peers, sources and fallback relays outside `relays`. Every
+/// faulty validator can connect, so other registered peers are returned only if there are none.
 fn list_detours(env: &Environment, relays: &[ValidatorId]) -> Vec<ValidatorId> {
     let (neighbours, other_peers): (Vec<_>, Vec<_>) = (env.connected_peers.iter().copied())
         .filter(|&peer| !is_guest(peer) && !relays.contains(&peer))
         .partition(|&peer| {
-            env.mesh_peers.contains(&peer)
+            env.is_neighbour(peer)
+                || env.fallback_relays.peers.contains(&peer)
                 || env.tip.topology.shares_grid_line(env.tip.local_id, peer)
         });
     if neighbours.is_empty() { other_peers } else { neighbours }
@@ -242,5 +243,16 @@ mod tests {
     #[test]
     fn samples_detours_from_other_peers_if_no_neighbour_is_connected() {
         assert_eq!(choose_next_hops(&mut create_environment(), ROUTE).len(), ROUTE.path_count);
+    }
+
+    #[test]
+    fn observer_samples_detours_from_its_sources_despite_3000_other_connections() {
+        let mut env = create_environment();
+        env.set_tip(ChainTip { local_id: dervanta_overlay::UNREGISTERED_ID, ..env.tip.clone() });
+        env.sources = vec![ValidatorId(1), ValidatorId(2)];
+        env.connected_peers.extend(&env.sources);
+        let mut next_hops = choose_next_hops(&mut env, ROUTE);
+        next_hops.sort_unstable();
+        assert_eq!(next_hops, env.sources);
     }
 }

@@ -14,6 +14,7 @@ mod retry_budget;
 mod router;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,7 +129,15 @@ impl Mempool {
         self.router.remove_entries(env, included_ids);
         self.router.remove_expired_entries(env);
         self.candidates.follow_tip(env, included_ids);
+        let group_ids = self.router.iter_group_ids().chain(self.candidates.iter_group_ids());
+        let published_ids =
+            BTreeSet::from_iter(group_ids.filter(|id| self.coverage.contains_entry(id)).copied());
         self.coverage.follow_tip(env);
+        // A group that has no receipt after its batch became final exceeded the block's budget.
+        for id in published_ids.into_iter().filter(|id| !self.coverage.contains_entry(id)) {
+            self.candidates.remove_entry(&id);
+            self.router.restart_entry(env, id);
+        }
         self.router.backlog.remove_covered_entries(env, &self.coverage);
     }
 

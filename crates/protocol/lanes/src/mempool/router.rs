@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations};
 use super::backlog::Backlog;
+use super::candidates::is_group;
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
 use super::forwarding::Route;
@@ -143,6 +144,23 @@ impl Router {
         }
     }
 
+    pub fn iter_group_ids(&self) -> impl Iterator<Item = &TransactionId> {
+        self.entries.iter().filter(|(_, held)| is_group(&held.entry)).map(|(id, _)| id)
+    }
+
+    /// Routes an entry that a block has skipped as if it were new, since none of its attempts has
+    /// failed. It first waits for a network delay, in which the producers execute that block too.
+    pub fn restart_entry(&mut self, env: &Environment, id: TransactionId) {
+        let Some(held) = self.entries.get_mut(&id) else { return };
+        let (now, size_bytes) = (env.get_time(), get_encoded_size(&held.entry));
+        (held.attempts, held.is_seen) = (Attempts::default(), false);
+        if let Some(deadline) = held.deadline.replace(now + env.limits.delay) {
+            self.timers.remove(&(deadline, id));
+        }
+        self.timers.insert((now + env.limits.delay, id));
+        self.backlog.add_entry(now, id, get_sender_index(&held.entry), size_bytes);
+    }
+
     /// Makes every entry due, because a new destination exists.
     pub fn restart_attempts(&mut self) {
         for (_, id) in std::mem::take(&mut self.timers) {
@@ -201,6 +219,7 @@ impl Router {
                     size_bytes * routes.iter().map(|route| route.path_count).sum::<usize>();
                 if is_retry {
                     self.budget.charge_retry(env, attempt_bytes);
+                    env.rotate_fallback_relays();
                 }
                 sent_bytes += attempt_bytes;
                 sends.extend(routes.into_iter().map(|route| (route, id, held.entry.clone())));
@@ -225,7 +244,9 @@ impl Router {
     fn queue_retry(&mut self, id: TransactionId) -> &mut HeldEntry {
         let held = self.entries.get_mut(&id).expect("a timer belongs to a held entry");
         held.deadline = None;
-        queue_entry(&mut self.retry_ids, id, &held.entry);
+        let queue =
+            if held.attempts.has_started() { &mut self.retry_ids } else { &mut self.new_ids };
+        queue_entry(queue, id, &held.entry);
         held
     }
 

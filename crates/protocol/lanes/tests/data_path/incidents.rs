@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use dervanta_lanes::LaneRequest;
+use dervanta_lanes::{Content, Input, LaneRequest};
 use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::*;
 
 use crate::network::{BLOCK_BYTES, Network, ROUND_INTERVAL, SECOND};
+use crate::node::create_entry;
 
 #[test]
 fn recovers_after_every_lane_is_so_late_that_all_clients_resend() {
@@ -55,4 +56,55 @@ fn bans_nobody_when_a_version_shrinks_the_windows_of_full_lanes() {
             .values()
             .all(|node| node.banned_peers.is_empty() && node.equivocated_terms.is_empty())
     );
+}
+
+#[test]
+fn executes_a_burst_of_groups_at_the_rate_of_the_block_budget() {
+    let mut network = Network::start(8);
+    network.max_group_count = 2000;
+    let submit_group = |salt: usize| {
+        let transaction = create_entry(salt as u32 % 100, salt, 300).into_transaction().unwrap();
+        let operation = Operation::Transfer { recipient: AccountId(0), amount: Amount(1) };
+        let operations = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
+        let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations };
+        let group = Transaction::new(transaction.body.with_group(group), transaction.signature);
+        network.submit_created_entry(ValidatorId(0), Entry::Account(group))
+    };
+    let ids = Vec::from_iter((0..8000).map(submit_group));
+    network.run_for(5 * ROUND_INTERVAL);
+    assert_eq!(network.latencies.len(), ids.len());
+}
+
+/// The sources are connected, and forward nothing.
+#[test]
+fn observer_gets_entries_into_the_chain_although_all_its_sources_are_faulty() {
+    let mut network = Network::start(40);
+    let (observer, sources) = (FIRST_GUEST_ID, network.list_non_producers()[..4].to_vec());
+    network.start_node(observer);
+    for &source in &sources {
+        network.connect_nodes(observer, source);
+        network.nodes.get_mut(&source).unwrap().is_silent = true;
+    }
+    network.send_request(observer, LaneRequest::SetSources(sources));
+    let ids = Vec::from_iter((0..8).map(|sender| network.submit_entry(observer, sender, 80)));
+    network.run_for(4 * ROUND_INTERVAL);
+    assert!(ids.iter().all(|id| network.latencies.contains_key(id)));
+}
+
+/// A subscription can arrive after the event that reports its sender's disconnection.
+#[test]
+fn pushes_to_a_new_guest_after_20_others_have_subscribed_and_left() {
+    let mut network = Network::start(8);
+    let (node, guest) = (ValidatorId(0), FIRST_GUEST_ID);
+    for peer in (1..=20).map(|index| ValidatorId(guest.0 + index)) {
+        for is_connected in [true, false] {
+            network.send_input(node, Input::LinkChanged { peer, is_connected });
+        }
+        network.inject_message(peer, node, Content::Subscription(1));
+    }
+    network.start_node(guest);
+    network.connect_nodes(guest, node);
+    network.inject_message(guest, node, Content::Subscription(1));
+    network.run_for(2 * SECOND);
+    assert!(network.nodes[&guest].received_bytes > 0);
 }

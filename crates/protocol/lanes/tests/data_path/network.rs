@@ -49,6 +49,8 @@ pub struct Network {
     pub clock_offset: Duration,
     /// Time that each entry adds to the verification of batches.
     pub entry_verification_time: Duration,
+    /// Number of atomic groups that one block executes. Further ones are no-ops.
+    pub max_group_count: usize,
     /// Whether no block becomes final.
     pub is_paused: bool,
     /// Added to the delay of each pushed batch.
@@ -84,6 +86,7 @@ impl Network {
             refused_ids: HashSet::new(),
             clock_offset: Duration::ZERO,
             entry_verification_time: Duration::ZERO,
+            max_group_count: usize::MAX,
             is_paused: false,
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
@@ -163,7 +166,11 @@ impl Network {
     }
 
     pub fn send_request(&mut self, id: ValidatorId, request: LaneRequest) {
-        self.schedule_event(self.time, Event::Input(id, Input::Request(request)));
+        self.send_input(id, Input::Request(request));
+    }
+
+    pub fn send_input(&mut self, id: ValidatorId, input: Input) {
+        self.schedule_event(self.time, Event::Input(id, input));
     }
 
     /// Delivers `content` to `recipient` as if `sender` had sent it.
@@ -190,6 +197,10 @@ impl Network {
         size_bytes: usize,
     ) -> TransactionId {
         let entry = create_entry(sender, self.submit_times.len(), size_bytes);
+        self.submit_created_entry(node, entry)
+    }
+
+    pub fn submit_created_entry(&mut self, node: ValidatorId, entry: Entry) -> TransactionId {
         let id = entry.compute_id(&CHAIN_ID);
         self.submit_times.insert(id, self.time);
         if !self.admit_entry(node, id, entry.clone()) {
@@ -279,7 +290,18 @@ impl Network {
         let segments: Vec<_> =
             batches.iter().filter_map(|list| LaneSegment::from_batches(list)).collect();
         let entries = batches.iter().flatten().flat_map(|batch| batch.payload.iter_entries());
-        let included_ids: Vec<_> = entries.map(|entry| entry.compute_id(&CHAIN_ID)).collect();
+        let mut group_ids = HashSet::new();
+        let execute_entry = |entry: Entry| {
+            let id = entry.compute_id(&CHAIN_ID);
+            let is_group =
+                entry.into_transaction().is_some_and(|held| held.body.get_group().is_some());
+            let is_executed = !is_group
+                || (!self.latencies.contains_key(&id)
+                    && group_ids.len() < self.max_group_count
+                    && group_ids.insert(id));
+            is_executed.then_some(id)
+        };
+        let included_ids: Vec<_> = entries.filter_map(execute_entry).collect();
         self.final_bytes +=
             segments.iter().map(|segment| segment.size_bytes as usize).sum::<usize>();
         self.final_entry_count += included_ids.len();
