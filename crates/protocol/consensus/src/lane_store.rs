@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::{
-    Height, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSchedule, LaneSegment, MAX_BATCH_BYTES,
-    MAX_LANE_BATCH_COUNT, Term, TermId,
+    Height, LANE_COUNT, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSchedule, LaneSegment,
+    MAX_BATCH_BYTES, MAX_LANE_BATCH_COUNT, Term, TermId,
 };
 
 struct HeldBatch {
@@ -60,6 +60,8 @@ pub(crate) struct LaneStore {
     /// By term and sequence number. The branches of an equivocation are in order of arrival.
     batches: BTreeMap<(TermId, u32), Vec<HeldBatch>>,
     equivocated_terms: BTreeSet<TermId>,
+    /// When the newest batch of each lane was verified.
+    verification_times: BTreeMap<u8, Duration>,
 }
 
 impl LaneStore {
@@ -77,10 +79,17 @@ impl LaneStore {
     }
 
     pub fn add_batch(&mut self, id: LaneBatchId, batch: Arc<LaneBatch>, now: Duration) {
+        self.verification_times.insert(batch.header.term.lane, now);
         let branches = self.batches.entry((batch.header.term, batch.header.sequence)).or_default();
         if branches.iter().all(|held| held.id != id) {
             branches.push(HeldBatch { id, batch, verification_time: now });
         }
+    }
+
+    /// Returns whether fewer than half of the lanes have had a batch within `silence_timeout`.
+    pub fn are_most_lanes_silent(&self, now: Duration, silence_timeout: Duration) -> bool {
+        let times = self.verification_times.values();
+        2 * times.filter(|&&time| now < time + silence_timeout).count() < LANE_COUNT
     }
 
     pub fn find_batch(&self, header: &LaneBatchHeader) -> Option<&Arc<LaneBatch>> {

@@ -218,6 +218,8 @@ impl Replica {
         self.round.share_collector = previous_round.share_collector;
         self.round.share_collector.retain_subjects(|&subject| subject == Subject::Beacon(height));
         self.round.is_fence_final = self.fence.is_final();
+        self.round.are_most_lanes_silent = (self.lanes)
+            .are_most_lanes_silent(self.round.start_time, self.env.timing.lane_silence_timeout);
         self.catch_up.start_height(height);
         self.apply_context();
         if let Some(beacon) = previous_round.next_beacon

@@ -98,3 +98,20 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
     run_to_height(&mut simulation, height.get_next())?;
     Ok(())
 }
+
+/// No producer resumes its term after a mass restart, so every lane is silent for 900 heights.
+#[test]
+fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_heights() -> TestResult {
+    for validator_count in [7, 30] {
+        let mut config = SimulationConfig::new(0, validator_count);
+        config.parameters.round_interval_ms = 10;
+        let (mut simulation, height) = start_network(&config)?;
+        restart_nodes(&mut simulation, 0..validator_count);
+        run_to_height(&mut simulation, Height(height.0 + 20))?;
+        let ids = Vec::from_iter((0..7).map(|index| simulation.submit_transaction(index).unwrap()));
+        run_to_height(&mut simulation, Height(height.0 + 26))?;
+        let receipt_count = ids.iter().filter_map(|id| simulation.get_receipt_height(id)).count();
+        assert_eq!(receipt_count, ids.len(), "validator_count {validator_count}");
+    }
+    Ok(())
+}
