@@ -7,7 +7,7 @@ use dervanta_types::{BlockId, Conflict, Evidence, Failure, ValidatorId, View, Vo
 use crate::support::*;
 
 #[tokio::test]
-async fn evidence_slashes_only_its_signer_and_only_once_and_makes_it_a_guest() {
+async fn evidence_slashes_only_its_signer_and_only_once_and_keeps_it_a_peer_during_its_duties() {
     let mut network = TestNetwork::start(|_| {}).await;
     let (node, manifest) = (network.get_genesis_node(0), network.devnet.get_manifest());
     let keys = KeyDirectory::open(&manifest.nodes[3].key_directory).unwrap();
@@ -38,12 +38,10 @@ async fn evidence_slashes_only_its_signer_and_only_once_and_makes_it_a_guest() {
     let error = submit_evidence(ValidatorId(3)).unwrap_err();
     assert!(error.contains("is final and failed"), "{error}");
 
-    // Nobody dials a guest, whereas the dial to a registered neighbour repeats within 5 rounds.
+    // Nobody would dial a guest. The slashed validator is still in the set and in its groups.
     let address = manifest.nodes[3].seed.split_once('@').unwrap().1.to_owned();
     network.devnet.kill_node(3);
     let listener = std::net::TcpListener::bind(address).unwrap();
     listener.set_nonblocking(true).unwrap();
-    let height = node.get_status().await.unwrap().height;
-    wait_for_status(&node, |status| status.height.0 >= height.0 + 6).await;
-    assert!(listener.accept().is_err());
+    wait_for_value(async || listener.accept(), |_| true).await;
 }
