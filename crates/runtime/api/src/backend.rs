@@ -11,8 +11,15 @@ use utoipa::IntoParams;
 pub struct Progress {
     /// Height of the newest final, durable block.
     pub height: Height,
-    /// Whether the state at `height` has its certificate.
-    pub is_certified: bool,
+    /// Height of the newest state that has a certificate, from its signers or from a header.
+    pub certified_height: Option<Height>,
+}
+
+impl Progress {
+    /// Returns whether the state at `height` has its certificate.
+    pub fn is_certified(&self) -> bool {
+        self.certified_height == Some(self.height)
+    }
 }
 
 /// What a read may wait for. The server tries the variants in order, so that most record reads need

@@ -125,14 +125,14 @@ impl Context {
         check_staleness()?;
         self.wait_for_height(options.min_height, deadline).await?;
         loop {
-            let is_ready = |progress: &Progress| progress.is_certified || !options.proof;
+            let is_ready = |progress: &Progress| progress.is_certified() || !options.proof;
             let is_ready = self.wait_for_progress(deadline, is_ready).await?;
             check_staleness()?;
             let awaited_progress = self.get_progress();
             let result = run_read().await;
             // A block that arrives between the wait and the read has no certificate yet.
             let is_superseded =
-                !awaited_progress.is_certified || self.get_progress() != awaited_progress;
+                !awaited_progress.is_certified() || self.get_progress() != awaited_progress;
             if !(options.proof && is_ready && is_unavailable(&result) && is_superseded) {
                 return result;
             }
@@ -159,7 +159,7 @@ impl Context {
             drop(response);
             // Only a new certificate can make an outcome provable.
             let is_ready =
-                |progress: &Progress| progress.is_certified && *progress != read_progress;
+                |progress: &Progress| progress.certified_height > read_progress.certified_height;
             self.wait_for_progress(deadline, is_ready).await?;
         }
     }

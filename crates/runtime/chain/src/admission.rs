@@ -5,9 +5,10 @@ use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::api::*;
 use dervanta_types::*;
 
+use super::answer_basis::AnswerBasis;
 use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
 use super::receipts::Finding;
-use super::verification::{SignerError, verify_entries};
+use super::verification::{SignerError, resolve_signers, verify_entries};
 use super::{Chain, ChainState};
 
 /// Each takes pairings, so the limit keeps a request's cost near that of its signature checks.
@@ -51,14 +52,18 @@ impl Chain {
             let ids = result_indices.iter().filter_map(|&index| results[index].id);
             self.find_outcomes(&self.list_decided_queries(ids.zip(&entries)), access)?;
         }
-        let signed_entries = self.resolve_signers(&entries);
+        let (signer_state, signer_basis) = self.read_state_with_basis();
+        let signed_entries = resolve_signers(&signer_state, &entries);
+        drop(signer_state);
         let verified_ids =
             self.options.verification_pool.install(|| verify_entries(&signed_entries));
 
         let mut new_transactions = Vec::new();
         let (mut decided_indices, mut queries) = (Vec::new(), Vec::new());
         // No block can include a transaction between its check against `state` and its insertion.
-        let (state, mut pending) = self.lock_pending();
+        let mut pending = self.pending.lock();
+        let (state, basis) = self.read_state_with_basis();
+        let height = state.tip.height;
         for (entry_index, entry) in entries.iter().enumerate() {
             let Entry::Account(transaction) = entry else { continue };
             let result_index = result_indices[entry_index];
@@ -75,11 +80,11 @@ impl Chain {
                     id
                 }
                 (Err(error), _) => {
-                    result.error = Some(self.create_signer_error(transaction, error));
+                    result.error = Some(self.create_signer_error(signer_basis, transaction, error));
                     continue;
                 }
             };
-            match self.admit_transaction(&state, &mut pending, id, transaction) {
+            match self.admit_transaction(&state, basis, &mut pending, id, transaction) {
                 Ok(Admission::New) => new_transactions.push((id, transaction.clone())),
                 Ok(Admission::AlreadyPending) => {}
                 Ok(Admission::Decided) => {
@@ -103,7 +108,7 @@ impl Chain {
             results[result_index].status =
                 findings.get(query_index).map_or(TransactionStatus::Unknown, Finding::get_status);
         }
-        Ok(SubmitResponse { height: self.get_height(), results })
+        Ok(SubmitResponse { height, results })
     }
 
     /// Returns a query for each of `entries` whose status is in the history.
@@ -146,11 +151,12 @@ impl Chain {
             Err(error @ FormError::UnwinnablePrize { .. })
                 if transaction.body.max_fee.is_none() =>
             {
-                if is_decided(&self.read_state(), id, &transaction) {
+                let (state, basis) = self.read_state_with_basis();
+                if is_decided(&state, id, &transaction) {
                     return Ok(transaction);
                 }
                 let message = format!("invalid transaction: {error}");
-                Err(self.create_state_error(ErrorCode::MalformedTransaction, message))
+                Err(basis.create_error(ErrorCode::MalformedTransaction, message))
             }
             Err(error) => Err(reject(error.to_string())),
         }
@@ -175,11 +181,15 @@ impl Chain {
             return Err(self.create_error(ErrorCode::Overloaded, message));
         }
         let entry = Entry::Account(transaction.clone());
-        match self.options.verification_pool.install(|| self.verify_candidate(&entry)) {
+        let (state, basis) = self.read_state_with_basis();
+        let membership = state.membership.clone();
+        drop(state);
+        let verify_entry = || membership.verify_entry(&self.genesis.chain_id, &entry);
+        match self.options.verification_pool.install(verify_entry) {
             Ok(()) => Ok(transaction),
             Err(cause) => {
                 let message = format!("invalid transaction: {cause}");
-                Err(self.create_state_error(ErrorCode::MalformedTransaction, message))
+                Err(basis.create_error(ErrorCode::MalformedTransaction, message))
             }
         }
     }
@@ -187,6 +197,7 @@ impl Chain {
     fn admit_transaction(
         &self,
         state: &ChainState,
+        basis: AnswerBasis,
         pending: &mut PendingSet,
         id: TransactionId,
         transaction: &Transaction,
@@ -203,7 +214,7 @@ impl Chain {
         }
         let now_ms = self.get_clock().get_unix_time_ms();
         let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
-            .map_err(|refusal| self.create_refusal_error(&refusal))?;
+            .map_err(|refusal| self.create_refusal_error(basis, &refusal))?;
         let Charge { payer, fee, balance } = charge;
         let last_height = expiry.min(Height(next_height.0 + parameters.get_free_expiry_distance()));
         let total_fee = pending.sum_fees(payer) + u128::from(fee.0);
@@ -212,7 +223,7 @@ impl Chain {
                 "balance {balance} of account {payer} does not cover the fees {total_fee} of its \
                  pending transactions"
             );
-            return Err(self.create_state_error(ErrorCode::InsufficientFee, message));
+            return Err(basis.create_error(ErrorCode::InsufficientFee, message));
         }
 
         if !pending.insert_transaction(id, transaction, charge, last_height) {
@@ -226,7 +237,7 @@ impl Chain {
         Ok(Admission::New)
     }
 
-    fn create_refusal_error(&self, refusal: &Refusal) -> ApiError {
+    fn create_refusal_error(&self, basis: AnswerBasis, refusal: &Refusal) -> ApiError {
         let message = refusal.to_string();
         let code = match refusal {
             Refusal::Malformed(_) => {
@@ -240,16 +251,23 @@ impl Chain {
             Refusal::FeeTooLow { .. } => ErrorCode::FeeTooLow,
             Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientFee,
         };
-        self.create_state_error(code, message)
+        basis.create_error(code, message)
     }
 
-    fn create_signer_error(&self, transaction: &Transaction, error: SignerError) -> ApiError {
+    fn create_signer_error(
+        &self,
+        basis: AnswerBasis,
+        transaction: &Transaction,
+        error: SignerError,
+    ) -> ApiError {
         let (body, chain_id) = (&transaction.body, self.genesis.chain_id);
         let SignerError::InvalidSignature { signer_index } = error else {
             // IDs are dense, so the highest is among those that do not exist.
             let signer = body.iter_signers().filter_map(Cosigner::get_account).max();
-            return self
-                .create_refusal_error(&Refusal::UnknownSender(signer.unwrap_or(body.sender)));
+            return self.create_refusal_error(
+                basis,
+                &Refusal::UnknownSender(signer.unwrap_or(body.sender)),
+            );
         };
         let message = match body.get_cosigners() {
             [] => {
@@ -258,16 +276,7 @@ impl Chain {
             _ => format!("the signature of signer {signer_index} is invalid on chain {chain_id}"),
         };
         // An account's key is part of the state.
-        self.create_state_error(ErrorCode::InvalidSignature, message)
-    }
-
-    /// Creates a refusal that depends on the state, which a node that lags cannot be sure of.
-    fn create_state_error(&self, code: ErrorCode, message: String) -> ApiError {
-        if self.is_synced() {
-            return self.create_error(code, message);
-        }
-        let message = format!("the node is not synced, and at its height {message}");
-        self.create_error(ErrorCode::NotSynced, message)
+        basis.create_error(ErrorCode::InvalidSignature, message)
     }
 }
 

@@ -171,7 +171,7 @@ impl Backend for Chain {
         let draw = self.load_draw(&state, id, access)?;
         let next_beacon = self.head.lock().get_beacon_after(state.tip.height);
         let reject =
-            |code, cause| Err(self.create_error(code, format!("draw {id} {cause}")).into());
+            |code, cause| Err(state.create_error(code, format!("draw {id} {cause}")).into());
         let prize_count = draw.count_prizes();
         let (closing_height, winners) = match (draw.status, next_beacon) {
             (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
@@ -232,6 +232,7 @@ impl Backend for Chain {
 }
 
 impl Chain {
+    /// Creates an error that does not depend on a state which the caller has read.
     pub(super) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
         ApiError { code, message, height: self.get_height() }
     }
@@ -267,14 +268,12 @@ impl Chain {
             return Ok(RecordResponse { height: state.tip.height, record, proof });
         }
         let record = get_record(&state.ledger, id);
-        let record = record.ok_or_else(|| self.create_not_found_error(record_name, id))?;
+        let record = record.ok_or_else(|| {
+            state.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist"))
+        })?;
         if prove_record.is_some() {
             return Err(self.create_uncertified_error().into());
         }
         Ok(RecordResponse { height: state.tip.height, record, proof: None })
-    }
-
-    fn create_not_found_error(&self, record_name: &str, id: impl Display) -> ApiError {
-        self.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist"))
     }
 }

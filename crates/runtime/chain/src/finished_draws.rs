@@ -1,6 +1,6 @@
 //! Reads and proofs of settled and cancelled draws, which leave the state for the history.
 
-use dervanta_api::{Access, ReadResult};
+use dervanta_api::{Access, ReadError, ReadResult};
 use dervanta_types::api::{ErrorCode, HistoryResponse};
 use dervanta_types::*;
 
@@ -28,7 +28,15 @@ impl Chain {
         root_height: Option<Height>,
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
-        let record = self.read_draw_record(&self.read_state(), id, access, prove_list_element)?;
+        let (state, basis) = self.read_state_with_basis();
+        let record = match self.read_draw_record(&state, id, access, prove_list_element) {
+            // A block that the node lacks may have created the draw.
+            Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {
+                return Err(basis.create_error(error.code, error.message).into());
+            }
+            result => result?,
+        };
+        drop(state);
         let HistoryResponse { height, state, root, proof: history } =
             self.prove_history(record.leaf.draw.status_height, root_height, access)?;
         Ok(HistoryResponse { height, state, root, proof: FinishedDrawProof { record, history } })
@@ -58,7 +66,7 @@ impl Chain {
         id: DrawId,
         access: Access,
     ) -> ReadResult<Height> {
-        let reject = |code, cause| self.create_error(code, format!("draw {id} {cause}")).into();
+        let reject = |code, cause| state.create_error(code, format!("draw {id} {cause}")).into();
         match state.ledger.get_draw(id) {
             // A draw of protocol version 1 has no `status_height` until it enters the history.
             Some(draw) if draw.is_finished() && draw.status_height > Height(0) => {

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::ChainState;
 use super::certified_states::CertifiedStates;
-use crate::clock::NodeClock;
+use crate::clock::{NodeClock, get_clock_tolerance};
 use crate::genesis::Genesis;
 
 /// Beacons may arrive this many heights before the writer applies their block.
@@ -35,8 +35,11 @@ pub(super) struct Head {
     max_key_age_ms: u64,
     clock: Arc<NodeClock>,
     start_time: Instant,
+    /// How far after `start_time` a timestamp must be, so that the node cannot have served a later
+    /// block before it started. Such a block would be one round newer, and within the tolerance.
+    start_margin_ms: u64,
     max_tip_age_ms: u64,
-    /// When the tip was applied; `None` until a block is at least as new as `start_time`.
+    /// When the tip was applied; `None` until a block is that new.
     caught_up_tip_arrival: Option<Instant>,
     beacons: BTreeMap<Height, BlsSignature>,
     early_certificates: BTreeMap<Height, StateCertificate>,
@@ -46,6 +49,7 @@ pub(super) struct Head {
 
 impl Head {
     pub fn new(genesis: &Genesis, state: &Arc<ChainState>, clock: Arc<NodeClock>) -> Self {
+        let parameters = &genesis.header.parameters;
         let mut head = Self {
             tip_state: state.clone(),
             certified_states: CertifiedStates::default(),
@@ -58,7 +62,9 @@ impl Head {
             max_key_age_ms: genesis.header.get_max_key_age_ms(),
             clock,
             start_time: Instant::now(),
-            max_tip_age_ms: genesis.header.parameters.get_max_tip_age_ms(),
+            start_margin_ms: (get_clock_tolerance(parameters).as_millis() as u64)
+                .saturating_sub(parameters.round_interval_ms),
+            max_tip_age_ms: parameters.get_max_tip_age_ms(),
             caught_up_tip_arrival: None,
             beacons: BTreeMap::new(),
             early_certificates: BTreeMap::new(),
@@ -73,7 +79,9 @@ impl Head {
     pub fn advance_tip(&mut self, state: &Arc<ChainState>) {
         self.set_state(state);
         // Durations are compared, because the clock may have been corrected since the start.
-        let age_ms = self.clock.get_unix_time_ms().saturating_sub(state.tip.timestamp_ms);
+        let now_ms = self.clock.get_unix_time_ms();
+        let age_ms =
+            now_ms.saturating_add(self.start_margin_ms).saturating_sub(state.tip.timestamp_ms);
         let is_caught_up = u128::from(age_ms) <= self.start_time.elapsed().as_millis();
         self.caught_up_tip_arrival = is_caught_up.then(Instant::now);
     }
@@ -261,8 +269,7 @@ impl Head {
     fn publish_progress(&self) {
         let progress = Progress {
             height: self.get_height(),
-            is_certified: (self.certified_states.newest)
-                .is_some_and(|state| state.get_height() == self.get_height()),
+            certified_height: self.certified_states.newest.map(|state| state.get_height()),
         };
         self.progress.send_if_modified(|current| std::mem::replace(current, progress) != progress);
     }

@@ -8,6 +8,7 @@ use dervanta_storage::HeightLog;
 use dervanta_types::api::*;
 use dervanta_types::*;
 
+use super::history_proofs::check_finality;
 use super::recent::{IndexedResults, RecentBlocks};
 use super::{Chain, HistoryReader};
 
@@ -31,8 +32,12 @@ impl Chain {
         if let Some((response, _)) = self.read_state().recent.get_description(height) {
             return Ok(response.clone());
         }
-        let block = self.load_block(height, access)?;
-        Ok(self.read_state().describe_block(&block.block))
+        let block = self.load_block(height, access)?.block;
+        let mut response = self.read_state().describe_block(&block);
+        if response.fee_recipient.is_none() {
+            response.fee_recipient = Some(self.find_fee_recipient(&block.header, access)?);
+        }
+        Ok(response)
     }
 
     pub(super) fn load_beacon_response(
@@ -60,23 +65,15 @@ impl Chain {
         let group = match recorded_group.flatten() {
             Some(group) => group,
             None => {
-                access.require_disk()?;
                 // The parent's beacon selects among the groups that were active before its block.
-                let keys = self.version1_keys.list_active_keys(
-                    &reader,
-                    &self.genesis.header.group_keys,
-                    parent_height.get_previous().unwrap_or_default(),
-                )?;
+                let height = parent_height.get_previous().unwrap_or_default();
+                let keys = self.list_version1_keys(&reader, height, access)?;
                 let randomness =
                     compute_randomness(&self.genesis.chain_id, previous_beacon.as_ref());
                 keys[select_group_index(&randomness, keys.len())]
             }
         };
         Ok(self.read_state().describe_beacon(height, beacon, previous_beacon.as_ref(), group))
-    }
-
-    pub(super) fn create_not_final_error(&self, height: Height) -> ApiError {
-        self.create_error(ErrorCode::NotFinal, format!("height {height} is not final at this node"))
     }
 
     /// Applies `read` to the block log, and explains why it found no block at `height`.
@@ -90,9 +87,7 @@ impl Chain {
             let message = "height 0 has no beacon signature and no body; see /v1/genesis";
             return Err(self.create_error(ErrorCode::NotFound, message.into()).into());
         }
-        if height > self.get_height() {
-            return Err(self.create_not_final_error(height).into());
-        }
+        check_finality(height, self.get_height())?;
         access.require_disk()?;
         read().ok_or_else(|| self.create_absence_error(&self.store.blocks, "block", height).into())
     }
@@ -149,11 +144,11 @@ impl Chain {
         height: Height,
         access: Access,
     ) -> ReadResult<(BlsSignature, Option<GroupKey>)> {
-        Ok(match reader.load_record(height)?.entry.block {
-            HistoryBlock::Recorded(block) => (block.beacon, Some(block.group)),
-            HistoryBlock::AncestorOf(_) => {
-                (self.load_block(height, access)?.block.header.beacon, None)
-            }
-        })
+        if !reader.awaits_migration()
+            && let HistoryBlock::Recorded(block) = reader.load_record(height)?.entry.block
+        {
+            return Ok((block.beacon, Some(block.group)));
+        }
+        Ok((self.load_block(height, access)?.block.header.beacon, None))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_crypto::merkle::MerkleRoot;
-use dervanta_types::api::{ErrorCode, HistoryResponse};
+use dervanta_types::api::{ApiError, ErrorCode, HistoryResponse};
 use dervanta_types::*;
 
 use super::Chain;
@@ -14,13 +14,20 @@ use super::Chain;
 pub struct HistoryReader<'a> {
     chain: &'a Chain,
     history: History,
+    tip_height: Height,
     access: Access,
 }
 
 impl Chain {
     /// Returns a view of the history up to the tip.
     pub fn open_history(&self, access: Access) -> HistoryReader<'_> {
-        HistoryReader { chain: self, history: self.read_state().history.clone(), access }
+        let state = self.read_state();
+        HistoryReader {
+            chain: self,
+            history: state.history.clone(),
+            tip_height: state.tip.height,
+            access,
+        }
     }
 
     /// Proves the entry of `height` under the root of `root_height`, or else of the newest certified
@@ -48,6 +55,11 @@ impl Chain {
 }
 
 impl HistoryReader<'_> {
+    /// Returns whether the tip has protocol version 1, whose heights enter the history after it.
+    pub(super) fn awaits_migration(&self) -> bool {
+        self.history.get_root().leaf_count < self.tip_height.0
+    }
+
     /// Returns the record of `height`.
     pub fn load_record(&self, height: Height) -> ReadResult<Arc<HistoryRecord>> {
         let (chain, store) = (self.chain, &self.chain.store.history);
@@ -58,8 +70,12 @@ impl HistoryReader<'_> {
             let message = "height 0 has no history entry; see /v1/genesis";
             return Err(chain.create_error(ErrorCode::NotFound, message.into()).into());
         }
-        if height.0 > self.history.get_root().leaf_count {
-            return Err(chain.create_not_final_error(height).into());
+        check_finality(height, self.tip_height)?;
+        if self.awaits_migration() {
+            let message = format!(
+                "height {height} has no history entry until the first block of protocol version 2"
+            );
+            return Err(chain.create_error(ErrorCode::Unavailable, message).into());
         }
         self.access.require_disk()?;
         let record = store.read_record(height).map(Arc::new);
@@ -88,4 +104,13 @@ impl HistoryReader<'_> {
             })
         })
     }
+}
+
+/// Fails if `height` is above `tip_height`.
+pub(super) fn check_finality(height: Height, tip_height: Height) -> Result<(), ApiError> {
+    if height <= tip_height {
+        return Ok(());
+    }
+    let message = format!("height {height} is not final at this node");
+    Err(ApiError { code: ErrorCode::NotFinal, message, height: tip_height })
 }

@@ -5,6 +5,7 @@ use dervanta_types::api::{ApiError, ErrorCode};
 use dervanta_types::*;
 
 use super::Chain;
+use super::history_proofs::check_finality;
 
 impl Chain {
     /// Returns the path from the group keys of `start_height` towards `group_id`.
@@ -15,20 +16,17 @@ impl Chain {
         start_height: Height,
         group_id: GroupId,
     ) -> Result<KeyPath, ApiError> {
-        let (certified_states, state) = {
-            let head = self.head.lock();
-            (head.get_certified_states(), self.read_state())
-        };
+        // In this order, no certified state is newer than `state`.
+        let certified_states = self.head.lock().get_certified_states();
+        let (state, basis) = self.read_state_with_basis();
         let (height, membership) = (state.tip.height, &state.membership);
         let log = membership.get_key_log();
-        if start_height > height {
-            return Err(self.create_not_final_error(start_height));
-        }
+        check_finality(start_height, height)?;
         if start_height < log.get_pruned_height() {
             let message = format!(
                 "height {start_height} is older than evidence_period; get a current checkpoint"
             );
-            return Err(self.create_error(ErrorCode::Pruned, message));
+            return Err(state.create_error(ErrorCode::Pruned, message));
         }
         let path =
             log.find_path(&membership.get_group_keys(), start_height, group_id).or_else(|| {
@@ -42,11 +40,15 @@ impl Chain {
             if log.is_key_pending(group_id) {
                 let message =
                     format!("no older group has certified the key of group {group_id} yet");
-                return ApiError { code: ErrorCode::Unavailable, message, height };
+                return state.create_error(ErrorCode::Unavailable, message);
             }
             let message =
                 format!("no key path leads from height {start_height} to group {group_id}");
-            self.create_error(ErrorCode::NotFound, message)
+            if membership.get_group_terms().iter().any(|term| term.key.group_id == group_id) {
+                return state.create_error(ErrorCode::NotFound, message);
+            }
+            // A block that the node lacks may have activated the group.
+            basis.create_error(ErrorCode::NotFound, message)
         })
     }
 }

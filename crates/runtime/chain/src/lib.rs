@@ -9,6 +9,7 @@
 //! signature check and no disk read happens under any of them.
 
 mod admission;
+mod answer_basis;
 mod backend;
 mod certificate_file;
 mod certification;
@@ -47,6 +48,7 @@ mod stored_ids;
 mod sync_source;
 mod tickets;
 mod transfer;
+mod validator_owners;
 mod verification;
 mod version1_keys;
 mod versions;
@@ -78,6 +80,7 @@ pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
 pub use self::transfer::VerifiedSnapshot;
+use self::validator_owners::ValidatorOwners;
 use self::version1_keys::Version1Keys;
 pub use self::writer::ChainWriter;
 
@@ -116,6 +119,7 @@ pub struct Chain {
     /// It is locked before `head`.
     certificate_file: Mutex<CertificateFile>,
     clock: Arc<NodeClock>,
+    validator_owners: ValidatorOwners,
     version1_keys: Version1Keys,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
@@ -139,6 +143,8 @@ pub fn open_chain(
     let state = Arc::new(execution_thread.run_task(|| {
         recovery::recover_state(&genesis, &options.rules, &store, &mut certificates)
     })?);
+    let validator_owners = ValidatorOwners::open(&options.data_directory, genesis.chain_id);
+    validator_owners.record_new_validators(&state.membership);
     let mut head = Head::new(&genesis, &state, clock.clone());
     let chain = Arc::new(Chain {
         certificate_file: Mutex::new(certificates.restore_head(&mut head)),
@@ -146,6 +152,7 @@ pub fn open_chain(
         clock,
         state: RwLock::new(state),
         pending: Mutex::default(),
+        validator_owners,
         version1_keys: Version1Keys::default(),
         indexed_height: AtomicU64::new(u64::MAX),
         diagnosis: SharedDiagnosis::default(),
@@ -188,6 +195,7 @@ impl Chain {
         state: Arc<ChainState>,
         update_pending: impl FnOnce(&mut PendingSet),
     ) -> Arc<ChainState> {
+        self.validator_owners.record_new_validators(&state.membership);
         let (mut pending, mut head) = (self.pending.lock(), self.head.lock());
         let previous_state = std::mem::replace(&mut *self.state.write(), state.clone());
         head.advance_tip(&state);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_crypto::BlsSignature;
 use dervanta_membership::Event;
 use dervanta_state::{BlockOutput, Rules, State, Tip};
-use dervanta_types::api::{BeaconResponse, BlockResponse};
+use dervanta_types::api::{ApiError, BeaconResponse, BlockResponse, ErrorCode};
 use dervanta_types::*;
 
 use super::certified_states::CertifiedStates;
@@ -65,6 +65,11 @@ impl ChainState {
         recent.insert_description(block_response, beacon_response);
         recent.insert_results(indexed_results);
         AppliedBlock { results, events, history_records }
+    }
+
+    /// Creates an error that holds in this state, although the node may have a newer one by now.
+    pub(super) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
+        ApiError { code, message, height: self.tip.height }
     }
 
     pub(super) fn describe_block(&self, block: &Block) -> BlockResponse {

@@ -155,18 +155,18 @@ impl Chain {
             .map(|transaction| transaction.body.compute_id(&self.genesis.chain_id))
             .collect()
     }
+}
 
-    /// Returns `None` for each entry that is malformed or has a signer that does not exist. A key
-    /// may change afterwards, so a producer checks the entry again.
-    pub(super) fn resolve_signers<'a>(&self, entries: &'a [Entry]) -> Vec<Option<SignedEntry<'a>>> {
-        let ids =
-            Vec::from_iter(entries.iter().map(|entry| entry.compute_id(&self.genesis.chain_id)));
-        let state = self.read_state();
-        ids.into_iter()
-            .zip(entries)
-            .map(|(id, entry)| SignedEntry::resolve_keys(&state, id, entry))
-            .collect()
-    }
+/// Returns `None` for each entry that is malformed or has a signer that does not exist in `state`.
+/// A key may change afterwards, so a producer checks the entry again.
+pub(super) fn resolve_signers<'a>(
+    state: &ChainState,
+    entries: &'a [Entry],
+) -> Vec<Option<SignedEntry<'a>>> {
+    let resolve_keys = |entry: &'a Entry| {
+        SignedEntry::resolve_keys(state, entry.compute_id(&state.chain_id), entry)
+    };
+    entries.iter().map(resolve_keys).collect()
 }
 
 /// Reason that an entry is not correctly signed.

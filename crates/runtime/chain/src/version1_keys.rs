@@ -2,19 +2,46 @@
 
 use std::sync::Arc;
 
-use dervanta_api::ReadResult;
+use dervanta_api::{Access, ReadResult};
 use dervanta_types::{GroupKey, Height, HistoryRecord};
 use parking_lot::Mutex;
 
-use super::HistoryReader;
+use super::{Chain, HistoryReader};
 
 /// The highest height that has been scanned, and the records up to it that change a key.
 #[derive(Default)]
 pub(super) struct Version1Keys(Mutex<(Height, Vec<Arc<HistoryRecord>>)>);
 
+impl Chain {
+    /// Returns the keys that were active after `height`, ascending by ID.
+    pub(super) fn list_version1_keys(
+        &self,
+        reader: &HistoryReader,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<Vec<GroupKey>> {
+        let state = self.read_state();
+        // The state keeps a retired group's term for the evidence period, and version 1 kept all.
+        let age = state.tip.height.0.saturating_sub(height.0);
+        if state.tip.version > 1 && age > state.get_parameters().evidence_period {
+            drop(state);
+            access.require_disk()?;
+            let genesis_keys = &self.genesis.header.group_keys;
+            return self.version1_keys.list_active_keys(reader, genesis_keys, height);
+        }
+        let terms = state.membership.get_group_terms().iter().filter(|term| {
+            term.activation_height <= height
+                && term.retirement_height.is_none_or(|end| end > height)
+        });
+        let mut keys = Vec::from_iter(terms.map(|term| term.key));
+        keys.sort_by_key(|key| key.group_id);
+        Ok(keys)
+    }
+}
+
 impl Version1Keys {
     /// Returns the keys that were active after `height`, ascending by ID. It reads each record once.
-    pub fn list_active_keys(
+    fn list_active_keys(
         &self,
         reader: &HistoryReader,
         genesis_keys: &[GroupKey],

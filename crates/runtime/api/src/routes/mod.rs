@@ -110,9 +110,10 @@ async fn limit_requests(
     Ok(next.run(request).await)
 }
 
+/// The URLs lack the chain ID, so a longer `max-age` would outlast a relaunch behind the same host.
 async fn allow_caching(mut response: Response) -> Response {
     if response.status().is_success() {
-        let value = HeaderValue::from_static("public, max-age=31536000, immutable");
+        let value = HeaderValue::from_static("public, max-age=60, immutable");
         response.headers_mut().insert(header::CACHE_CONTROL, value);
     }
     response

@@ -192,11 +192,16 @@ async fn get_winners(
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<WinnersResponse> {
     let stale_options = ReadOptions { allow_stale: true, ..options.into() };
-    let result = context
-        .read_current_state(stale_options, move |backend, access| backend.read_winners(id, access))
-        .await;
-    if result.is_err() && !options.allow_stale {
-        context.check_synced()?;
+    let read = move |backend: &dyn Backend, access| backend.read_winners(id, access);
+    match context.read_current_state(stale_options, read).await {
+        // The node may have caught up since that read, so only a second one is current.
+        Err(error) if !options.allow_stale => match error.0.code {
+            ErrorCode::NotFound | ErrorCode::NotFinal => {
+                context.read_current_state(options.into(), read).await
+            }
+            _ => context.check_synced().and(Err(error)),
+        },
+        result => result,
     }
-    result.map(Json)
+    .map(Json)
 }

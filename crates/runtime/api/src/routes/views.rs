@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::ErrorCode;
+use dervanta_types::api::{ApiError, ErrorCode};
 use dervanta_types::*;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 use super::openapi::errors::{RecordErrors, StateErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::context::Context;
-use crate::error::HttpResult;
+use crate::error::{HttpError, HttpResult};
 use crate::extract::{PathValue, QueryValue};
 use crate::{Backend, ReadResult};
 
@@ -177,6 +177,7 @@ async fn read_entry<V: MembershipView>(
     let ViewPage { height, mut entries, .. } = read_page(context, reader, options, page).await?;
     let entry = entries.pop().filter(|entry| entry.get_id() == id);
     entry.map(|entry| ViewResponse { height, entry }).ok_or_else(|| {
-        context.create_error(ErrorCode::NotFound, format!("{} {id} does not exist", V::KIND))
+        let message = format!("{} {id} does not exist", V::KIND);
+        HttpError(ApiError { code: ErrorCode::NotFound, message, height })
     })
 }

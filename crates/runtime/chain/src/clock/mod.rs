@@ -26,8 +26,7 @@ pub struct NodeClock(Mutex<StepFilter>);
 
 impl NodeClock {
     pub(crate) fn new(parameters: &Parameters) -> Self {
-        let tolerance = 2 * Duration::from_millis(parameters.network_delay_ms);
-        Self(Mutex::new(StepFilter::new(read_system_clocks(), tolerance.max(MIN_TOLERANCE))))
+        Self(Mutex::new(StepFilter::new(read_system_clocks(), get_clock_tolerance(parameters))))
     }
 
     /// Returns the time for everything that is compared with a block's timestamp.
@@ -48,6 +47,11 @@ impl NodeClock {
     pub(crate) fn record_final_block(&self, timestamp_ms: u64) {
         self.0.lock().record_final_block(read_system_clocks(), timestamp_ms);
     }
+}
+
+/// Returns how far a block's timestamp can be ahead of the clock of a synced node.
+pub(crate) fn get_clock_tolerance(parameters: &Parameters) -> Duration {
+    MIN_TOLERANCE.max(2 * Duration::from_millis(parameters.network_delay_ms))
 }
 
 /// In this order, a preemption between the two reads looks like a forward step, which is ignored.

@@ -73,7 +73,7 @@ async fn archive_proves_every_height_from_the_disk_under_any_later_root() {
 
 #[tokio::test]
 async fn archive_serves_and_proves_draws_that_have_left_the_state() {
-    let (_fixture, node, _) = start_aged_node(true).await;
+    let (_fixture, mut node, _) = start_aged_node(true).await;
     for id in [0, 1].map(DrawId) {
         assert_eq!(node.chain.read_state().ledger.get_draw(id), None);
         let path = format!("/v1/draws/{id}?proof=true&allow_stale=true");
@@ -91,6 +91,7 @@ async fn archive_serves_and_proves_draws_that_have_left_the_state() {
     let response: WinnersResponse = node.api.get_json("/v1/draws/0/winners").await;
     assert_eq!((response.beacon_height, response.winners.len()), (Height(2), 1));
     assert_eq!(node.api.get_refusal("/v1/history/draws/2").await, (404, NotFinal));
+    node.commit_empty_blocks(1);
     assert_eq!(node.api.get_refusal("/v1/history/draws/3").await, (404, NotFound));
 }
 

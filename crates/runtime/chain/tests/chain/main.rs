@@ -3,9 +3,11 @@
 mod admission;
 mod certificates;
 mod events;
+mod fee_recipients;
 mod gaps;
 mod history;
 mod key_paths;
+mod lag;
 mod leases;
 mod limits;
 mod marketplace;
@@ -16,3 +18,4 @@ mod sharing;
 mod signers;
 mod support;
 mod transfer;
+mod version1;

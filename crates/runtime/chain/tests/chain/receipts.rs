@@ -193,3 +193,23 @@ async fn states_the_cause_of_each_unknown_outcome() {
     use UnknownCause::{NoExpiry, NotIncluded, Pruned};
     assert_eq!(causes, [Pruned, Pruned, Pruned, NotIncluded, NoExpiry]);
 }
+
+#[tokio::test]
+async fn completes_a_long_poll_when_a_header_carries_the_certificate() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transaction = [fixture.sign_transfer(0, 9, 1)];
+    node.apply_block(&node.build_block(&transaction, get_unix_time_ms()));
+    let (api, query) = (node.api.clone(), [fixture.create_query(&transaction[0])]);
+    let poll = tokio::spawn(async move { api.get_receipts(&query, MAX_WAIT_MS).await });
+    yield_to_requests().await;
+    let mut block = node.build_block(&[], get_unix_time_ms());
+    std::sync::Arc::make_mut(&mut block.block.header).parent_state_signature =
+        Some(create_beacon(0));
+    node.apply_block(&block);
+
+    // A poll that misses the header returns only after `MAX_WAIT_MS`.
+    let timeout = std::time::Duration::from_millis(MAX_WAIT_MS / 2);
+    let response = tokio::time::timeout(timeout, poll).await.unwrap().unwrap();
+    assert_eq!(verify_response(&response), [Applied]);
+}

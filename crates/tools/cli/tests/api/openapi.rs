@@ -257,9 +257,13 @@ impl Scenario {
         let mut transaction = self.transaction.clone();
         transaction.body.sender = AccountId(999_999);
         let body = json!({ "transaction": EncodedTransaction::from(&transaction) });
-        for (path, body) in
-            [("/v1/transactions", Some(&body)), ("/ready", None), ("/v1/state", None)]
-        {
+        for (path, body) in [
+            ("/v1/transactions", Some(&body)),
+            ("/ready", None),
+            ("/v1/state", None),
+            ("/v1/history/draws/0", None),
+            ("/v1/draws/0/ticket-proof?account=0", None),
+        ] {
             self.client.expect_status(&format!("{endpoint}{path}"), body, 503).await;
         }
     }

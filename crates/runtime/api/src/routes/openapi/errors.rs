@@ -39,7 +39,8 @@ define_errors! {
     QueryErrors: CapacityErrors = [InvalidRequest, Unavailable];
     EventErrors: QueryErrors = [Pruned, NotIndexed];
     HeightErrors: QueryErrors = [NotFound, NotFinal, Pruned];
-    KeyPathErrors: HeightErrors = [HeightNotReached];
+    DrawProofErrors: HeightErrors = [NotSynced];
+    KeyPathErrors: DrawProofErrors = [HeightNotReached];
     StateErrors: QueryErrors = [NotSynced, HeightNotReached];
     RecordErrors: StateErrors = [NotFound];
     DrawErrors: RecordErrors = [Pruned];

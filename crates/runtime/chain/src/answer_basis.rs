@@ -1,0 +1,36 @@
+//! The state from which the node refuses a request, and whether it was synced with that state.
+
+use std::sync::Arc;
+
+use dervanta_types::Height;
+use dervanta_types::api::{ApiError, ErrorCode};
+
+use super::{Chain, ChainState};
+
+/// What a refusal that depends on the state must say about that state. Blocks may arrive between the
+/// read and the answer, so the node's current height and status do not describe it.
+#[derive(Clone, Copy)]
+pub(super) struct AnswerBasis {
+    height: Height,
+    is_synced: bool,
+}
+
+impl AnswerBasis {
+    /// Creates an error with `code`, or `not_synced` if the node's lag could be its cause.
+    pub fn create_error(self, code: ErrorCode, message: String) -> ApiError {
+        let Self { height, is_synced } = self;
+        if is_synced {
+            return ApiError { code, message, height };
+        }
+        let message = format!("the node is not synced, and at its height {message}");
+        ApiError { code: ErrorCode::NotSynced, message, height }
+    }
+}
+
+impl Chain {
+    /// Returns the state after the newest final block, with its description.
+    pub(super) fn read_state_with_basis(&self) -> (Arc<ChainState>, AnswerBasis) {
+        let head = self.head.lock();
+        (self.read_state(), AnswerBasis { height: head.get_height(), is_synced: head.is_synced() })
+    }
+}

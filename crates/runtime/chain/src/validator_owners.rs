@@ -1,0 +1,146 @@
+//! The owners of validators that have left the state, which old blocks name as their fee recipients.
+//!
+//! An ID is never reused and its owner never changes. The file holds every validator that the node
+//! has seen in a state. Any other one is found in genesis, or in the block with its bond.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use dervanta_api::{Access, ReadResult};
+use dervanta_crypto::{Hash, hash_parts};
+use dervanta_membership::Membership;
+use dervanta_storage::{HeightSet, write_file_atomically};
+use dervanta_types::api::ErrorCode;
+use dervanta_types::encoding::{decode_with_version, encode_with_version};
+use dervanta_types::{AccountId, ChainId, Created, Header, Height, Outcome, ValidatorId};
+use parking_lot::Mutex;
+
+use super::Chain;
+
+/// Holds a checksum, and then [`FORMAT_VERSION`] and the owners by ID.
+const FILE_NAME: &str = "validator-owners";
+const FORMAT_VERSION: u8 = 1;
+/// How long one request searches for a bond. The next request continues that search.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct ValidatorOwners {
+    path: PathBuf,
+    chain_id: ChainId,
+    owners: Mutex<BTreeMap<ValidatorId, AccountId>>,
+    /// The heights whose bonds are in `owners`. It is locked before `owners`.
+    searched_heights: Mutex<HeightSet>,
+}
+
+impl ValidatorOwners {
+    /// Reads the file in `directory`. One that is damaged or from another chain counts as empty.
+    pub fn open(directory: &Path, chain_id: ChainId) -> Self {
+        let path = directory.join(FILE_NAME);
+        let owners = fs::read(&path).ok().and_then(|bytes| {
+            let (checksum, record) = bytes.split_first_chunk()?;
+            (compute_checksum(&chain_id, record).0 == *checksum)
+                .then(|| decode_with_version(FORMAT_VERSION, record).ok())?
+        });
+        let owners = Mutex::new(owners.unwrap_or_default());
+        Self { path, chain_id, owners, searched_heights: Mutex::default() }
+    }
+
+    /// Stores the owners in `membership`, if it has a validator that is newer than the stored ones.
+    pub fn record_new_validators(&self, membership: &Membership) {
+        let last_id = self.owners.lock().keys().next_back().copied();
+        if membership.iter_validators().any(|(id, _)| Some(id) > last_id) {
+            self.insert_owners(list_owners(membership));
+        }
+    }
+
+    fn get_owner(&self, id: ValidatorId) -> Option<AccountId> {
+        self.owners.lock().get(&id).copied()
+    }
+
+    /// A failed write does not stop the node, because a search can find the owners again.
+    fn insert_owners(&self, entries: Vec<(ValidatorId, AccountId)>) {
+        let mut owners = self.owners.lock();
+        let previous_count = owners.len();
+        owners.extend(entries);
+        if owners.len() == previous_count {
+            return;
+        }
+        let record = encode_with_version(FORMAT_VERSION, &*owners);
+        let bytes = [&compute_checksum(&self.chain_id, &record).0[..], &record].concat();
+        if let Err(error) = write_file_atomically(&self.path, &bytes, 0o644) {
+            tracing::warn!(%error, "cannot write {FILE_NAME}");
+        }
+    }
+}
+
+impl Chain {
+    /// Returns the owner of the proposer of the final `header`, which has left the state.
+    pub(super) fn find_fee_recipient(
+        &self,
+        header: &Header,
+        access: Access,
+    ) -> ReadResult<AccountId> {
+        access.require_disk()?;
+        let (table, proposer) = (&self.validator_owners, header.proposer);
+        if let Some(owner) = table.get_owner(proposer) {
+            return Ok(owner);
+        }
+        let deadline = Instant::now() + SEARCH_TIMEOUT;
+        let mut searched_heights = table.searched_heights.lock();
+        let missing_heights = self.get_missing_heights(&self.store.results);
+        let mut heights = HeightSet::from([0..=0]);
+        if self.get_oldest_height() <= header.height {
+            heights.insert(self.get_oldest_height().0..=header.height.0);
+        }
+        searched_heights
+            .iter()
+            .chain(missing_heights.iter())
+            .for_each(|run| heights.remove(run.clone()));
+        for height in heights.into_iter().flatten() {
+            if table.get_owner(proposer).is_some() || Instant::now() >= deadline {
+                break;
+            }
+            if let Some(owners) = self.load_bonded_owners(Height(height)) {
+                table.insert_owners(owners);
+                searched_heights.insert(height..=height);
+            }
+        }
+        table.get_owner(proposer).ok_or_else(|| {
+            let message = format!(
+                "this node has not found the owner of validator {proposer}, which proposed block {}; \
+                 retry, or use another node",
+                header.height
+            );
+            self.create_error(ErrorCode::Unavailable, message).into()
+        })
+    }
+
+    /// Returns the validators that `height` registered, or `None` if its records cannot be read.
+    fn load_bonded_owners(&self, height: Height) -> Option<Vec<(ValidatorId, AccountId)>> {
+        if height == Height(0) {
+            return Some(list_owners(&self.genesis.load_membership().ok()?));
+        }
+        let results = self.store.read_indexed_results(height)?.results;
+        let bonds = BTreeMap::from_iter(results.receipts.iter().filter_map(|receipt| {
+            let Outcome::Applied(Created::Validator(id)) = receipt.outcome else { return None };
+            Some((receipt.transaction_id, id))
+        }));
+        if bonds.is_empty() {
+            return Some(Vec::new());
+        }
+        let block = self.store.read_block(height)?.block;
+        let transactions = block.iter_identified_transactions(&self.genesis.chain_id);
+        Some(Vec::from_iter(transactions.filter_map(|transaction| {
+            Some((*bonds.get(&transaction.id)?, transaction.body.sender))
+        })))
+    }
+}
+
+fn list_owners(membership: &Membership) -> Vec<(ValidatorId, AccountId)> {
+    membership.iter_validators().map(|(id, validator)| (id, validator.owner)).collect()
+}
+
+fn compute_checksum(chain_id: &ChainId, record: &[u8]) -> Hash {
+    hash_parts("dervanta/validator-owners", &[&chain_id.0, record])
+}
