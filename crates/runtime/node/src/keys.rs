@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use dervanta_crypto::serde_array;
 use dervanta_membership::Identity;
 use dervanta_storage::{
-    DirectoryLock, SafetyLog, StorageError, create_directory_with_mode, read_file_within,
-    write_file_atomically,
+    DirectoryLock, OpenedSafetyLog, SafetyLog, StorageError, create_directory_with_mode,
+    read_file_within, write_file_atomically,
 };
 use dervanta_types::ChainId;
 use serde::{Deserialize, Serialize};
@@ -108,13 +108,17 @@ impl KeyDirectory {
     }
 
     /// Creates the identity of `source_directory` in `directory`, for a chain on which it has signed
-    /// nothing.
+    /// nothing. An earlier copy with an empty safety log is kept.
     pub fn copy_identity(source_directory: &Path, directory: &Path) -> Result<Self, KeyError> {
-        Self::create_from_seed(
-            directory,
-            &read_identity_file(source_directory)?.seed,
-            SigningHistory::Unused,
-        )
+        let source = read_identity_file(source_directory)?;
+        if read_identity_file(directory).is_ok_and(|file| file.seed == source.seed) {
+            let _lock = DirectoryLock::acquire(directory)?;
+            let log = SafetyLog::open(directory.join(SAFETY_LOG_FILE_NAME))?;
+            if matches!(log, OpenedSafetyLog::Intact { records, .. } if records.is_empty()) {
+                return Self::open(directory);
+            }
+        }
+        Self::create_from_seed(directory, &source.seed, SigningHistory::Unused)
     }
 
     /// Returns whether `directory` holds an identity file.

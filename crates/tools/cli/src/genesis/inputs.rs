@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_membership::ceremony::{Ceremony, CeremonyError};
-use dervanta_membership::{MAX_DEALER_COUNT, RegistrationError, Validator, validate_parameters};
+use dervanta_membership::{
+    MAX_DEALER_COUNT, MIN_VALIDATOR_COUNT, RegistrationError, Validator, validate_parameters,
+};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{AccountId, Parameters, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -62,6 +64,11 @@ impl Inputs {
             owners.len() == self.registrations.len(),
             "owners and registrations differ in length"
         );
+        ensure!(
+            self.predecessor.is_none() || owners.len() >= MIN_VALIDATOR_COUNT,
+            "a relaunch needs {MIN_VALIDATOR_COUNT} valid registrations, and has {}",
+            owners.len()
+        );
         let registrations = self.registrations.iter().zip(owners).map(|(file, owner)| {
             let mut registration = file.content.registration.clone();
             registration.validator.owner = owner;
@@ -92,6 +99,7 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
     let values: Map<String, Value> = serde_json::from_str(text)?;
     let round_interval_ms = values.get("round_interval_ms").and_then(Value::as_u64);
     let mut parameters = round_interval_ms.map(Parameters::create_defaults).unwrap_or_default();
+    let has_ejection_penalty = values.contains_key("ejection_penalty");
     for (name, value) in values {
         let mut fields = serde_json::to_value(&parameters)?;
         fields[&name] = value;
@@ -102,6 +110,9 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
                 None => name,
             }
         })?;
+    }
+    if !has_ejection_penalty {
+        parameters.ejection_penalty = Parameters::compute_default_ejection_penalty(parameters.bond);
     }
     validate_parameters(&parameters)?;
     if let Err(warning) = parameters.check_round_interval() {
@@ -119,6 +130,13 @@ mod tests {
         let parameters =
             parse_parameters(r#"{"epoch_length": 4, "round_interval_ms": 500}"#).unwrap();
         assert_eq!((parameters.epoch_length, parameters.dkg_phase_length), (4, 300));
+    }
+
+    #[test]
+    fn scales_the_default_ejection_penalty_with_the_bond() {
+        let get_penalty = |text| parse_parameters(text).unwrap().ejection_penalty.0;
+        assert_eq!(get_penalty(r#"{"bond": "200000"}"#), 10);
+        assert_eq!(get_penalty(r#"{"ejection_penalty": "7", "bond": "200000"}"#), 7);
     }
 
     #[test]

@@ -78,6 +78,8 @@ fn run_ceremony(
 ) {
     let parameters = r#"{"round_interval_ms": 500, "network_delay_ms": 100, "group_count": 2}"#;
     std::fs::write(workspace.get_path("parameters.json"), parameters).unwrap();
+    let previous_flags = format_previous_flags(newest_index);
+    let plan = format!("genesis plan --key-directory keys-0 --network second {previous_flags}");
     // The last registration claims the bond of a lost validator with a new identity.
     for index in 0..=SURVIVOR_COUNT {
         let owner = previous.ledger.get_account(AccountId(ACCOUNT_COUNT + index as u32)).unwrap();
@@ -89,12 +91,13 @@ fn run_ceremony(
         if index < SURVIVOR_COUNT {
             command += &format!(" --previous-key-directory old/nodes/{index}/keys");
         }
-        workspace.run_command(&command);
+        // An operator registers again after a mistake.
+        (0..2).for_each(|_| _ = workspace.run_command(&command));
+        if index == 2 {
+            workspace.assert_failure(&plan, "needs 4 valid registrations, and has 3");
+        }
     }
-    let previous_flags = format_previous_flags(newest_index);
-    let plan = workspace.run_command(&format!(
-        "genesis plan --key-directory keys-0 --network second --public-seed {PUBLIC_SEED} {previous_flags}"
-    ));
+    let plan = workspace.run_command(&format!("{plan} --public-seed {PUBLIC_SEED}"));
     assert_eq!(plan["validator_count"], SURVIVOR_COUNT);
     assert!(
         plan["problems"][0]["cause"]
