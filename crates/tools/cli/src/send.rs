@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::{Client, ClientError, SendOptions, SendOutcome};
+use dervanta_crypto::ed25519::verify_signature;
 use dervanta_types::encoding::encode;
 use dervanta_types::{
-    Created, GroupOutcome, Height, Outcome, Receipt, Transaction, TransactionBody, TransactionId,
+    ChainId, Created, GroupOutcome, Height, Outcome, Receipt, TRANSACTION_NAMESPACE, Transaction,
+    TransactionBody, TransactionId,
 };
 use serde_json::{Value, json};
 
@@ -28,6 +30,16 @@ impl WaitOptions {
         client: &Client,
         transaction: &Transaction,
     ) -> Result<()> {
+        let (outcome, cause) = self.wait_for_outcome(options, client, transaction).await;
+        report_outcome(options, client, transaction, outcome, cause)
+    }
+
+    async fn wait_for_outcome(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        transaction: &Transaction,
+    ) -> (SendOutcome, Option<Cause>) {
         if !options.json {
             let id = transaction.body.compute_id(&client.get_chain_id());
             eprintln!("Waiting for finality of transaction {id}");
@@ -43,7 +55,7 @@ impl WaitOptions {
             message: format!("a node refused the transaction: {error}"),
             fields: json!(error),
         });
-        report_outcome(options, client, transaction, outcome, cause)
+        (outcome, cause)
     }
 }
 
@@ -74,8 +86,9 @@ pub fn report_outcome(
             (json!({ "status": "refused", "error": error }), Some(Failure::Refused(error)))
         }
         SendOutcome::Unknown => {
-            let bytes = hex::encode(encode(transaction));
-            (json!({ "status": "unknown", "transaction": bytes }), Some(Failure::Timeout(bytes)))
+            let (chain_id, bytes) = (client.get_chain_id(), hex::encode(encode(transaction)));
+            let fields = json!({ "status": "unknown", "chain_id": chain_id, "transaction": bytes });
+            (fields, Some(Failure::Timeout(format!("{chain_id}:{bytes}"))))
         }
     };
     let key = json!({ "id": id, "expiry": expiry });
@@ -86,17 +99,34 @@ pub fn report_outcome(
 
 #[derive(clap::Args)]
 pub struct ResendOptions {
-    /// The signed transaction in hex, as printed after the timeout
-    #[arg(value_parser = parse_transaction)]
-    transaction: Transaction,
+    /// The chain ID and the signed transaction, as printed after the timeout
+    #[arg(value_name = "[CHAIN_ID:]HEX", value_parser = parse_transaction)]
+    transaction: (Option<ChainId>, Transaction),
     #[command(flatten)]
     wait: WaitOptions,
 }
 
 impl ResendOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let client = options.connect_client().await?;
-        self.wait.send_transaction(options, &client, &self.transaction).await
+        let (client, (signed_chain_id, transaction)) =
+            (options.connect_client().await?, self.transaction);
+        let chain_id = client.get_chain_id();
+        if let Some(actual) = signed_chain_id.filter(|&actual| actual != chain_id) {
+            bail!("the transaction belongs to chain {actual}; expected {chain_id}");
+        }
+        let (outcome, cause) = self.wait.wait_for_outcome(options, &client, &transaction).await;
+        // Bytes of another chain, such as the one before a relaunch, expire here under another ID.
+        if signed_chain_id.is_none() && matches!(outcome, SendOutcome::Expired) {
+            let (sender, id) = (transaction.body.sender, transaction.body.compute_id(&chain_id));
+            let key = client.get_account(sender).await?.value.public_key;
+            ensure!(
+                verify_signature(&key, TRANSACTION_NAMESPACE, &id.0, &transaction.signature),
+                "the signature is not that of account {sender}'s current key on chain {chain_id}, so \
+                 the transaction may have executed on another chain; pass CHAIN_ID:HEX with the \
+                 chain for which it was signed"
+            );
+        }
+        report_outcome(options, &client, &transaction, outcome, cause)
     }
 }
 
@@ -187,6 +217,10 @@ fn describe_created(created: Created) -> Value {
     }
 }
 
-fn parse_transaction(text: &str) -> Result<Transaction> {
-    Ok(Transaction::from_bytes(&hex::decode(text.trim())?)?)
+fn parse_transaction(text: &str) -> Result<(Option<ChainId>, Transaction)> {
+    let (chain_id, bytes) = match text.trim().split_once(':') {
+        Some((chain_id, bytes)) => (Some(chain_id.parse()?), bytes),
+        None => (None, text.trim()),
+    };
+    Ok((chain_id, Transaction::from_bytes(&hex::decode(bytes)?)?))
 }

@@ -1,6 +1,9 @@
 //! Commands whose transaction a node refuses, or would refuse.
 
+use dervanta_crypto::ed25519::SigningKey;
 use dervanta_mock_node::Fault;
+use dervanta_types::encoding::encode;
+use dervanta_types::{AccountId, Amount, ChainId, Height, Operation, TransactionBody};
 
 use crate::Fixture;
 
@@ -39,4 +42,21 @@ fn leaves_the_outcome_of_a_file_that_would_fail_unknown() {
     fixture.run_command("item burn 7 --no-precheck --valid-for 1h --output burn.json", 0);
     fixture.assert_error("transaction send burn.json", 4, "stays valid until height");
     fixture.run_command("transaction send burn.json --no-precheck", 3);
+}
+
+/// A relaunched chain has the same accounts and keys, and may contain the transaction's effect.
+#[test]
+fn proves_no_expiry_of_a_transaction_of_another_chain() {
+    let fixture = Fixture::new();
+    let (chain_id, other_chain_id) = (fixture.chain.lock().chain_id, ChainId([9; 32]));
+    let transfer = Operation::Transfer { recipient: AccountId(2), amount: Amount(1) };
+    let body = TransactionBody::new(AccountId(1), Height(1), 0, Amount(9), transfer);
+    let [own, other] = [chain_id, other_chain_id].map(|chain_id| {
+        hex::encode(encode(&body.clone().sign(&chain_id, &SigningKey::from_seed(&[1; 32]))))
+    });
+    fixture.run_command("transfer 2 1", 0);
+    fixture.run_command(&format!("resend {own}"), 7);
+    fixture.run_command(&format!("resend {chain_id}:{own}"), 7);
+    fixture.assert_error(&format!("resend {other}"), 1, "may have executed on another chain");
+    fixture.assert_error(&format!("resend {other_chain_id}:{other}"), 1, "belongs to chain");
 }
