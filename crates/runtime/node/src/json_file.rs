@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use dervanta_storage::read_file_within;
 use serde::de::DeserializeOwned;
 
@@ -24,5 +24,7 @@ pub fn read_json_file_within<T: DeserializeOwned>(path: &Path, max_bytes: u64) -
 pub fn read_text_file(path: &Path, max_bytes: u64) -> Result<String> {
     let bytes =
         read_file_within(path, max_bytes).with_context(|| format!("cannot read {path:?}"))?;
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+    let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!is_malformed, "{path:?} is not valid {}; save it as UTF-8", encoding.name());
+    Ok(text.into_owned())
 }

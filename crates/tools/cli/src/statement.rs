@@ -77,9 +77,13 @@ fn format_time(timestamp_ms: u64) -> String {
 }
 
 /// A stranger chooses a memo, and a spreadsheet would evaluate one that starts like a formula.
+/// In many locales it also starts a cell at each semicolon.
 fn escape_cell(text: &str) -> String {
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@', '\'']);
-    format!("{}{}", if is_formula { "'" } else { "" }, escape_text(text))
+    let escape_part = |part: &str| {
+        let is_formula = part.trim_start().starts_with(['=', '+', '-', '@', '\'', '"']);
+        format!("{}{}", if is_formula { "'" } else { "" }, escape_text(part))
+    };
+    text.split_inclusive(';').map(escape_part).collect()
 }
 
 #[derive(clap::Args)]
@@ -102,5 +106,14 @@ impl BalanceArguments {
             .map(|(id, account)| json!({ "account": id, "balance": account.balance }))
             .collect();
         options.print_result(&json!({ "height": height, "balances": balances }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn escapes_a_formula_at_the_start_and_after_a_semicolon() {
+        assert_eq!(super::escape_cell("=1+1"), "'=1+1");
+        assert_eq!(super::escape_cell("a; b;=1+1"), "a; b;'=1+1");
     }
 }

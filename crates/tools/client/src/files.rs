@@ -17,8 +17,9 @@ pub(crate) fn read_prefix(path: &Path, max_bytes: usize) -> io::Result<Zeroizing
     Ok(bytes)
 }
 
-pub(crate) fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
-    bytes.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(bytes)
+/// Decodes `bytes` as UTF-8, unless a byte order mark says otherwise.
+pub(crate) fn decode_text(bytes: &[u8]) -> Zeroizing<String> {
+    Zeroizing::new(encoding_rs::UTF_8.decode(bytes).0.into_owned())
 }
 
 /// Writes `value` durably with mode 0600. Unless `is_update`, it fails if `path` exists.
@@ -54,7 +55,9 @@ fn write_atomically(
     is_update: bool,
     write_content: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
+    // An update through a symbolic link replaces the link's target.
+    let target_path = if is_update { fs::canonicalize(path).ok() } else { None };
+    let path = target_path.map_or_else(|| std::path::absolute(path), Ok)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))

@@ -9,7 +9,7 @@ use dervanta_types::encoding::DecodeError;
 use dervanta_types::{ChainId, Cosigner, FormError, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{lock_file, read_prefix, strip_byte_order_mark, write_json};
+use crate::files::{decode_text, lock_file, read_prefix, write_json};
 use crate::signer::{MISSING_SIGNATURE, iter_signatures};
 
 const FILE_VERSION: u32 = 1;
@@ -69,7 +69,7 @@ pub fn parse_transaction(
         return Err(TooLarge);
     }
     let file: TransactionFile =
-        serde_json::from_slice(strip_byte_order_mark(text.as_ref())).map_err(Malformed)?;
+        serde_json::from_str(&decode_text(text.as_ref())).map_err(Malformed)?;
     if file.version != FILE_VERSION {
         return Err(UnsupportedVersion(file.version));
     }

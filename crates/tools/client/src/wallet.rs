@@ -13,7 +13,7 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::files::{BYTE_ORDER_MARK, read_prefix, strip_byte_order_mark, write_json};
+use crate::files::{BYTE_ORDER_MARK, decode_text, read_prefix, write_json};
 use crate::signer::{Signer, SigningError, add_signature};
 
 const WALLET_VERSION: u32 = 1;
@@ -161,14 +161,14 @@ impl WalletFile {
         }
         let bytes = read_prefix(path, MAX_WALLET_BYTES)
             .map_err(|error| WalletError::Io { path: path.into(), error })?;
-        let bytes = strip_byte_order_mark(&bytes);
+        let text = decode_text(&bytes);
         let convert_error = |error: serde_json::Error| WalletError::Malformed {
             path: path.into(),
             line: error.line(),
             column: error.column(),
         };
-        match serde_json::from_slice::<Versioned>(bytes).map_err(convert_error)?.version {
-            WALLET_VERSION => serde_json::from_slice(bytes).map_err(convert_error),
+        match serde_json::from_str::<Versioned>(&text).map_err(convert_error)?.version {
+            WALLET_VERSION => serde_json::from_str(&text).map_err(convert_error),
             version => Err(WalletError::UnsupportedVersion { path: path.into(), version }),
         }
     }

@@ -129,3 +129,31 @@ fn accepts_no_lower_height_than_an_earlier_command() {
     fixture.assert_error(&read_checkpoint, 5, "below min_height 2");
     fixture.run_command(&format!("{read_checkpoint} --allow-stale"), 0);
 }
+
+#[test]
+fn reads_utf_16_files_and_refuses_another_encoding() {
+    let fixture = Fixture::new();
+    let write_bytes =
+        |name, bytes: &[u8]| std::fs::write(fixture.directory.path().join(name), bytes);
+    fixture.run_command("transfer 2 1 --output payment.json", 0);
+    for name in ["wallet.json", "payment.json"] {
+        let text = format!("\u{feff}{}", fixture.read_file(name));
+        write_bytes(name, &Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    }
+    fixture.run_command("transaction send payment.json", 0);
+    fixture.run_command("transfer 2 1", 0);
+
+    write_bytes("steps.json", b"[{\"operation\": {\"mint_item\": {\"name\": \"\xc9p\xe9e\"}}}]")
+        .unwrap();
+    fixture.assert_error("transaction group steps.json", 1, "is not valid UTF-8");
+}
+
+#[test]
+fn signs_the_target_of_a_symbolic_link() {
+    let fixture = Fixture::new();
+    fixture.save_wallet(3);
+    fixture.run_command("transfer 2 1 --sponsor 3 --output payment.json", 0);
+    std::os::unix::fs::symlink("payment.json", fixture.directory.path().join("link.json")).unwrap();
+    fixture.run_command("transaction sign link.json --wallet 3.json", 0);
+    fixture.run_command("transaction send payment.json", 0);
+}
