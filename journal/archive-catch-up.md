@@ -28,12 +28,17 @@ The backup is now two `rsync` commands beside the running node.
 - The index waited at a gap for ever if no peer had the blocks. It now skips a gap that has not changed for 60 s.
 - In a run with a single archive, the index then continued at height 561 although the snapshot had been installed at 280, because
   that snapshot was deleted meanwhile. The first snapshot above a gap now stays too.
+- I assumed that an archive which keeps its old records can prove them. In the same run, a receipt of the first heights was `unknown`: its
+  path needed the history record of height 128, which lay in the gap, and nobody had it. Pruning nodes now keep 16,384 further history
+  records for their peers, about 16 MB by estimate. Clients still get 410 for them. A fixed count failed the
+  soak test, whose evidence period is shorter, so that period bounds it too.
 
 ## Evidence
 
 - `archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap`, `archive_downloads_a_snapshot_only_after_blocks_stop_arriving` and
   `index_waits_at_a_gap_and_skips_it_once_no_peer_supplies_its_blocks` failed with the old behaviour put back.
 - `archive_catches_up_beyond_its_peers_retention_and_fills_its_gap_from_another_archive` runs it on real processes, in a pause that needs the archive.
+- `archive_proves_the_heights_below_a_gap_with_a_pruning_peers_history_records` covers the history records.
 - The testers' scripts for the backup and the ejection no longer show the bug.
 - On four processes with 200 ms rounds, a copy of a running archive was restored after its peers had pruned. It voted after 14 s,
   and had the gap's receipt and a complete index 3 s after the other archive was started.

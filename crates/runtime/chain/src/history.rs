@@ -125,12 +125,21 @@ impl Chain {
         record_name: &str,
         height: Height,
     ) -> ApiError {
-        let (code, cause) = if self.is_pruned(log, height) {
-            (ErrorCode::Pruned, "is not retained by this node; use an archive node")
-        } else {
-            (ErrorCode::Unavailable, "is damaged at this node; use another node")
-        };
-        self.create_error(code, format!("the {record_name} of height {height} {cause}"))
+        if self.is_pruned(log, height) {
+            return self.create_pruned_error(record_name, height);
+        }
+        let message = format!(
+            "the {record_name} of height {height} is damaged at this node; use another node"
+        );
+        self.create_error(ErrorCode::Unavailable, message)
+    }
+
+    pub(super) fn create_pruned_error(&self, record_name: &str, height: Height) -> ApiError {
+        let cause = "is not retained by this node; use an archive node";
+        self.create_error(
+            ErrorCode::Pruned,
+            format!("the {record_name} of height {height} {cause}"),
+        )
     }
 
     fn load_block(&self, height: Height, access: Access) -> ReadResult<FinalBlock> {

@@ -77,6 +77,11 @@ impl HistoryReader<'_> {
             );
             return Err(chain.create_error(ErrorCode::Unavailable, message).into());
         }
+        // A pruning node keeps older records only for its peers.
+        let first_height = chain.store.get_first_provable_height(chain.get_oldest_height().0);
+        if height.0 < first_height && !chain.is_archive() {
+            return Err(chain.create_pruned_error("history entry", height).into());
+        }
         self.access.require_disk()?;
         let record = store.read_record(height).map(Arc::new);
         record.ok_or_else(|| chain.create_absence_error(&store.log, "history entry", height).into())

@@ -32,6 +32,9 @@ const DIRECTORY_VERSION: u8 = 2;
 const MARKER_FILE_NAME: &str = "chain-id";
 /// A directory counts as an archive's from this height, at which pruning can first remove a segment.
 const MIN_ARCHIVE_HEIGHT: u64 = 33;
+/// Number of older history records that a pruning node keeps for peers: 23 hours of 5 s rounds. The
+/// proofs of heights below an archive's gap need its records, even if its blocks are lost.
+const MAX_PEER_RECORD_COUNT: u64 = 16_384;
 /// Size of a results record above which a client's request does not load the retired IDs.
 const MAX_FULL_DECODE_BYTES: usize = 32 << 20;
 
@@ -228,13 +231,21 @@ impl Store {
 
     /// Removes the segments of the block log that lie below `height`, and those of the other logs
     /// that no remaining block needs. Each log has segment boundaries of its own.
-    pub fn prune_before(&self, height: Height) -> Result<(), ChainError> {
+    pub fn prune_before(&self, height: Height, evidence_period: u64) -> Result<(), ChainError> {
         let _guard = self.pruning_lock.lock();
         self.blocks.prune_before(height.0)?;
         let height = self.blocks.get_range().map_or(height.0, |range| height.0.min(*range.start()));
         self.results.prune_before(height)?;
-        let provable_height = self.min_provable_height.load(Ordering::Relaxed);
-        Ok(self.history.log.prune_before(height.saturating_sub(1).min(provable_height))?)
+        let peer_height = height.saturating_sub(MAX_PEER_RECORD_COUNT.min(evidence_period));
+        Ok(self
+            .history
+            .log
+            .prune_before(peer_height.min(self.get_first_provable_height(height)))?)
+    }
+
+    /// Returns the first history record that the index or the blocks from `oldest_height` need.
+    pub fn get_first_provable_height(&self, oldest_height: u64) -> u64 {
+        oldest_height.saturating_sub(1).min(self.min_provable_height.load(Ordering::Relaxed))
     }
 
     /// Removes every block, result and history record.

@@ -209,7 +209,7 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
         let needed_height = index_base.min(chain.take_leased_height(height));
         let first_height = Height(retained_height.min(older_height).min(needed_height));
         chain.store_pruned_roots(first_height).map_err(ChainError::PrunedRoots)?;
-        store.prune_before(first_height)?;
+        store.prune_before(first_height, chain.genesis.header.parameters.evidence_period)?;
     }
     Ok(())
 }

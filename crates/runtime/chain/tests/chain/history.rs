@@ -97,9 +97,7 @@ async fn archive_serves_and_proves_draws_that_have_left_the_state() {
 
 #[tokio::test]
 async fn pruning_node_refers_to_an_archive_for_old_heights_and_draws() {
-    let (_fixture, mut node, _) = start_aged_node(false).await;
-    // The first history segment stays while the beacon of height 33 is retained.
-    node.commit_empty_blocks(5);
+    let (_fixture, node, _) = start_aged_node(false).await;
     for path in [
         "history/blocks/2",
         "history/draws/0",

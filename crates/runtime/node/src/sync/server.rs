@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_chain::{Chain, SnapshotLeases};
 use dervanta_consensus::Message;
 use dervanta_membership::participant::{DealingId, GroupStore};
-use dervanta_sync::{LocalChain, OfferCache, SyncMessage, SyncRequest};
+use dervanta_sync::{OfferCache, SyncMessage, SyncRequest};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::encoding::get_encoded_size;
 
@@ -77,7 +77,7 @@ impl Server {
                 SyncMessage::Chunk(id, chunk.map(Into::into))
             }
             SyncRequest::HistoryRecord(height) => {
-                SyncMessage::HistoryRecord(self.chain.load_history_record(height))
+                SyncMessage::HistoryRecord(self.chain.read_history_record(height))
             }
             SyncRequest::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
