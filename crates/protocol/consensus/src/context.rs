@@ -167,6 +167,8 @@ pub struct HeightContext {
     pub active_groups: Arc<[Arc<SigningGroup>]>,
     /// The terms of the lanes after the parent.
     pub lane_schedule: LaneSchedule,
+    /// Whether the parent's state signature in this height's header would extend the key log.
+    pub needs_state_signature: bool,
     /// Lowest height whose block the host can serve.
     pub oldest_height: Height,
     /// Highest height of a vote or heartbeat of the local validator that the state records.
@@ -191,6 +193,7 @@ impl HeightContext {
             validators,
             active_groups: Arc::new([group]),
             lane_schedule: LaneSchedule::default(),
+            needs_state_signature: false,
             oldest_height: Height(1),
             last_signed_height: Height(0),
         }

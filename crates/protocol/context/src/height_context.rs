@@ -64,6 +64,8 @@ impl ContextBuilder {
             validators,
             active_groups,
             lane_schedule: membership.get_lane_schedule().clone(),
+            needs_state_signature: membership.get_key_log().has_pending_changes()
+                && membership.is_tip_group_logged(),
             oldest_height,
             last_signed_height: membership.get_last_signed_height(local_id).unwrap_or_default(),
         })

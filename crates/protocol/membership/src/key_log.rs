@@ -184,6 +184,11 @@ impl KeyLog {
         Some(KeyPath { start_keys, steps, group_keys })
     }
 
+    /// Returns whether some change is not covered by an update yet.
+    pub fn has_pending_changes(&self) -> bool {
+        !self.pending_changes.is_empty()
+    }
+
     /// Returns whether a change that no update covers yet activated `group_id`.
     pub fn is_key_pending(&self, group_id: GroupId) -> bool {
         self.pending_changes.iter().any(|change| find_key_index(&change.added, group_id).is_some())

@@ -140,6 +140,7 @@ impl Membership {
             validators: self.get_validators(parent_height.get_next()).clone(),
             active_groups: groups.clone(),
             lane_schedule: store.state.membership.get_lane_schedule().clone(),
+            needs_state_signature: false,
             oldest_height: Height(1),
             last_signed_height: Height(0),
         }

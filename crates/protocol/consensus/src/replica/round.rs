@@ -233,7 +233,10 @@ impl Round {
             (false, true) if self.are_most_lanes_silent => ViewDelay::Entries,
             (false, true) => ViewDelay::None,
         };
-        let schedule = ViewSchedule::new(&env.timing, view, now, round_end, delay);
+        // The state's shares leave only after execution, and need one hop and one broadcast.
+        let awaits_signature = self.context.needs_state_signature && view.get_previous().is_none();
+        let entry_time = now + env.timing.network_delay * 3 / 2 * u32::from(awaits_signature);
+        let schedule = ViewSchedule::new(&env.timing, view, entry_time, round_end, delay);
         let ranking = rank_proposers(randomness, view, self.context.validators.get_ids());
         let proposers = ranking.iter().copied().take(EARLY_RANK_COUNT).collect();
         env.send_lane_request(LaneRequest::SetProposers { height: self.height, proposers });

@@ -29,6 +29,23 @@ fn early_ranks_propose_together_and_later_ones_in_turn() {
 }
 
 #[test]
+fn short_round_waits_for_the_state_signature_only_if_the_key_log_needs_it() {
+    // A node without a final fence seals 1000 ms after its entry in any case.
+    for (needs_state_signature, expected_timestamps_ms) in
+        [(false, [1000, 1200]), (true, [1750, 1950])]
+    {
+        let timestamps_ms = [0, 1].map(|rank| {
+            let mut host = Host::start_with(get_proposer(rank), |context| {
+                context.parameters.round_interval_ms = 100;
+                context.needs_state_signature = needs_state_signature;
+            });
+            run_until_proposal(&mut host).timestamp_ms
+        });
+        assert_eq!(timestamps_ms, expected_timestamps_ms);
+    }
+}
+
+#[test]
 fn worse_rank_proposes_only_if_a_complete_better_one_is_not_notarized_in_time() {
     let mut host = Host::new(get_proposer(1));
     host.deliver_proposal(0, |_| {});
