@@ -36,3 +36,4 @@ One write of 4 KiB and one `fdatasync` for each height, on the replica's thread,
 The testers' scripts for the pause at a snapshot's height (two), the receipts after a restart (two) and the old archive ran once each on real processes, and showed no bug.
 
 `resumes_after_every_pause_once_a_needed_validator_has_synced` is a seeded schedule of four such pauses on pruning nodes. It kills a node when it sees the chosen height, so under load a pause can begin a block later.
+It passed with seed 1 and four pauses, and with seed 2 and eight. With the file's write and the check of the key path disabled, it timed out. Its chain is younger than its evidence period.
