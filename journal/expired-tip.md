@@ -27,7 +27,7 @@ To consensus this is a partition, which it already tolerates, so no voting rule 
 
 - After a pause of over 7 days, a validator without a URL waits for its operator. It used to resume unaided.
 - A URL whose node was itself cut off for 7 days reports a pause wrongly. The manual says to use one that does not share the node's outages.
-- Below an unexpired checkpoint, old validators can still supply blocks that the node executes before it detects the fork and exits. It is not synced meanwhile, but `/v1/blocks` serves them.
+- Below an unexpired checkpoint, old validators can still supply blocks that the node executes before it detects the fork and exits. It is not synced meanwhile, but `/v1/blocks` serves them: `known_issue_serves_a_block_below_an_unreached_checkpoint`.
 
 ## Evidence
 

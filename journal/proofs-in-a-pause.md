@@ -22,7 +22,7 @@ because any client could then have doubled a node's memory.
 
 - The parent's ledger stays in memory until the tip's certificate arrives, which is the pages that one block changes. A start at an uncertified snapshot height replays one snapshot interval.
 - The outcomes in an uncertified block stay `pending`, since nothing has signed them.
-- No record can be proven if the certified state's ledger is gone: after a snapshot sync until the node reaches a certified state, and after a restart at a chain's first snapshot without its certificate.
+- After a snapshot sync, a node proves no record until it reaches a certified state.
 
 ## Evidence
 

@@ -104,7 +104,7 @@ fn load_base_state(
     Ok((genesis.load_state()?, skipped_snapshots))
 }
 
-/// Computes the state of the newest snapshot from an older one, if the newest certified state lies
+/// Computes the state of the newest snapshot from an older state, if the newest certified state lies
 /// between them. Reads need that state's ledger during a pause, and this way both share their memory.
 fn rebuild_newest_snapshot(
     genesis: &Genesis,
@@ -115,8 +115,12 @@ fn rebuild_newest_snapshot(
     let (heights, certified_height) =
         (store.snapshots.list_heights(), certificates.get_stored_height()?.0);
     let newest_height = Height(*heights.last().filter(|&&height| height > certified_height)?);
-    let base_height = Height(*heights.iter().rfind(|&&height| height <= certified_height)?);
-    let mut state = ChainState::from(load_snapshot(genesis, store, base_height).ok()?);
+    let mut state =
+        ChainState::from(match heights.iter().rfind(|&&height| height <= certified_height) {
+            Some(&height) => load_snapshot(genesis, store, Height(height)).ok()?,
+            None if is_connected(&store.blocks, Height(0)) => genesis.load_state().ok()?,
+            None => return None,
+        });
     while state.tip.height < newest_height {
         let block = read_next_block(store, &state).ok()??;
         rules.check_next_block(&state).ok()?;

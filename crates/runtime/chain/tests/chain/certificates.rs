@@ -75,14 +75,16 @@ async fn proves_stale_reads_from_the_parent_of_an_uncertified_tip() {
 async fn proves_stale_reads_after_a_restart_at_an_uncertified_snapshot_height() {
     let fixture = create_fixture();
     let mut node = fixture.start_node().await;
-    node.commit_empty_blocks(19);
-    let expected: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
-    apply_uncertified_block(&mut node, &[fixture.sign_transfer(0, 22, 5)]);
-    let statement = node.get_statement();
-    let mut node = restart_node(&fixture, node).await;
-    assert_eq!(node.get_statement(), statement);
-    assert_eq!(node.api.get_json::<RecordResponse<_>>(STALE_ACCOUNT_PATH).await, expected);
-    node.commit_empty_blocks(1);
+    // The first snapshot has only genesis before it.
+    for snapshot_height in [10, 20] {
+        node.commit_empty_blocks(9);
+        let expected: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
+        apply_uncertified_block(&mut node, &[fixture.sign_transfer(0, snapshot_height + 2, 5)]);
+        let statement = node.get_statement();
+        node = restart_node(&fixture, node).await;
+        assert_eq!(node.get_statement(), statement);
+        assert_eq!(node.api.get_json::<RecordResponse<_>>(STALE_ACCOUNT_PATH).await, expected);
+    }
 }
 
 #[tokio::test]

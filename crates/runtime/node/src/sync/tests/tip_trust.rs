@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use dervanta_api::Backend;
+use dervanta_api::{Access, Backend};
 use dervanta_crypto::Hash;
 use dervanta_sync::{CheckpointError, CheckpointSource, PinnedBlock};
 use dervanta_types::api::CheckpointResponse;
@@ -180,6 +180,21 @@ fn extends_an_expired_tip_only_if_its_url_has_stopped_there_too() {
         poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
         assert_eq!(fixture.chain.may_follow_chain(), expected);
     }
+}
+
+/// Validators without a bond may have signed the block, which only the checkpoint's height reveals.
+#[test]
+#[should_panic(expected = "known issue: serves a block below an unreached checkpoint")]
+fn known_issue_serves_a_block_below_an_unreached_checkpoint() {
+    let (mut fixture, ..) = create_node(YEAR_MS);
+    let checkpoint = fixture.create_current_checkpoint();
+    let mut sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+    fixture.apply_block(checkpoint.timestamp_ms);
+    sources.poll_checkpoints().unwrap();
+    assert!(
+        fixture.chain.read_block(Height(2), Access::Disk).is_err(),
+        "known issue: serves a block below an unreached checkpoint"
+    );
 }
 
 #[test]
