@@ -32,6 +32,9 @@ The backup is now two `rsync` commands beside the running node.
   path needed the history record of height 128, which lay in the gap, and nobody had it. Pruning nodes now keep 16,384 further history
   records for their peers, about 16 MB by estimate. Clients still get 410 for them. A fixed count failed the
   soak test, whose evidence period is shorter, so that period bounds it too.
+- The history entry was then provable, but that receipt still was `unknown`. Its expiry lay in the gap, and the search falls back on only the 60 heights before
+  an expiry whose results are lost. Searching the whole validity window passed a test, but that window is a day, so one query could have cost
+  17,280 reads. I dropped that change, and the limit remains.
 
 ## Evidence
 
