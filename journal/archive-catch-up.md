@@ -43,6 +43,7 @@ The backup is now two `rsync` commands beside the running node.
 - `archive_catches_up_beyond_its_peers_retention_and_fills_its_gap_from_another_archive` runs it on real processes, in a pause that needs the archive.
 - `archive_proves_the_heights_below_a_gap_with_a_pruning_peers_history_records` covers the history records.
 - The testers' scripts for the backup and the ejection no longer show the bug.
+- The script with 200 validators needs nine cores, so I ran a copy with 64 and groups of 16. The archive advanced again after 21 and 13 s. That copy was not run on the old release.
 - On four processes with 200 ms rounds, a copy of a running archive was restored after its peers had pruned. It voted after 14 s,
   and had the gap's receipt and a complete index 3 s after the other archive was started.
 
