@@ -184,9 +184,10 @@ export class Client {
   async findAccounts(publicKey: Hex, options: CallOptions = {}): Promise<WithId<Account>[]> {
     checkOptions(options, {});
     checkArgument('publicKey', ED25519_PUBLIC_KEY, publicKey);
-    const lists = await this.#endpoints.readFromSeveralNodes(
+    const lists = await this.#endpoints.surveyIndexes(
       (node, signal) => fetchAccountsByKey({ view: this.#view, node, signal }, publicKey),
-      { ...options, needsIndex: true },
+      ({ length }) => length >= this.#endpoints.confirmationCount,
+      { ...options, isHedged: false, limitsEachAttempt: true },
     );
     const accounts = new Map(lists.flat().map((account) => [account.id, account]));
     return [...accounts.values()].sort((left, right) => left.id - right.id);
@@ -351,7 +352,7 @@ export class Client {
     return verifyDraw(this.#reader, drawId, options);
   }
 
-  /** Proves the tickets of `account` in a settled or refunded draw, and whether they won, without the whole list. */
+  /** Proves the tickets of `account` in a settled or refunded draw, and whether they won. */
   async verifyTickets(
     drawId: number,
     account: number,

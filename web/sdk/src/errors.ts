@@ -85,6 +85,7 @@ export class NodeError extends DervantaError<
   | 'invalid_response'
   | 'no_receipt'
   | 'not_indexed'
+  | 'pruned'
   | 'lagging'
   | 'still_pending'
   | 'false_refusal'

@@ -58,6 +58,7 @@ export class PagedList<T> implements AsyncIterable<T> {
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T, void> {
     let cursor: string | null = null;
+    let minFirstHeight = Infinity;
     do {
       const page: Page<T> = await this.getPage(cursor);
       if (cursor !== null && page.nextCursor === cursor) {
@@ -65,6 +66,12 @@ export class PagedList<T> implements AsyncIterable<T> {
       }
       yield* page.entries;
       cursor = page.nextCursor;
+      const firstHeight = page.firstHeight ?? 1;
+      if (cursor === null && firstHeight > minFirstHeight) {
+        const message = `an earlier page covered the heights from ${minFirstHeight}, but no node now lists those below ${firstHeight}`;
+        throw new NodeError('pruned', message);
+      }
+      minFirstHeight = Math.min(minFirstHeight, firstHeight);
     } while (cursor !== null);
   }
 }

@@ -3,7 +3,7 @@
 import type { ChainView } from './chain-view.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
-import { definePage, type ListOptions, MAX_PAGE_SIZE, PagedList } from './paged-list.js';
+import { definePage, type ListOptions, MAX_PAGE_SIZE, type Page, PagedList } from './paged-list.js';
 import { fetchStatementPage, type StatementPeriod } from './reads/statements.js';
 import {
   checkArgument,
@@ -215,13 +215,13 @@ export class UnverifiedReader {
   /** Lists the ticket purchases of `account`, newest first. */
   listAccountTickets(account: number, options: ListOptions = {}): PagedList<TicketEntry> {
     checkOptions(options, { limit: true });
-    return this.#createList(TICKET_ENTRY, getAccountRequest(account, 'tickets'), options);
+    return this.#createHistoryList(TICKET_ENTRY, getAccountRequest(account, 'tickets'), options);
   }
 
   /** Lists the transactions and prizes of `account`, newest first. */
   listAccountHistory(account: number, options: ListOptions = {}): PagedList<HistoryEntry> {
     checkOptions(options, { limit: true });
-    return this.#createList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
+    return this.#createHistoryList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
   }
 
   /** Lists the changes of the balance of `account`, oldest first. `Client.getStatements` reconciles them. */
@@ -259,7 +259,7 @@ export class UnverifiedReader {
   listItemTrades(item: number, options: ListOptions = {}): PagedList<TradeEntry> {
     checkOptions(options, { limit: true });
     const path = `items/${checkArgument('item', U53, item)}/trades`;
-    return this.#createList(TRADE_ENTRY, { path }, options);
+    return this.#createHistoryList(TRADE_ENTRY, { path }, options);
   }
 
   /** Lists the collections, or those of `options.issuer`, newest first. */
@@ -299,6 +299,28 @@ export class UnverifiedReader {
     return new PagedList((cursor) => {
       const request = { path, query: { ...query, limit, cursor: cursor ?? undefined } };
       return this.#readCurrent(definePage(entry), request, { signal, needsIndex });
+    });
+  }
+
+  /** The last page of such a list comes from the node with the lowest `firstHeight` that answers. */
+  #createHistoryList<T>(
+    entry: Parser<T>,
+    { path }: NodeRequest,
+    { limit, signal }: ListOptions,
+  ): PagedList<T> {
+    if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
+    const getLowerBound = ({ nextCursor, firstHeight }: Page<T>) =>
+      nextCursor === null ? (firstHeight ?? 1) : 1;
+    return new PagedList(async (cursor) => {
+      const pages = await this.endpoints.surveyIndexes(
+        (node, signal) => {
+          const query = { limit, cursor, ...this.view.getReadQuery() };
+          return node.fetchJson(definePage(entry), { path, query }, signal);
+        },
+        (pages) => pages.some((page) => getLowerBound(page) <= 1),
+        { signal },
+      );
+      return pages.sort((left, right) => getLowerBound(left) - getLowerBound(right))[0];
     });
   }
 

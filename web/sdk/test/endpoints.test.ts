@@ -1,9 +1,15 @@
 /** The choice of endpoints for a read, without a network. */
 
 import { inspect } from 'node:util';
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { Reader } from '../src/calls/reader.js';
+import { ChainView } from '../src/chain-view.js';
 import { NodeError, ResponseError } from '../src/errors.js';
 import { Endpoints } from '../src/network/endpoints.js';
+import { GENESIS } from '../src/schema/genesis.js';
+import { waitUntil } from '../src/timing.js';
+import { TrustRoot } from '../src/trust/trust-root.js';
+import { VECTORS } from './support/vectors.js';
 
 /** Reads from more endpoints than a read has attempts. All but `archiveUrl` answer `pruned`. */
 function readOldData(archiveUrl?: string): Promise<string> {
@@ -61,4 +67,38 @@ test("omits an endpoint's path from errors", async () => {
     .catch((error: unknown) => inspect(error));
   expect(error).toContain('http://127.0.0.1/...');
   expect(error).not.toContain('secret');
+});
+
+test('a read of old headers has no total timeout', async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const genesis = { ...GENESIS.parse(VECTORS.trust.genesis), version: 1 };
+  const view = new ChainView(
+    new TrustRoot('00'.repeat(32), genesis, { checkpointStore: null }),
+    {},
+  );
+  const reader = new Reader(view, new Endpoints({ endpoints: ['http://127.0.0.1/0'] }));
+  const durationMs = 3_600_000;
+  const read = reader.readHistory(async ({ signal }) => {
+    await waitUntil(performance.now() + durationMs, signal);
+    return 'header';
+  }, {});
+  const [result] = await Promise.all([read, vi.advanceTimersByTimeAsync(durationMs + 1000)]);
+  expect(result).toBe('header');
+});
+
+test('replaces a node that uses up the time of its attempt', async () => {
+  const endpoints = new Endpoints({ endpoints: ['http://127.0.0.1/0', 'http://127.0.0.1/1'] });
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  let attemptCount = 0;
+  const read = endpoints.readWithFailover(
+    async (_, signal) => {
+      if (attemptCount++ === 0) await waitUntil(Infinity, signal);
+      return attemptCount;
+    },
+    { isHedged: false, limitsEachAttempt: true },
+  );
+  const [result] = await Promise.all([read, vi.advanceTimersByTimeAsync(31_000)]);
+  expect(result).toBe(2);
 });

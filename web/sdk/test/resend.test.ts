@@ -1,6 +1,7 @@
 /** When a transaction goes to further nodes. Time and `fetch` are simulated, and no proof arrives. */
 
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import { NodeError } from '../src/errors.js';
 import type { ChainView } from '../src/chain-view.js';
 import { Endpoints } from '../src/network/endpoints.js';
 import { Pacing } from '../src/send/pacing.js';
@@ -134,8 +135,12 @@ test('adds two nodes after each 250 ms without an acceptance', async () => {
 
 test('starts one send at the node of the last read', async () => {
   const { context, submissions, sendUntilTimeout } = simulateNetwork();
-  const excludedNodes = context.endpoints.nodes.slice(0, 7);
-  await context.endpoints.readWithFailover(() => Promise.resolve(), { excludedNodes });
+  const { endpoints } = context;
+  const error = new NodeError('pruned', 'set by the test');
+  await endpoints.readWithFailover(
+    (node) => (node === endpoints.nodes[7] ? Promise.resolve() : Promise.reject(error)),
+    {},
+  );
   await sendUntilTimeout(100, 2);
   expect(submissions.map(({ nodeIndex }) => nodeIndex)).toEqual([7, 0]);
 });

@@ -143,11 +143,21 @@ async fn link_account(
     Ok(account)
 }
 
-/// An index may be absent or may omit the account, so only its positive answer is final.
+/// Indexes may be absent or may omit an account, so the newest accounts are searched in any case.
 async fn find_account(client: &Client, key: &Ed25519PublicKey) -> Result<Option<AccountId>> {
     let result = match client.find_indexed_account(key).await {
-        result @ (Ok(Some(_)) | Err(ClientError::AmbiguousKey(..))) => result,
-        Ok(None) | Err(_) => client.find_account(key, MAX_SEARCHED_ACCOUNT_COUNT).await,
+        result @ Err(ClientError::AmbiguousKey(..)) => result,
+        indexed => {
+            match (
+                indexed.unwrap_or(None),
+                client.find_account(key, MAX_SEARCHED_ACCOUNT_COUNT).await,
+            ) {
+                (Some(first), Ok(Some(second))) if first != second => {
+                    Err(ClientError::AmbiguousKey(first, second))
+                }
+                (first, second) => second.map(|second| first.or(second)),
+            }
+        }
     };
     if let Err(error @ ClientError::AmbiguousKey(..)) = result {
         bail!(

@@ -1,5 +1,7 @@
 //! Finds the account of a public key.
 
+use std::collections::BTreeSet;
+
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::marketplace::ListOptions;
 use dervanta_types::{Account, AccountId, Record};
@@ -31,26 +33,34 @@ impl Client {
         select_only_account(&searches.buffered(CONCURRENT_LEAF_COUNT).try_concat().await?)
     }
 
-    /// Returns the account that an index lists for `public_key` if a proof confirms its key, or
-    /// [`ClientError::AmbiguousKey`]. An index can omit accounts, so `None` proves nothing.
+    /// Returns the account that indexes list for `public_key` if a proof confirms its key, or
+    /// [`ClientError::AmbiguousKey`]. An index can omit accounts, so the call combines the answers
+    /// of several, and `None` proves nothing.
     pub async fn find_indexed_account(
         &self,
         public_key: &Ed25519PublicKey,
     ) -> Result<Option<AccountId>, ClientError> {
-        let options = ListOptions { cursor: None, limit: 2 };
-        let page = self.get_unverified_list(&List::for_public_key(public_key), options).await?;
-        let mut accounts = Vec::new();
-        for id in page
-            .entries
-            .iter()
-            .take(options.limit)
+        let (list, options) =
+            (List::for_public_key(public_key), ListOptions { cursor: None, limit: 2 });
+        let first_page = self.get_unverified_list(&list, options).await?;
+        let pages = (self.endpoints)
+            .survey_indexes(
+                |node| node.get_list_page(&list, options, self.get_read_options()),
+                |pages| pages.len() >= self.endpoints.get_confirmation_count(),
+            )
+            .await;
+        let candidates: BTreeSet<_> = (pages.iter().chain([&first_page]))
+            .flat_map(|page| page.entries.iter().take(options.limit))
             .filter_map(|entry| entry.id.try_into().ok().map(AccountId))
-        {
-            if self.get_account(id).await?.value.public_key == *public_key {
-                accounts.push(id);
+            .collect();
+        let mut accounts = Vec::new();
+        for id in candidates {
+            match self.get_account(id).await {
+                Ok(account) if account.value.public_key == *public_key => accounts.push(id),
+                Ok(_) | Err(ClientError::NotFound { .. }) => {}
+                Err(error) => return Err(error),
             }
         }
-        accounts.dedup();
         select_only_account(&accounts)
     }
 }

@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dervanta_types::api::ErrorCode;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
@@ -220,6 +220,38 @@ impl Endpoints {
         let is_tried = self.health.lock().iter().map(|health| health.lacks_index).collect();
         let rotation = Rotation { is_tried, ..self.start_rotation(None) };
         self.read_in_rotation(rotation, read_timeout, read).await
+    }
+
+    /// Calls `read` once on each node that may have an index, until `is_sufficient` accepts the
+    /// successful results or the read timeout ends, and returns those. Their order is random, so
+    /// that a faulty node gains nothing by answering first.
+    pub async fn survey_indexes<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        read: impl Fn(&'a NodeClient) -> F,
+        is_sufficient: impl Fn(&[T]) -> bool,
+    ) -> Vec<T> {
+        let mut indices: Vec<_> = (self.health.lock().iter().enumerate())
+            .filter_map(|(index, health)| (!health.lacks_index).then_some(index))
+            .collect();
+        indices.shuffle(&mut rand::rng());
+        let (read, deadline) = (&read, Instant::now() + self.read_timeout);
+        let mut attempts = stream::iter(indices)
+            .map(|index| async move { (index, read(self.get_node(index)).await) })
+            .buffered(MAX_CONCURRENT_ATTEMPT_COUNT);
+        let mut results = Vec::new();
+        while !is_sufficient(&results)
+            && let Ok(Some((index, result))) = timeout_at(deadline, attempts.next()).await
+        {
+            match result {
+                Ok(value) => results.push(value),
+                Err(error) if error.get_code() == Some(ErrorCode::NotIndexed) => {
+                    self.health.lock()[index].lacks_index = true;
+                }
+                Err(error) if error.is_missing_data() => {}
+                Err(error) => self.record_failure(index, &error),
+            }
+        }
+        results
     }
 
     async fn read_in_rotation<'a, T, F: Future<Output = Result<T, NodeError>>>(

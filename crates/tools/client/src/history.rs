@@ -10,10 +10,6 @@ use crate::VerificationError::MissingField;
 use crate::verifier::{check_height, verify_history};
 use crate::{Client, ClientError, NodeClient, NodeError, Verified};
 
-/// Timeout of a read that may download every header of protocol version 1. Each request has its own
-/// timeout and must yield a verified header, so a node cannot use this time without progress.
-const HEADER_CHAIN_TIMEOUT: Duration = Duration::from_secs(600);
-
 impl Client {
     /// Returns the entry of the final `height`: its block, beacon, roots and key change.
     pub async fn get_history_entry(
@@ -26,12 +22,15 @@ impl Client {
     }
 
     /// Performs a `read` that proves a beacon, with failover.
+    ///
+    /// It has no total timeout if it may download every header of protocol version 1. Each request
+    /// has its own, and must yield a verified header, so no attempt continues without progress.
     pub(crate) async fn read_history<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
         if self.get_genesis().version == 1 {
-            self.endpoints.read_within(HEADER_CHAIN_TIMEOUT, read).await
+            self.endpoints.read_within(Duration::MAX, read).await
         } else {
             self.endpoints.read_with_failover(read).await
         }

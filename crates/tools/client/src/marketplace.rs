@@ -1,5 +1,6 @@
 //! The marketplace queries. Their answers have no proof, and a node can omit entries.
 
+use std::cmp;
 use std::marker::PhantomData;
 
 use dervanta_crypto::Ed25519PublicKey;
@@ -22,12 +23,18 @@ const MAX_TIER_WINNER_BYTES: usize = 1536 * 1024;
 pub struct List<T> {
     /// The route and its filter, ready for a further query parameter.
     path_prefix: String,
+    /// Whether the list goes back in time, so that its end depends on a node's `first_height`.
+    is_history: bool,
     entry_type: PhantomData<fn() -> T>,
 }
 
 impl<T> List<T> {
     fn new(path_prefix: String) -> Self {
-        Self { path_prefix, entry_type: PhantomData }
+        Self { path_prefix, is_history: false, entry_type: PhantomData }
+    }
+
+    fn create_history(path_prefix: String) -> Self {
+        Self { is_history: true, ..Self::new(path_prefix) }
     }
 }
 
@@ -75,7 +82,7 @@ impl List<RecordEntry<Collection>> {
 impl List<TradeEntry> {
     /// The changes of the owner of `item`, newest first.
     pub fn for_trades(item: ItemId) -> Self {
-        Self::new(format!("/v1/items/{item}/trades?"))
+        Self::create_history(format!("/v1/items/{item}/trades?"))
     }
 }
 
@@ -89,14 +96,14 @@ impl List<RecordEntry<Draw>> {
 impl List<TicketEntry> {
     /// The ticket purchases of `buyer`, newest first.
     pub fn for_tickets(buyer: AccountId) -> Self {
-        Self::new(format!("/v1/accounts/{buyer}/tickets?"))
+        Self::create_history(format!("/v1/accounts/{buyer}/tickets?"))
     }
 }
 
 impl List<AccountHistoryEntry> {
     /// The transactions and prizes of `account`, newest first.
     pub fn for_history(account: AccountId) -> Self {
-        Self::new(format!("/v1/accounts/{account}/history?"))
+        Self::create_history(format!("/v1/accounts/{account}/history?"))
     }
 }
 
@@ -145,15 +152,27 @@ impl NodeClient {
 }
 
 impl Client {
-    /// Returns one node's page of `list`, which is not verified.
+    /// Returns one node's page of `list`, which is not verified. The last page of a history comes
+    /// from the node with the lowest `first_height` among those that answer.
     pub async fn get_unverified_list<T: DeserializeOwned>(
         &self,
         list: &List<T>,
         options: ListOptions,
     ) -> Result<ListPage<T>, ClientError> {
-        (self.endpoints)
-            .read_from_index(|node| node.get_list_page(list, options, self.get_read_options()))
-            .await
+        let fetch_page =
+            |node| NodeClient::get_list_page(node, list, options, self.get_read_options());
+        let is_truncated = |page: &ListPage<T>| {
+            list.is_history && page.next_cursor.is_none() && page.first_height > Some(Height(1))
+        };
+        let page = self.endpoints.read_from_index(fetch_page).await?;
+        if !is_truncated(&page) {
+            return Ok(page);
+        }
+        let pages = (self.endpoints)
+            .survey_indexes(fetch_page, |pages| !pages.iter().all(is_truncated))
+            .await;
+        let get_rank = |page: &ListPage<T>| (is_truncated(page), page.first_height);
+        Ok(pages.into_iter().fold(page, |best, page| cmp::min_by_key(best, page, get_rank)))
     }
 
     /// Returns one node's description of the executed transaction `id`, which is not verified.

@@ -45,6 +45,7 @@ impl Client {
     }
 
     /// Polls `draw` until it is settled, and returns it. Fails if that takes over `wait_timeout`.
+    /// It waits through a pause of the chain and an outage of the endpoints.
     pub async fn wait_for_settlement(
         &self,
         draw: DrawId,
@@ -52,14 +53,20 @@ impl Client {
     ) -> Result<Verified<Draw>, ClientError> {
         let poll_draw = async {
             loop {
-                let record = self.get_draw(draw).await?;
-                match record.value.status {
-                    DrawStatus::Settled { .. } => return Ok(record),
-                    DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {
-                        return Err(ClientError::DrawNotClosed(draw, record.value.status));
+                match self.get_draw(draw).await {
+                    Ok(record) => match record.value.status {
+                        DrawStatus::Settled { .. } => return Ok(record),
+                        DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {
+                            return Err(ClientError::DrawNotClosed(draw, record.value.status));
+                        }
+                        DrawStatus::Open | DrawStatus::Closed { .. } => {}
+                    },
+                    Err(error) if is_transient(&error) => {
+                        tracing::debug!(%draw, ?error, "waiting for a draw");
                     }
-                    _ => tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await,
+                    Err(error) => return Err(error),
                 }
+                tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await;
             }
         };
         let result = tokio::time::timeout(wait_timeout, poll_draw).await;
@@ -87,10 +94,11 @@ impl Client {
     ) -> Result<Verified<Receipt>, ClientError> {
         self.endpoints
             .read_with_failover(|node| async move {
-                let response = fetch_receipt(node, ReceiptQuery { id, expiry }).await?;
+                let query = ReceiptQuery { id, expiry };
+                let response = fetch_receipt(node, query).await?;
                 let proof = (response.results.first())
                     .and_then(|result| result.receipt_proof.as_ref())
-                    .ok_or(NodeError::NoReceipt(id))?;
+                    .ok_or_else(|| explain_missing_receipt(query, &response))?;
                 let state = response.state.as_ref().ok_or(MissingField("state"))?;
                 let state = self.accept_state(node, state).await?;
                 let (height, _) = self.verifier.verify_receipt(&state, &id, proof)?;
@@ -210,8 +218,22 @@ impl Client {
         Ok(Verified { height: self.get_highest_height(), value })
     }
 
+    /// Makes all later reads include the block of `min_height`, or fails if no node has it.
+    pub(crate) async fn reach_height(&self, min_height: Height) -> Result<(), ClientError> {
+        let options = ReadOptions { min_height, ..self.get_read_options() };
+        self.endpoints.read_with_failover(|node| self.fetch_state_with(node, options)).await?;
+        Ok(())
+    }
+
     async fn fetch_state(&self, node: &NodeClient) -> Result<VerifiedState, NodeError> {
-        let options = self.get_read_options();
+        self.fetch_state_with(node, self.get_read_options()).await
+    }
+
+    async fn fetch_state_with(
+        &self,
+        node: &NodeClient,
+        options: ReadOptions,
+    ) -> Result<VerifiedState, NodeError> {
         self.accept_current_state(node, &node.get_state(options).await?.state, options).await
     }
 }
@@ -237,6 +259,37 @@ async fn fetch_receipt(
             .await;
     }
     Ok(response)
+}
+
+/// A search that may have missed a block counts as `pruned`, so that the read looks for an archive
+/// among all endpoints. A node of an earlier release states no cause.
+fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> NodeError {
+    let reason = match response.results.first().map(|result| (result.status, result.cause)) {
+        Some((_, Some(UnknownCause::Pruned))) => "has pruned",
+        Some((_, Some(UnknownCause::Unavailable))) => "cannot read",
+        Some((TransactionStatus::Unknown, None)) if query.expiry.is_some() => "may have pruned",
+        _ => return NodeError::NoReceipt(query.id),
+    };
+    let message = format!(
+        "the node has no receipt for transaction {}, and {reason} a block of its validity window",
+        query.id
+    );
+    let error = ApiError { code: ErrorCode::Pruned, message, height: response.height };
+    NodeError::Api { status: 200, error, retry_after: None }
+}
+
+/// Returns whether a read that failed with `error` can succeed later without the caller's help.
+fn is_transient(error: &ClientError) -> bool {
+    match error {
+        ClientError::Exhausted { error, .. } => !matches!(
+            error,
+            NodeError::Verification(
+                VerificationError::Trust(TrustError::Expired(_))
+                    | VerificationError::ClockBehind { .. }
+            )
+        ),
+        error => matches!(error, ClientError::Timeout(_)),
+    }
 }
 
 pub(crate) fn check_entry_count(expected: usize, actual: usize) -> Result<(), VerificationError> {

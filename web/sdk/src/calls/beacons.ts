@@ -27,10 +27,12 @@ export async function waitForBeacon(
   const { view, endpoints, roundIntervalMs } = reader;
   const countRemainingRounds = () => height - MAX_STREAM_DISTANCE - view.highestHeight;
   while (countRemainingRounds() > 0) {
-    await endpoints.readWithFailover(
-      (node, signal) => view.fetchState(node, signal, { min_height: 0, allow_stale: true }),
-      { signal },
-    );
+    const readState = () =>
+      endpoints.readWithFailover(
+        (node, signal) => view.fetchState(node, signal, { min_height: 0, allow_stale: true }),
+        { signal },
+      );
+    await reader.retryRead(readState, signal);
     const sleepMs = Math.min(countRemainingRounds() * roundIntervalMs, MAX_SLEEP_MS);
     await waitUntil(performance.now() + sleepMs, signal);
   }
@@ -40,5 +42,5 @@ export async function waitForBeacon(
       if (event.type === 'beacon') return event.beacon;
     }
   }
-  return getBeacon(reader, height, { signal });
+  return reader.retryRead(() => getBeacon(reader, height, { signal }), signal);
 }

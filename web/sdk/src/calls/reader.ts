@@ -9,12 +9,12 @@ import type { CertifiedState } from '../schema/chain.js';
 import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import type { Table } from '../schema/proofs.js';
-import type { CallOptions } from '../timing.js';
+import { type CallOptions, waitUntil } from '../timing.js';
 import { CloseTimes } from '../transaction/close-times.js';
 import type { Verified } from '../verify/proofs.js';
 
-/** Timeout of a read that may download every header of protocol version 1. */
-const HEADER_CHAIN_TIMEOUT_MS = 600_000;
+/** The causes of a failed read that only the caller can remove. */
+const PERMANENT_CAUSE_CODES = ['pruned', 'trust_expired', 'clock_behind'];
 
 export class Reader {
   readonly closeTimes: CloseTimes;
@@ -37,19 +37,43 @@ export class Reader {
     );
   }
 
-  /** Performs a `read` of a header or a beacon. */
+  /** Repeats `read` through a pause of the chain and an outage of the endpoints, until `signal` aborts. */
+  async retryRead<T>(read: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+    for (;;) {
+      try {
+        return await read();
+      } catch (error) {
+        const isTransient =
+          error instanceof ClientError &&
+          error.code !== 'not_found' &&
+          !PERMANENT_CAUSE_CODES.includes(error.cause?.code ?? '');
+        if (!isTransient) throw error;
+      }
+      await waitUntil(performance.now() + this.roundIntervalMs / 2, signal);
+    }
+  }
+
+  /**
+   * Performs a `read` of a header or a beacon. It has no total timeout if it may download every
+   * header of protocol version 1: each request has its own, and must yield a verified header.
+   */
   readHistory<T>(read: (attempt: Attempt) => Promise<T>, { signal }: CallOptions): Promise<T> {
     const hasVersion1Blocks = this.view.keys.genesis.version === 1;
     return this.readWithFailover(read, {
       signal,
-      ...(hasVersion1Blocks && { timeoutMs: HEADER_CHAIN_TIMEOUT_MS, isHedged: false }),
+      ...(hasVersion1Blocks && { timeoutMs: Infinity, isHedged: false }),
     });
   }
 
-  getState({ signal }: CallOptions): Promise<CertifiedState> {
-    return this.readWithFailover(({ view, node, signal }) => view.fetchState(node, signal), {
-      signal,
-    });
+  getState({ signal }: CallOptions, minHeight = 0): Promise<CertifiedState> {
+    return this.readWithFailover(
+      ({ view, node, signal }) => {
+        const query = view.getReadQuery();
+        query.min_height = Math.max(query.min_height, minHeight);
+        return view.fetchState(node, signal, query);
+      },
+      { signal },
+    );
   }
 
   /** Returns the newest known block with the prices of the next. It reads the state if none is recent. */

@@ -12,7 +12,12 @@ import { NODE_STATUS } from '../schema/views.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 import { ReadAttempts } from './read-attempts.js';
-import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
+import {
+  IncompleteSearchError,
+  isDataAbsent,
+  isNodeIncapable,
+  ReadFailures,
+} from './read-failures.js';
 import { ReceiptPoller } from './receipt-poller.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
@@ -30,6 +35,10 @@ const MIN_READ_ATTEMPT_COUNT = 6;
 const MAX_READ_ATTEMPT_COUNT = 32;
 /** Eight random nodes are all faulty with probability `0.3^8`, below `10^-4`. */
 const MAX_CONFIRMATION_COUNT = 8;
+/** Number of slow nodes after which a read with `limitsEachAttempt` fails. */
+const SLOW_ATTEMPT_COUNT = 3;
+/** Number of nodes that a survey asks at once. */
+const CONCURRENT_SURVEY_COUNT = 5;
 /** Time after which a node that denied having the indexes is asked again. */
 const INDEX_RECHECK_INTERVAL_MS = 300_000;
 /** The failures that a node would repeat, so a read asks it only once. */
@@ -76,8 +85,8 @@ export interface ReadOptions {
   isHedged?: boolean;
   /** Whether only indexed nodes serve the route. */
   needsIndex?: boolean;
-  /** Nodes that the read does not ask. At least one other must remain. */
-  excludedNodes?: readonly Endpoint[];
+  /** Whether `timeoutMs` applies to each attempt, so that a slow node is replaced. Default: `false`. */
+  limitsEachAttempt?: boolean;
 }
 
 /** The configured nodes. */
@@ -146,7 +155,7 @@ export class Endpoints {
       timeoutMs = this.readTimeoutMs,
       isHedged = true,
       needsIndex = false,
-      excludedNodes = [],
+      limitsEachAttempt = false,
     }: ReadOptions,
   ): Promise<T> {
     const maxAttemptCount = clampNumber(
@@ -154,14 +163,15 @@ export class Endpoints {
       MIN_READ_ATTEMPT_COUNT,
       MAX_READ_ATTEMPT_COUNT,
     );
-    const nodes = this.nodes.filter((node) => !excludedNodes.includes(node));
+    const { nodes } = this;
     const rotation = needsIndex
       ? new Rotation(preferNodes(nodes, (node) => node.unindexedUntilMs <= performance.now()))
       : new Rotation(
           nodes,
           sampleNode(nodes.filter((node) => node.unresponsiveUntilMs <= performance.now())),
         );
-    const deadline = new Deadline(timeoutMs, signal);
+    const totalTimeoutMs = limitsEachAttempt ? SLOW_ATTEMPT_COUNT * timeoutMs : timeoutMs;
+    const deadline = new Deadline(totalTimeoutMs, signal);
     const failures = new ReadFailures<Endpoint>();
     let isTimedOut = false;
     let missingCount = 0;
@@ -170,7 +180,9 @@ export class Endpoints {
       deadline.signal,
       async (node: Endpoint) => {
         if (needsIndex) await node.checkIndex(deadline.signal);
-        return read(node, deadline.signal);
+        return limitsEachAttempt
+          ? readWithin(timeoutMs, read, node, deadline.signal)
+          : read(node, deadline.signal);
       },
     );
     try {
@@ -199,13 +211,14 @@ export class Endpoints {
         } catch (thrown) {
           deadline.signal.throwIfAborted();
           const error = requireNodeFault(thrown);
-          if (error.code === 'not_indexed') {
-            node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
+          this.#recordReadError(node, error);
+          if (
+            isNodeIncapable(error) ||
+            error instanceof IncompleteSearchError ||
+            PERMANENT_CODES.includes(error.code)
+          ) {
             rotation.excludeNode(node);
-          } else if (error.code === 'pruned') rotation.excludeNode(node);
-          else if (isDataAbsent(error)) missingCount++;
-          else this.recordFailure(node, error);
-          if (PERMANENT_CODES.includes(error.code)) rotation.excludeNode(node);
+          } else if (isDataAbsent(error)) missingCount++;
           failures.recordError(node, error);
         }
       }
@@ -218,37 +231,81 @@ export class Endpoints {
     const failure = failures.selectFailure(this.confirmationCount);
     // After a timeout, a node that was not asked may still hold the data.
     if (!failure || (isTimedOut && isNodeIncapable(failure.error))) {
-      throw new ClientError('timeout', `no endpoint answered within ${timeoutMs} ms`);
+      throw new ClientError('timeout', `no endpoint answered within ${totalTimeoutMs} ms`);
     }
     throw createExhaustedError(failure.node, failure.error);
   }
 
   /**
-   * Returns the results of `read` on {@link confirmationCount} distinct nodes, or on all that can
-   * serve it if those are fewer.
+   * Returns the first result of `read` on an indexed node, and then asks each other one once, until
+   * `isSufficient` accepts the results or `readTimeoutMs` has passed. Only the first read can fail.
+   * The order is random, so that a faulty node gains nothing by answering first.
    */
-  async readFromSeveralNodes<T>(
+  async surveyIndexes<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
+    isSufficient: (results: readonly T[]) => boolean,
     options: ReadOptions,
-  ): Promise<T[]> {
-    const results = new Map<Endpoint, T>();
-    const recordResult = async (node: Endpoint, signal: AbortSignal) =>
-      results.set(node, await read(node, signal));
-    while (results.size < this.confirmationCount) {
+  ): Promise<[T, ...T[]]> {
+    const first = await this.readWithFailover(
+      async (node, signal) => ({ node, result: await read(node, signal) }),
+      { ...options, needsIndex: true },
+    );
+    const results: [T, ...T[]] = [first.result];
+    if (isSufficient(results)) return results;
+    const remainingNodes = this.nodes.filter(
+      (node) => node !== first.node && node.unindexedUntilMs <= performance.now(),
+    );
+    const deadline = new Deadline(this.readTimeoutMs, options.signal);
+    const readOnce = async (node: Endpoint): Promise<T[]> => {
       try {
-        await this.readWithFailover(recordResult, {
-          ...options,
-          // The sample must not favor the nodes that answer first.
-          isHedged: false,
-          excludedNodes: [...results.keys()],
-        });
-      } catch (error) {
-        const cause = error instanceof ClientError ? error.cause : undefined;
-        if (results.size > 0 && cause && isNodeIncapable(cause)) break;
-        throw error;
+        await node.checkIndex(deadline.signal);
+        return [await read(node, deadline.signal)];
+      } catch (thrown) {
+        if (!deadline.signal.aborted) this.#recordReadError(node, requireNodeFault(thrown));
+        return [];
       }
+    };
+    try {
+      while (remainingNodes.length > 0 && !isSufficient(results) && !deadline.signal.aborted) {
+        const nodes = Array.from({ length: CONCURRENT_SURVEY_COUNT }).flatMap(() =>
+          remainingNodes.splice(Math.floor(Math.random() * remainingNodes.length), 1),
+        );
+        const attempts = nodes.map(readOnce);
+        // A failure surfaces when its attempt is awaited, and must not count as unhandled before that.
+        for (const attempt of attempts) attempt.catch(() => undefined);
+        for (const attempt of attempts)
+          if (!isSufficient(results)) results.push(...(await attempt));
+      }
+    } finally {
+      deadline.release();
     }
-    return [...results.values()];
+    options.signal?.throwIfAborted();
+    return results;
+  }
+
+  /** Records the `error` of a read, which is no failure if a healthy node can answer with it. */
+  #recordReadError(node: Endpoint, error: DervantaError): void {
+    if (error.code === 'not_indexed')
+      node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
+    else if (!isNodeIncapable(error) && !isDataAbsent(error)) this.recordFailure(node, error);
+  }
+}
+
+/** Calls `read` on `node`, whose failure it is if that takes over `timeoutMs`. */
+async function readWithin<T>(
+  timeoutMs: number,
+  read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
+  node: Endpoint,
+  signal: AbortSignal,
+): Promise<T> {
+  const deadline = new Deadline(timeoutMs, signal);
+  try {
+    return await read(node, deadline.signal);
+  } catch (error) {
+    if (signal.aborted || !deadline.signal.aborted) throw error;
+    throw new NodeError('transport', `the read took over ${timeoutMs} ms`);
+  } finally {
+    deadline.release();
   }
 }
 

@@ -79,6 +79,8 @@ export async function fetchAccountsByKey(
   const { entries } = await node.fetchJson(ACCOUNT_ID_PAGE, { path: 'accounts', query }, signal);
   const accounts: WithId<Account>[] = [];
   for (const { id } of entries.slice(0, MAX_ACCOUNT_COUNT)) {
+    if (id <= (accounts.at(-1)?.id ?? -1))
+      throw new VerificationError('wrong_leaf', `account ${id} is out of order`);
     const { record } = await fetchRecord(attempt, ACCOUNT_TABLE, id);
     if (record?.publicKey !== publicKey) {
       throw new VerificationError('wrong_leaf', `account ${id} does not have the key ${publicKey}`);

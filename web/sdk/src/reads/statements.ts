@@ -5,7 +5,7 @@ import { definePage, MAX_PAGE_SIZE, type Page, PagedList } from '../paged-list.j
 import { defineRecord, type Hex, U53 } from '../schema/codec.js';
 import { ACCOUNT_TABLE } from '../schema/proofs.js';
 import { BALANCES_RESPONSE, STATEMENT_ROW, type StatementRow } from '../schema/statement.js';
-import { verifyRecord } from '../verify/proofs.js';
+import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
 import { checkStateRoot, computeStateRoot } from '../verify/state.js';
 import type { Attempt } from './attempt.js';
 
@@ -79,9 +79,13 @@ export async function fetchStatement(
   const options = { ...period, limit: MAX_PAGE_SIZE };
   const rows: StatementRow[] = [];
   let last = { height: 0, index: -1, balance: 0n };
-  for await (const row of new PagedList((cursor) =>
-    fetchStatementPage(attempt, account, options, cursor),
-  )) {
+  // Pages must be full, so that a node cannot extend the read without rows.
+  const fetchFullPage = async (cursor?: string | null) => {
+    const page = await fetchStatementPage(attempt, account, options, cursor);
+    if (page.nextCursor !== null) checkEntryCount(MAX_PAGE_SIZE, page.entries.length);
+    return page;
+  };
+  for await (const row of new PagedList(fetchFullPage)) {
     const isInOrder =
       (row.height - last.height || row.index - last.index) > 0 && row.height <= toHeight;
     checkCondition(

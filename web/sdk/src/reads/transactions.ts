@@ -1,9 +1,10 @@
 /** Reads of included transactions. */
 
 import { NodeError, requireField, VerificationError } from '../errors.js';
+import { IncompleteSearchError } from '../network/read-failures.js';
 import type { Hex } from '../schema/codec.js';
 import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
-import { RECEIPTS_RESPONSE } from '../schema/responses.js';
+import { type ReceiptResult, RECEIPTS_RESPONSE } from '../schema/responses.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { type VerifiedReceipt, verifyExpiry, verifyReceipt } from '../verify/proofs.js';
 import type { Attempt } from './attempt.js';
@@ -34,7 +35,7 @@ export async function checkExpiry(
   const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
   const proof = response.results[0]?.expiryProof;
   if (!proof)
-    throw new NodeError('no_receipt', `the node has no expiry proof for transaction ${id}`);
+    throw explainMissingProof(`expiry proof for transaction ${id}`, response.results[0], expiry);
   const state = requireField(response.state, 'state');
   await view.acceptState(node, state, signal);
   verifyExpiry(state.summary.history, id, expiry, proof);
@@ -55,8 +56,24 @@ export async function fetchReceipt(
   if (response.results[0]?.status === 'pending')
     response = await fetchResponse(CERTIFICATE_WAIT_MS);
   const proof = response.results[0]?.receiptProof;
-  if (!proof) throw new NodeError('no_receipt', `the node has no receipt for transaction ${id}`);
+  if (!proof)
+    throw explainMissingProof(`receipt for transaction ${id}`, response.results[0], expiry);
   const state = requireField(response.state, 'state');
   await view.acceptState(node, state, signal);
   return verifyReceipt(state.summary.history, id, proof);
+}
+
+/** Returns the error of a `result` without the proof `subject`, for a query with `expiry`. */
+function explainMissingProof(
+  subject: string,
+  result: ReceiptResult | undefined,
+  expiry: number | undefined,
+): NodeError {
+  const [message, cause] = [`the node has no ${subject}`, result?.cause];
+  if (cause === 'pruned')
+    return new NodeError('pruned', `${message}, and has pruned a block of its validity window`);
+  const mayHavePruned = result?.status === 'unknown' && cause === null && expiry !== undefined;
+  if (mayHavePruned || cause === 'unavailable')
+    return new IncompleteSearchError('no_receipt', `${message}, and may lack one of its blocks`);
+  return new NodeError('no_receipt', message);
 }

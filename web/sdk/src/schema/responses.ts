@@ -74,6 +74,8 @@ const RECEIPT_RESULT = defineRecord({
   status: TRANSACTION_STATUS,
   receiptProof: defineOptional(RECEIPT_PROOF),
   expiryProof: defineOptional(EXPIRY_PROOF),
+  /** Why the status is `unknown`. A node of an earlier release states none. */
+  cause: defineOptional(defineString(64)),
 });
 
 export type ReceiptResult = ReturnType<typeof RECEIPT_RESULT.parse>;
