@@ -109,7 +109,7 @@ test.each([DESKTOP, PHONE])(
   },
 );
 
-test('a winner and a loser see their results, and the proof of the loss verifies', async () => {
+test('a winner and a loser see their results despite omitted leaves, and the proof of the loss verifies', async () => {
   const [{ index }, ...players] = await Promise.all([
     createRecord(site.devnet, 0, defineDraw({ ticketCap: 2 })),
     createPlayer(site),
@@ -134,6 +134,18 @@ test('a winner and a loser see their results, and the proof of the loss verifies
     account: loser.account,
     result: 'lost',
   });
+  await loser.page.route('**/ticket-proof?*', async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace(/"leaves":\[.*\]/s, '"leaves":[]');
+    expect(body).toContain('"leaves":[]');
+    await route.fulfill({ response, body });
+  });
+  await loser.page.reload();
+  await loser.expectSection('Your tickets', 'Verified You did not win');
+  await loser.page.goto('/proof');
+  await loser.chooseFile('Proof file', proof.replace(/"leaves":.*/s, '"leaves":[]}'));
+  await loser.clickButton('Check the proof');
+  await loser.expectSection('File', 'proves no result');
   await loser.page.goto('/wallet?list=tickets');
   await loser.expectSection(
     'Items and activity',

@@ -111,7 +111,7 @@ test('verifies each kind of record, the prizes of tiers, and a ticket proof', ()
     expectedCoins: vectors.odds_of_two_tickets.expected_coins,
   });
   const leaves = vectors.ticket_proof.map((json) => defineLeafProof(TICKET_LEAF).parse(json));
-  expect(verifyAccountPurchases(draw, 20, leaves)).toMatchObject([
+  expect(verifyAccountPurchases(draw, 20, leaves).purchases).toMatchObject([
     { firstTicket: 0, ticketCount: 6 },
   ]);
 });

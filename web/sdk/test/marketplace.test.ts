@@ -129,10 +129,20 @@ describe.concurrent('with correct nodes', () => {
       `${nodeUrl}/v1/draws/${tieredDraw}/ticket-proof?account=${player.id}`,
     );
     const { leaves } = ((await response.json()) as { proof: { leaves: object[] } }).proof;
-    const proof = { ...file, winners: undefined, purchases: undefined, account: player.id, leaves };
+    const proof = {
+      ...file,
+      version: undefined,
+      winners: undefined,
+      purchases: undefined,
+      account: player.id,
+      leaves,
+    };
     const verifyProof = (changes: object) =>
       verifyPlayerProof(JSON.stringify({ ...proof, ...changes }), { chainId: client.chainId });
-    expect(await verifyProof({})).toEqual(await client.verifyTickets(tieredDraw, player.id));
+    expect(await verifyProof({})).toEqual({
+      ...(await client.verifyTickets(tieredDraw, player.id)),
+      isComplete: false,
+    });
     await expect(verifyProof({ leaves: [] })).rejects.toThrow('omits a winning ticket');
     await expect(
       verifyProof({ anchor: { ...file.anchor, certification: null } }),
@@ -141,7 +151,11 @@ describe.concurrent('with correct nodes', () => {
 
   test("exports a player's proof with the fields of the CLI's, and verifies it online", async () => {
     const text = await client.exportPlayerProof(tieredDraw, player.id);
-    const expectedTickets = await client.verifyTickets(tieredDraw, player.id);
+    // The file lacks the leaves without a purchase of the player.
+    const expectedTickets = {
+      ...(await client.verifyTickets(tieredDraw, player.id)),
+      isComplete: false,
+    };
     expect(await verifyPlayerProof(text, { chainId: client.chainId })).toEqual(expectedTickets);
     type ProofFile = { genesis: object; beacon: object; anchor: object };
     const proof = JSON.parse(text) as ProofFile;
@@ -154,7 +168,10 @@ describe.concurrent('with correct nodes', () => {
       Object.keys(anchor),
     ]);
 
-    const uncertifiedText = text.replace('"certification":', '"certification":null,"ignored":');
+    const uncertifiedText = JSON.stringify({
+      ...proof,
+      anchor: { ...proof.anchor, certification: null },
+    }).replace(/("close_time_ms":)\d+/, `$1${expectedTickets.draw.terms.closeTimeMs}`);
     await expect(
       verifyPlayerProof(uncertifiedText, { chainId: client.chainId }),
     ).rejects.toMatchObject({ code: 'not_anchored' });

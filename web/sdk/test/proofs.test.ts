@@ -1,11 +1,13 @@
 /** Each proof of the shared vectors, and each modified copy, gets the Rust verifier's verdict. */
 
+import { readFileSync } from 'node:fs';
 import { afterEach, beforeEach, describe, expect, test, vi } from 'vitest';
 import {
   DervantaError,
   type DrawProgress,
   formatCheckpointText,
   verifyDrawProof,
+  verifyPlayerProof,
 } from '../src/index.js';
 import { BEACON, CERTIFIED_STATE, LEDGER_SUMMARY, MERKLE_ROOT } from '../src/schema/chain.js';
 import { HASH, U32, U53 } from '../src/schema/codec.js';
@@ -164,10 +166,31 @@ describe('verifyDrawProof', () => {
     },
   );
 
+  test.each(['"chain_id"', '"history_root"'])('rejects an unknown field beside %s', async (key) => {
+    await expect(
+      verifyDrawProof(text.replace(key, `"extra": 1, ${key}`), { chainId }),
+    ).rejects.toThrow('extra: unknown key');
+  });
+
   test('yields to the event loop, so that an abort takes effect', async () => {
     const controller = new AbortController();
     const verification = verifyDrawProof(text, { chainId, signal: controller.signal });
     controller.abort(new Error('aborted by the test'));
     await expect(verification).rejects.toThrow('aborted by the test');
   });
+});
+
+test('verifies the proofs that the release of protocol version 2 wrote', async () => {
+  const readProof = (name: string) =>
+    readFileSync(
+      new URL(`../../../fixtures/version-2/${name}-proof.json`, import.meta.url),
+      'utf8',
+    );
+  const text = readProof('draw');
+  const file = JSON.parse(text) as { genesis: unknown; winners: object[] };
+  const genesis = GENESIS.parse(file.genesis);
+  vi.setSystemTime(genesis.timestampMs);
+  const options = { chainId: computeChainId(genesis) };
+  expect((await verifyDrawProof(text, options)).winners).toMatchObject(file.winners);
+  expect((await verifyPlayerProof(readProof('player'), options)).purchases).not.toEqual([]);
 });

@@ -102,7 +102,9 @@ impl DrawCommand {
                 let record = options.connect_client().await?.get_draw(draw).await?;
                 return options.print_record("draw", draw.0, &record);
             }
-            Self::Tickets { file: Some(path), .. } => return verify_player_proof(options, &path),
+            Self::Tickets { file: Some(path), .. } => {
+                return verify_player_proof(options, &path).await;
+            }
             Self::Tickets { draw, account, file: None } => {
                 let draw = draw.context("pass a draw or --file")?;
                 let client = options.connect_client().await?;

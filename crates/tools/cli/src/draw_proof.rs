@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    CheckpointStore, ClientError, DrawProgress, DrawProof, DrawStage, PlayerProof, RootOfTrust,
-    VerificationError, VerifiedDraw,
+    CheckpointStore, Client, ClientError, DrawProgress, DrawProof, DrawStage, PlayerProof,
+    RootOfTrust, VerificationError, VerifiedDraw,
 };
 use dervanta_node::json_file::read_json_file_within;
 use dervanta_types::clock::get_unix_time_ms;
@@ -55,9 +55,18 @@ async fn verify_proof(
         Err(VerificationError::NotAnchored) if options.has_endpoints() => {}
         result => return Ok(result?),
     }
+    let verify = async |client: &Client| client.verify_draw_proof(proof, &on_progress).await;
+    Ok((verify_with_nodes(options, verify).await?, RootOfTrust::Checkpoint))
+}
+
+/// Decides a proof that is not anchored. It stays so unless `verify` confirms or refutes it.
+async fn verify_with_nodes<T>(
+    options: &GlobalOptions,
+    verify: impl AsyncFnOnce(&Client) -> Result<T, ClientError>,
+) -> Result<T> {
     let cause = match options.connect_client().await {
-        Ok(client) => match client.verify_draw_proof(proof, &on_progress).await {
-            Ok(result) => return Ok((result, RootOfTrust::Checkpoint)),
+        Ok(client) => match verify(&client).await {
+            Ok(result) => return Ok(result),
             // Only verified data refutes the proof. A node's false answer says nothing about it.
             Err(error @ (ClientError::Verification(_) | ClientError::NotFound { .. })) => {
                 return Err(error.into());
@@ -69,12 +78,18 @@ async fn verify_proof(
     Err(VerificationError::NotAnchored).context(format!("{cause:#}"))
 }
 
-pub fn verify_player_proof(options: &GlobalOptions, path: &Path) -> Result<()> {
+/// Performs [`verify_proof_file`] for one player's proof.
+pub async fn verify_player_proof(options: &GlobalOptions, path: &Path) -> Result<()> {
     let proof: PlayerProof = read_json_file_within(path, DrawProof::MAX_FILE_BYTES)?;
     let (chain_id, checkpoint) = read_roots_of_trust(options)?;
-    let tickets = (proof.verify_offline(chain_id, checkpoint, get_unix_time_ms()))
-        .with_context(|| format!("the proof in {path:?} is not verified"))?;
-    options.print_result(&tickets)
+    let result = match proof.verify_offline(chain_id, checkpoint, get_unix_time_ms()) {
+        Err(VerificationError::NotAnchored) if options.has_endpoints() => {
+            verify_with_nodes(options, async |client| client.verify_player_proof(&proof).await)
+                .await
+        }
+        result => result.map_err(Into::into),
+    };
+    options.print_result(&result.with_context(|| format!("the proof in {path:?} is not verified"))?)
 }
 
 /// Anybody can create a chain, so a file's own genesis header is no root of trust.
@@ -93,15 +108,23 @@ pub async fn anchor_proof_file(
     input_path: &Path,
     output_path: &Path,
 ) -> Result<()> {
-    let proof: DrawProof = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
+    let subject: ProofSubject = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
     let client = options.connect_client().await?;
     let checkpoint = match options.read_checkpoint()? {
         Some(checkpoint) => checkpoint,
         None => client.export_checkpoint().await?,
     };
-    let proof = client.anchor_draw_proof(&proof, &checkpoint, &create_progress_printer()).await?;
-    let description =
-        write_proof(&proof, format_json(&proof), output_path, RootOfTrust::Checkpoint)?;
+    let text = if subject.account.is_some() {
+        let proof = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
+        format_json(&client.anchor_player_proof(&proof, &checkpoint).await?)
+    } else {
+        let proof = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
+        format_json(
+            &client.anchor_draw_proof(&proof, &checkpoint, &create_progress_printer()).await?,
+        )
+    };
+    let root_of_trust = Some(RootOfTrust::Checkpoint);
+    let description = write_proof(&client, subject.draw_id, text, output_path, root_of_trust)?;
     options
         .print_result(&merge_objects(description, json!({ "checkpoint": checkpoint.to_string() })))
 }
@@ -116,33 +139,41 @@ pub async fn export_draw(
     let client = options.connect_client().await?;
     let proof = client.export_draw(draw_id, &create_progress_printer()).await?;
     let text = match account {
-        Some(account) => format_json(&proof.create_player_proof(account).with_context(|| {
-            format!("draw {draw_id} has protocol version 1, so its proof needs every ticket; omit --account")
-        })?),
+        Some(account) => {
+            let player_proof = proof.create_player_proof(account).with_context(|| {
+                format!("draw {draw_id} has protocol version 1, so its proof needs every ticket; omit --account")
+            })?;
+            ensure!(
+                !player_proof.leaves.is_empty(),
+                "account {account} has no ticket in draw {draw_id}; omit --account to prove that"
+            );
+            format_json(&player_proof)
+        }
         None => format_json(&proof),
     };
     let Some(path) = output_path else {
         return print_line(text);
     };
-    let is_genesis_expired =
-        Checkpoint::from_genesis(&proof.genesis).is_expired(&proof.genesis, get_unix_time_ms());
-    let root_of_trust =
-        if is_genesis_expired { RootOfTrust::Checkpoint } else { RootOfTrust::ChainId };
-    options.print_result(&write_proof(&proof, text, path, root_of_trust)?)
+    let checkpoint = options.read_checkpoint()?;
+    let root_of_trust = proof.anchor.and_then(|anchor| {
+        anchor.find_root_of_trust(&proof.genesis, checkpoint, get_unix_time_ms()).ok()
+    });
+    options.print_result(&write_proof(&client, draw_id, text, path, root_of_trust)?)
 }
 
-/// Writes `text`, which is all or a part of `proof`, to `path`, and describes the file.
+/// Writes the proof `text` of `draw_id` to `path`, and describes the file.
 fn write_proof(
-    proof: &DrawProof,
+    client: &Client,
+    draw_id: DrawId,
     mut text: String,
     path: &Path,
-    root_of_trust: RootOfTrust,
+    root_of_trust: Option<RootOfTrust>,
 ) -> Result<Value> {
     text.push('\n');
     write_output_file::<ProofSubject>(path, &text, DrawProof::MAX_FILE_BYTES)?;
     Ok(json!({
-        "draw": proof.draw_id,
-        "chain_id": proof.chain_id,
+        "draw": draw_id,
+        "chain_id": client.get_chain_id(),
         "file": path.to_string_lossy(),
         "size_bytes": text.len(),
         "root_of_trust": root_of_trust,

@@ -1,13 +1,20 @@
 //! Keeps the client's root of trust current, and fetches the keys that a certificate needs.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use dervanta_types::*;
 
 use crate::checkpoint::fetch_checkpoint;
 use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedState};
 
-/// A correct node's steps span nearly a group lifetime each. One whose steps span less than this
-/// fraction of it is not asked to continue, so that it cannot use up the timeout of a read.
+/// Without exits, a correct node's steps span nearly a group lifetime each. A node whose steps span
+/// less than this fraction of it is replaced, so that it cannot use up the timeout of a read.
 const MIN_STEP_LENGTH_DIVISOR: u64 = 8;
+
+/// The number of attempts of one export that ended at short steps. Sustained exits shorten every
+/// node's steps, so the export accepts them once enough nodes have served them.
+#[derive(Default)]
+pub(crate) struct ShortPathCounter(AtomicUsize);
 
 impl Client {
     /// Verifies the current state, and returns it as a root of trust.
@@ -96,13 +103,20 @@ impl Client {
         node: &NodeClient,
         mut start: Checkpoint,
         state: CertifiedState,
+        ShortPathCounter(short_path_count): &ShortPathCounter,
     ) -> Result<Certification, NodeError> {
+        let accepts_short_steps =
+            short_path_count.load(Ordering::Relaxed) >= self.endpoints.get_confirmation_count();
         let (chain_id, group_id) = (&self.config.chain_id, state.certificate.group_id);
         let (mut first_keys, mut steps) = (None, Vec::new());
         loop {
             let path = fetch_key_path(node, &start, &state.certificate).await?;
             path.verify_response(chain_id, &start).map_err(VerificationError::from)?;
-            let end = self.find_continuation(&start, &path);
+            let end = if accepts_short_steps {
+                path.get_end_checkpoint(chain_id)
+            } else {
+                self.find_continuation(&start, &path)
+            };
             let start_keys = *first_keys.get_or_insert(path.start_keys);
             steps.extend(path.steps);
             if path.group_keys.iter().any(|key| key.group_id == group_id) {
@@ -110,7 +124,10 @@ impl Client {
                 return Ok(Certification { key_path, state });
             }
             let error = TrustError::UntrustedGroup { group_id, height: state.get_height() };
-            start = end.ok_or(VerificationError::from(error))?;
+            start = end.ok_or_else(|| {
+                short_path_count.fetch_add(1, Ordering::Relaxed);
+                VerificationError::from(error)
+            })?;
         }
     }
 }

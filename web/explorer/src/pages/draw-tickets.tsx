@@ -124,13 +124,16 @@ function ProvenTickets({ title, index, account }: TicketsProps) {
 
 /** The result, the tickets and the prizes of one account. */
 export function TicketResult({ tickets }: { tickets: VerifiedTickets }) {
-  const { account, purchases, prizes } = tickets;
+  const { account, purchases, prizes, isComplete } = tickets;
   return (
     <>
       <div role="status">
         <ResultNotice {...tickets} />
       </div>
       <TicketRanges purchases={purchases} />
+      {!isComplete && (
+        <p class="muted small">The account may have further tickets, which won nothing.</p>
+      )}
       <LocalPages
         label="prizes won"
         entries={prizes}
@@ -178,10 +181,7 @@ function ResultNotice({ account, draw, purchases, prizes, result }: VerifiedTick
       );
     }
     case 'no_tickets':
-      // A node can omit a ticket that won nothing, so only the absence of a prize is proven.
-      return (
-        <p class="muted">{subject} won no prize here. The node lists no ticket of this account.</p>
-      );
+      return <p class="muted">{subject} bought no ticket in this draw.</p>;
   }
 }
 

@@ -1,17 +1,25 @@
 /** The wait for a draw, and the verification of its result. */
 
-import { VerificationError } from '../errors.js';
-import { fetchFinishedDraw, fetchTicketProof } from '../reads/history.js';
+import { ClientError, VerificationError } from '../errors.js';
+import { fetchHistoryEntry, fetchTicketProof } from '../reads/history.js';
 import { fetchPlayerProof } from '../reads/player-proof.js';
 import { fetchTicketPages } from '../reads/records.js';
-import { BEACON } from '../schema/chain.js';
 import { areValuesEqual } from '../schema/codec.js';
-import { DRAW, type Draw } from '../schema/draw.js';
+import type { Draw } from '../schema/draw.js';
+import type { DrawProof } from '../schema/draw-proof.js';
+import { HISTORY_LEAF } from '../schema/history.js';
 import { DRAW_TABLE } from '../schema/proofs.js';
+import { TICKET_PAGE_SIZE } from '../schema/responses.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type VerifiedTickets, verifyAccountResult } from '../verify/account-tickets.js';
 import { type DrawOptions, getBeaconHeight, verifyTickets, verifyWinners } from '../verify/draw.js';
-import { checkClaims, openDrawProof, openPlayerProof } from '../verify/draw-proof.js';
+import {
+  checkClaims,
+  checkFacts,
+  openAnchor,
+  openDrawProof,
+  openPlayerProof,
+} from '../verify/draw-proof.js';
 import type { Verified } from '../verify/proofs.js';
 import { getBeacon } from './beacons.js';
 import type { Reader } from './reader.js';
@@ -25,42 +33,31 @@ export async function waitForDraw(
   { signal }: CallOptions,
 ): Promise<Verified<Draw>> {
   for (;;) {
-    const draw = await reader.getValue(DRAW_TABLE, drawId, { signal });
-    if (!['open', 'closed'].includes(draw.value.status.type)) return draw;
+    const draw = await reader.retryRead(
+      () => reader.getValue(DRAW_TABLE, drawId, { signal }),
+      signal,
+    );
+    if (isFinished(draw.value)) return draw;
     await waitUntil(performance.now() + reader.roundIntervalMs / 2, signal);
   }
 }
 
 export async function verifyDraw(reader: Reader, drawId: number, options: DrawOptions) {
   const facts = await getDrawFacts(reader, drawId, options);
-  const [{ draw }, { signal, onProgress }] = [facts, options];
-  const tickets = await reader.readWithFailover(
-    (attempt) =>
-      verifyTickets(draw, fetchTicketPages(attempt, drawId, draw), { ...attempt, onProgress }),
-    {
-      signal,
-      timeoutMs: reader.endpoints.readTimeoutMs + PURCHASE_TIMEOUT_MS * draw.purchaseCount,
-      isHedged: false,
-    },
-  );
-  onProgress?.({ stage: 'winners' });
+  const tickets = await downloadTickets(reader, drawId, facts.draw, options);
+  options.onProgress?.({ stage: 'winners' });
   return verifyWinners({ ...facts, drawId, tickets });
 }
 
 export async function verifyDrawProofOnline(reader: Reader, text: string, options: DrawOptions) {
   const proof = openDrawProof(reader.view.keys.chainId, text);
-  const facts = await getDrawFacts(reader, proof.drawId, options);
-  if (proof.anchor && facts.draw.status.type === 'closed') {
-    // The file holds the settled record, and the node may be one block behind that.
-    const { state, record } = await reader.readWithFailover(
-      (attempt) => fetchFinishedDraw(attempt, proof.drawId),
-      options,
-    );
-    Object.assign(facts, { height: state.certificate.statement.height, state, draw: record });
-  }
-  return checkClaims(proof, facts, options);
+  return checkClaims(proof, await confirmDraw(reader, proof, options), options);
 }
 
+/**
+ * Only the whole ticket list proves that no ticket is omitted. The call downloads it, unless it has
+ * several pages and the account's own leaves prove a win or a loss.
+ */
 export async function verifyAccountTickets(
   reader: Reader,
   drawId: number,
@@ -73,13 +70,20 @@ export async function verifyAccountTickets(
     const message = `draw ${drawId} is ${status.type}, so its tickets have no result`;
     throw new VerificationError('draw_not_closed', message);
   }
-  const { draw, purchases } = await reader.readWithFailover(
+  const { draw, purchases, isComplete } = await reader.readWithFailover(
     (attempt) => fetchTicketProof(attempt, drawId, account),
     options,
   );
   const isSettled = draw.status.type === 'settled';
   const beacon = isSettled ? await getBeacon(reader, getBeaconHeight(drawId, draw), options) : null;
-  return verifyAccountResult({ drawId, account, draw, beacon, purchases });
+  const inputs = { drawId, account, draw, beacon, purchases, isComplete };
+  const isDecided = isSettled && purchases.length > 0;
+  if (isComplete || (isDecided && draw.purchaseCount > TICKET_PAGE_SIZE))
+    return verifyAccountResult(inputs);
+  const allPurchases = [];
+  for (const purchase of await downloadTickets(reader, drawId, draw, options))
+    if (purchase.buyer === account) allPurchases.push(purchase);
+  return verifyAccountResult({ ...inputs, purchases: allPurchases, isComplete: true });
 }
 
 export async function exportPlayerProof(
@@ -90,7 +94,14 @@ export async function exportPlayerProof(
 ): Promise<string> {
   // A draw without winners is the caller's error, which must not count against a node.
   getBeaconHeight(drawId, (await reader.getRecord(DRAW_TABLE, drawId, options)).record);
-  return reader.readWithFailover((attempt) => fetchPlayerProof(attempt, drawId, account), options);
+  const tickets = await verifyAccountTickets(reader, drawId, account, options);
+  if (tickets.result === 'no_tickets')
+    throw new ClientError('not_found', `account ${account} has no ticket in draw ${drawId}`);
+  const shortPaths = { remainingCount: reader.endpoints.confirmationCount };
+  return reader.readWithFailover(
+    (attempt) => fetchPlayerProof(attempt, tickets, shortPaths),
+    options,
+  );
 }
 
 export async function verifyPlayerProofOnline(
@@ -98,31 +109,77 @@ export async function verifyPlayerProofOnline(
   text: string,
   options: CallOptions,
 ): Promise<VerifiedTickets> {
-  const { claims } = openPlayerProof(reader.view.keys.chainId, text);
-  const { drawId } = claims;
-  const { record } = await reader.readWithFailover(
-    (attempt) => fetchFinishedDraw(attempt, drawId),
-    options,
-  );
-  if (!areValuesEqual(DRAW, claims.draw, record)) {
-    throw new VerificationError(
-      'false_draw_record',
-      `the proof's record is not that of draw ${drawId}`,
-    );
-  }
-  const beacon = await getBeacon(reader, claims.beacon.height, options);
-  if (!areValuesEqual(BEACON, claims.beacon, beacon)) {
-    throw new VerificationError(
-      'false_beacon',
-      `the proof's beacon is not that of height ${beacon.height}`,
-    );
-  }
-  return verifyAccountResult({ ...claims, beacon });
+  const { proof, claims } = openPlayerProof(reader.view.keys.chainId, text);
+  await confirmDraw(reader, proof, options);
+  return verifyAccountResult(claims);
 }
 
-/** Proves the record and the beacon of a closed or settled draw. */
-async function getDrawFacts(reader: Reader, drawId: number, { signal, onProgress }: DrawOptions) {
+function isFinished({ status }: Draw): boolean {
+  return status.type !== 'open' && status.type !== 'closed';
+}
+
+/** Returns the verified ticket list of the verified `draw`, whose sales have ended. */
+function downloadTickets(
+  reader: Reader,
+  drawId: number,
+  draw: Draw,
+  { signal, onProgress }: DrawOptions,
+) {
+  return reader.readWithFailover(
+    (attempt) =>
+      verifyTickets(draw, fetchTicketPages(attempt, drawId, draw), { ...attempt, onProgress }),
+    {
+      signal,
+      timeoutMs: reader.endpoints.readTimeoutMs + PURCHASE_TIMEOUT_MS * draw.purchaseCount,
+      isHedged: false,
+    },
+  );
+}
+
+/** Returns the proven record and beacon of a file's draw, if the file agrees with the history. */
+async function confirmDraw(
+  reader: Reader,
+  proof: Pick<DrawProof, 'chainId' | 'genesis' | 'drawId' | 'anchor' | 'beacon'>,
+  options: DrawOptions,
+) {
+  const [{ drawId, anchor }, { signal }] = [proof, options];
+  const facts = await getDrawFacts(reader, drawId, options, proof.beacon.height);
+  checkFacts(proof, facts);
+  if (!anchor) return facts;
+  openAnchor(proof, anchor);
+  for (const [entry, code] of [
+    [anchor.beacon?.history, 'false_beacon'],
+    [anchor.draw.history, 'false_draw_record'],
+  ] as const) {
+    if (!entry) continue;
+    const height = entry.path.leafIndex + 1;
+    const leaf = await reader.readWithFailover((attempt) => fetchHistoryEntry(attempt, height), {
+      signal,
+    });
+    if (!areValuesEqual(HISTORY_LEAF, entry.leaf, leaf))
+      throw new VerificationError(
+        code,
+        `the proof's history entry is not that of height ${height}`,
+      );
+  }
+  return facts;
+}
+
+/**
+ * Proves the record and the beacon of a closed or settled draw. An unfinished or absent record
+ * comes from a state of at least `minHeight`, since a lower one refutes no settlement.
+ */
+async function getDrawFacts(
+  reader: Reader,
+  drawId: number,
+  { signal, onProgress }: DrawOptions,
+  minHeight = 0,
+) {
   onProgress?.({ stage: 'record' });
+  if (reader.view.highestHeight < minHeight) {
+    const { record } = await reader.findRecord(DRAW_TABLE, drawId, { signal });
+    if (!record || !isFinished(record)) await reader.getState({ signal }, minHeight);
+  }
   const { state, record: draw } = await reader.getRecord(DRAW_TABLE, drawId, { signal });
   const beaconHeight = getBeaconHeight(drawId, draw);
   onProgress?.({ stage: 'beacon' });

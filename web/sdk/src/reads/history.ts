@@ -16,10 +16,10 @@ import { defineHistoryResponse } from '../schema/responses.js';
 import { BLOCK } from '../schema/views.js';
 import { verifyAccountPurchases } from '../verify/account-tickets.js';
 import {
-  getFirstBeaconInputs,
   type VerifiedBeacon,
   verifyBeacon,
   verifyBeaconByHeader,
+  verifyFirstBeacon,
 } from '../verify/beacon.js';
 import { type VerifiedHeader, verifyHeader } from '../verify/header.js';
 import {
@@ -47,14 +47,19 @@ async function fetchHistoryProof<Proof>(
   return { ...value, json };
 }
 
-async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<HistoryLeaf['block']> {
+/** Returns the verified history entry of `height`. */
+export async function fetchHistoryEntry(attempt: Attempt, height: number): Promise<HistoryLeaf> {
   const { state, proof } = await fetchHistoryProof(
     attempt,
     HISTORY_PROOF,
     `history/blocks/${height}`,
   );
   checkHeight(height, verifyHistory(state.summary.history, proof));
-  return proof.leaf.block;
+  return proof.leaf;
+}
+
+async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<HistoryLeaf['block']> {
+  return (await fetchHistoryEntry(attempt, height)).block;
 }
 
 /** Returns the final record of the finished draw `drawId`, and the state that proves it. */
@@ -94,7 +99,7 @@ export async function fetchTicketProof(attempt: Attempt, drawId: number, account
   return {
     state,
     draw,
-    purchases: verifyAccountPurchases(draw, account, leaves),
+    ...verifyAccountPurchases(draw, account, leaves),
     json: { state: json.state, draw: firstPageJson.draw, leaves: leafPagesJson.flat() },
   };
 }
@@ -113,11 +118,7 @@ export async function fetchBeacon(attempt: Attempt, height: number): Promise<Ver
 /** Verifies `beacon` with a proof from the node of `attempt`. */
 export async function acceptBeacon(attempt: Attempt, beacon: Beacon): Promise<VerifiedBeacon> {
   const { chainId, genesis } = attempt.view.keys;
-  if (beacon.height <= 1) {
-    // A retired genesis group can sign a beacon of height 0, which the chain does not have.
-    checkHeight(1, beacon.height);
-    return verifyBeacon(chainId, getFirstBeaconInputs(chainId, genesis.groupKeys), beacon);
-  }
+  if (beacon.height <= 1) return verifyFirstBeacon(chainId, genesis.groupKeys, beacon);
   const previous = await fetchHistoryBlock(attempt, beacon.height - 1);
   if (previous.type === 'recorded') return verifyBeacon(chainId, previous, beacon);
   const header = await fetchAncestorHeader(attempt, beacon.height, previous.height);

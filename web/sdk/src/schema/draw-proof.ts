@@ -1,9 +1,12 @@
 /** The file that `dervanta draw export` writes, in format versions 1 and 2. */
 
 import { FormatError } from '../errors.js';
+import { checkKeys } from '../unknown-keys.js';
 import { BEACON, CERTIFIED_STATE, MERKLE_ROOT } from './chain.js';
 import {
+  type Codec,
   convertField,
+  convertToSnakeCase,
   defineInteger,
   defineList,
   defineOptional,
@@ -33,13 +36,33 @@ const MAX_PROOF_LENGTH = 512 * 1024 * 1024;
 /** Number of characters of the ticket list that are parsed at once: about 10,000 purchases. */
 const CHUNK_LENGTH = 100_000;
 
+const IGNORED_VERSION_1_KEYS = ['checkpoint', 'key_updates', 'state'];
+
+/** Defines a record whose JSON has no other field than those of `codecs` and `ignoredKeys`. */
+function defineClosedRecord<T>(
+  codecs: { [Key in keyof T]-?: Codec<T[Key]> },
+  ignoredKeys: string[] = [],
+): Codec<T> {
+  const codec = defineRecord<T>(codecs);
+  const knownKeys = [...Object.keys(codecs).map(convertToSnakeCase), ...ignoredKeys];
+  return {
+    ...codec,
+    parse(json) {
+      const value = codec.parse(json);
+      checkKeys(json, knownKeys);
+      return value;
+    },
+  };
+}
+
 const PURCHASE_PAIRS = defineList(definePair(U32, U32), CHUNK_LENGTH);
 
 /** The paths from a finished draw and from its beacon to one history root. */
-const DRAW_ANCHOR = defineRecord({
+const DRAW_ANCHOR = defineClosedRecord({
   historyRoot: MERKLE_ROOT,
   draw: FINISHED_DRAW_PROOF,
-  beacon: BEACON_PROOF,
+  /** `null` at height 1, whose inputs are in the genesis header. */
+  beacon: defineOptional(BEACON_PROOF),
   certification: defineOptional(defineRecord({ keyPath: KEY_PATH, state: CERTIFIED_STATE })),
 });
 
@@ -47,22 +70,25 @@ const DRAW_ANCHOR = defineRecord({
 export const VERSION_1_DRAW = defineRecord({ creator: U32, terms: DRAW_TERMS });
 
 /** The proof after `splitProof` has emptied `purchases`. */
-const DRAW_PROOF = defineRecord({
-  version: defineInteger(1, DRAW_PROOF_VERSION),
-  chainId: HASH,
-  drawId: U53,
-  winners: WINNERS,
-  genesis: GENESIS,
-  anchor: defineOptional(DRAW_ANCHOR),
-  record: defineOptional(defineRecord({ leaf: defineList(VERSION_1_DRAW, 1, 1) })),
-  beacon: BEACON,
-  purchases: defineList(U32, 0),
-});
+const DRAW_PROOF = defineClosedRecord(
+  {
+    version: defineInteger(1, DRAW_PROOF_VERSION),
+    chainId: HASH,
+    drawId: U53,
+    winners: WINNERS,
+    genesis: GENESIS,
+    anchor: defineOptional(DRAW_ANCHOR),
+    record: defineOptional(defineRecord({ leaf: defineList(VERSION_1_DRAW, 1, 1) })),
+    beacon: BEACON,
+    purchases: defineList(U32, 0),
+  },
+  IGNORED_VERSION_1_KEYS,
+);
 /** The same text with one placeholder instead of the removed elements. */
 const PLACEHOLDER_PROOF = defineRecord({ purchases: defineList(U32, 1, 1) });
 
 /** A proof with only those leaves of the ticket list that hold one account's tickets. */
-const PLAYER_PROOF = defineRecord({
+const PLAYER_PROOF = defineClosedRecord({
   chainId: HASH,
   drawId: U53,
   account: U32,

@@ -20,7 +20,7 @@ import { checkCheckpointUrl, fetchCheckpoint } from './checkpoint-url.js';
 import { TrustedKeys } from './trusted-keys.js';
 
 /** Number of steps after which a node may end a key path early. */
-const PARTIAL_PATH_STEP_COUNT = 64;
+export const PARTIAL_PATH_STEP_COUNT = 64;
 /** A correct node's long path has about one step for each group lifetime. */
 const MAX_STEPS_PER_LIFETIME = 8;
 /** Number of times that a stored checkpoint is replaced within the lifetime of its keys. */
@@ -68,9 +68,9 @@ export class TrustRoot {
     return this.#keys.isExpired(nowMs);
   }
 
-  /** Returns an unexpired root that another verifier can have: genesis, or the configured checkpoint. */
+  /** Returns an unexpired root that another verifier can have: the configured checkpoint, or genesis. */
   findPublicRoot(nowMs: number): Checkpoint | undefined {
-    return [createGenesisCheckpoint(this.chainId, this.genesis), this.#configuredCheckpoint].find(
+    return [this.#configuredCheckpoint, createGenesisCheckpoint(this.chainId, this.genesis)].find(
       (root) => root && !isExpired(root, this.genesis, nowMs),
     );
   }
@@ -122,18 +122,15 @@ export class TrustRoot {
     state: CertifiedState,
     signal: AbortSignal,
   ): Promise<void> {
-    const minStepLength = this.genesis.parameters.groupLifetime / MAX_STEPS_PER_LIFETIME;
     while (!keys.findSigner(state, Date.now())) {
       const start = keys.checkpoint;
       const path = await fetchKeyPath(node, start.height, state.certificate.groupId, signal);
       if (!path) return;
       const { steps } = path;
-      const distance = (steps.at(-1)?.certificate.statement.height ?? 0) - start.height;
-      const hasLongSteps = distance >= steps.length * minStepLength;
-      if (steps.length > PARTIAL_PATH_STEP_COUNT && !hasLongSteps) return;
+      const isLong = hasLongSteps(this.genesis, start.height, path);
+      if (steps.length > PARTIAL_PATH_STEP_COUNT && !isLong) return;
       await keys.applyKeyPath(start, path, Date.now(), signal);
-      if (steps.length < PARTIAL_PATH_STEP_COUNT || !hasLongSteps || keys.checkpoint === start)
-        return;
+      if (steps.length < PARTIAL_PATH_STEP_COUNT || !isLong || keys.checkpoint === start) return;
     }
   }
 
@@ -158,6 +155,12 @@ export class TrustRoot {
       // A failure only shortens the time for which the client may stay offline.
     }
   }
+}
+
+/** Returns whether the steps of `path` from `startHeight` are as long as a correct node's without exits. */
+export function hasLongSteps(genesis: Genesis, startHeight: number, { steps }: KeyPath): boolean {
+  const distance = (steps.at(-1)?.certificate.statement.height ?? 0) - startHeight;
+  return distance >= (steps.length * genesis.parameters.groupLifetime) / MAX_STEPS_PER_LIFETIME;
 }
 
 /**

@@ -1,4 +1,4 @@
-/** One account's tickets and result in a finished draw, without the whole ticket list. */
+/** One account's tickets and result in a finished draw. */
 
 import { listAwardedPrizes } from '../draw.js';
 import { requireField, VerificationError } from '../errors.js';
@@ -22,10 +22,13 @@ export interface VerifiedTickets {
   draw: Draw;
   /** The beacon that decided the draw; `null` if it was refunded. */
   beacon: VerifiedBeacon | null;
-  /** Each is proven. A node can omit one that won nothing. */
+  /** Each is proven, and they include every winning ticket. */
   purchases: NumberedPurchase[];
+  /** Whether it is proven that the account has no other purchase. */
+  isComplete: boolean;
   /** All that the account won, in prize order. This list is proven complete. */
   prizes: { prizeIndex: number; ticket: number; prize: Prize }[];
+  /** The proven result of all of the account's tickets, also of omitted ones. */
   result: 'won' | 'lost' | 'refunded' | 'no_tickets';
 }
 
@@ -34,7 +37,7 @@ export function verifyAccountPurchases(
   draw: Draw,
   account: number,
   leaves: LeafProof<TicketLeaf>[],
-): NumberedPurchase[] {
+): Pick<VerifiedTickets, 'purchases' | 'isComplete'> {
   const root = {
     leafCount: Math.ceil(draw.purchaseCount / PURCHASES_PER_LEAF),
     hash: draw.ticketListHash,
@@ -61,7 +64,8 @@ export function verifyAccountPurchases(
   const winningTickets = listWinners(draw).flatMap((winner) =>
     winner.account === account ? winner.ticket : [],
   );
-  if (coversTickets(purchases, winningTickets)) return purchases;
+  const isComplete = leaves.length === root.leafCount;
+  if (coversTickets(purchases, winningTickets)) return { purchases, isComplete };
   throw new VerificationError(
     'missing_field',
     `the proof omits a winning ticket of account ${account}`,

@@ -41,10 +41,21 @@ type BeaconInputs = Pick<BlockRecord, 'beacon' | 'group' | 'activeGroupCount'> &
 };
 
 /** Returns the inputs of the beacon of height 1. */
-export function getFirstBeaconInputs(chainId: Hex, genesisKeys: GroupKey[]): BeaconInputs {
+function getFirstBeaconInputs(chainId: Hex, genesisKeys: GroupKey[]): BeaconInputs {
   const activeGroupCount = genesisKeys.length;
   const group = genesisKeys[selectGroup(chainId, activeGroupCount).groupIndex];
   return { beacon: chainId, group: requireField(group, 'group_keys'), activeGroupCount };
+}
+
+/** Checks `beacon` against the genesis keys, which are the inputs of height 1. */
+export function verifyFirstBeacon(
+  chainId: Hex,
+  genesisKeys: GroupKey[],
+  beacon: Beacon,
+): VerifiedBeacon {
+  // A retired genesis group can sign a beacon of height 0, which the chain does not have.
+  checkHeight(1, beacon.height);
+  return verifyBeacon(chainId, getFirstBeaconInputs(chainId, genesisKeys), beacon);
 }
 
 /** Checks `beacon` against the proven record of the previous height. */
@@ -70,6 +81,7 @@ export function verifyBeacon(chainId: Hex, previous: BeaconInputs, beacon: Beaco
  * a second key or message under which the true signature verifies.
  */
 export function verifyBeaconByHeader(chainId: Hex, header: Header, beacon: Beacon): VerifiedBeacon {
+  checkVersion1(header);
   checkHeight(beacon.height, header.height);
   checkField(beacon, 'signature', beacon.signature === header.beacon);
   return {
@@ -95,8 +107,16 @@ export function verifyBeaconProof(
     checkHeight(beacon.height, entryHeight + 1);
     return verifyBeacon(chainId, record, beacon);
   }
+  headers.forEach(checkVersion1);
   headers.reduceRight((blockId, header) => verifyHeader(blockId, header).parentId, record.blockId);
   return verifyBeaconByHeader(chainId, firstHeader, beacon);
+}
+
+/** The history proves the group of every later beacon, which a header does not. */
+function checkVersion1({ version, height }: Header): void {
+  if (version === 1) return;
+  const message = `the header of block ${height} has version ${version}; expected 1`;
+  throw new VerificationError('wrong_block', message);
 }
 
 function selectGroup(previousBeacon: Hex, activeGroupCount: number): GroupSelection {

@@ -1,7 +1,7 @@
 /** Verification of the file that `dervanta draw export` writes. */
 
 import { areRootsEqual } from '../crypto/merkle.js';
-import { NotAnchoredError, VerificationError } from '../errors.js';
+import { NotAnchoredError, requireField, VerificationError } from '../errors.js';
 import { BEACON, type CertifiedState } from '../schema/chain.js';
 import { areValuesEqual, checkArgument, HASH, type Hex } from '../schema/codec.js';
 import {
@@ -11,7 +11,7 @@ import {
   parsePlayerProof,
   VERSION_1_DRAW,
 } from '../schema/draw-proof.js';
-import { DRAW } from '../schema/draw.js';
+import { DRAW, type Draw } from '../schema/draw.js';
 import {
   type Checkpoint,
   convertCheckpointOption,
@@ -26,7 +26,7 @@ import {
   verifyAccountPurchases,
   verifyAccountResult,
 } from './account-tickets.js';
-import { verifyBeaconProof } from './beacon.js';
+import { type VerifiedBeacon, verifyBeaconProof, verifyFirstBeacon } from './beacon.js';
 import {
   areWinnersEqual,
   type DrawOptions,
@@ -69,6 +69,7 @@ export async function verifyDrawProof(
   if (!anchor) throw new NotAnchoredError();
   const { draw, beacon } = openAnchor(proof, anchor, options);
   const facts = { height: anchor.historyRoot.leafCount, state: null, draw, beacon };
+  checkFacts(proof, facts);
   const result = await checkClaims(proof, facts, options);
   return { ...result, state: await confirmAnchor(proof, anchor, checkpoint, options.signal) };
 }
@@ -96,20 +97,35 @@ export function openPlayerProof(chainId: Hex, text: string, options: DrawOptions
   for (const id of [chainId, proof.chainId]) checkGenesis(id, proof.genesis);
   const { drawId, account, anchor } = proof;
   const { draw, beacon } = openAnchor(proof, anchor, options);
-  const purchases = verifyAccountPurchases(draw, account, proof.leaves);
-  return { proof, claims: { drawId, account, draw, beacon, purchases } };
+  const tickets = verifyAccountPurchases(draw, account, proof.leaves);
+  if (tickets.purchases.length === 0 && !tickets.isComplete) {
+    const message = `the proof has no ticket of account ${account}, so it proves no result`;
+    throw new VerificationError('missing_field', message);
+  }
+  return { proof, claims: { drawId, account, draw, beacon, ...tickets } };
 }
 
 /** Returns the record and the beacon that the history root of `anchor` commits to. */
-function openAnchor(
-  { chainId, drawId, beacon }: Pick<DrawProof, 'chainId' | 'drawId' | 'beacon'>,
+export function openAnchor(
+  {
+    chainId,
+    genesis,
+    drawId,
+    beacon,
+  }: Pick<DrawProof, 'chainId' | 'genesis' | 'drawId' | 'beacon'>,
   anchor: DrawAnchor,
-  { onProgress }: DrawOptions,
-) {
+  { onProgress }: DrawOptions = {},
+): { draw: Draw; beacon: VerifiedBeacon } {
   const draw = verifyFinishedDraw(anchor.historyRoot, drawId, anchor.draw);
   checkHeight(getBeaconHeight(drawId, draw), beacon.height);
   onProgress?.({ stage: 'beacon' });
-  return { draw, beacon: verifyBeaconProof(chainId, anchor.historyRoot, anchor.beacon, beacon) };
+  if (beacon.height > 1) {
+    const beaconProof = requireField(anchor.beacon, 'beacon proof');
+    return { draw, beacon: verifyBeaconProof(chainId, anchor.historyRoot, beaconProof, beacon) };
+  }
+  if (anchor.beacon)
+    throw new VerificationError('invalid_beacon', 'the beacon at height 1 has an invalid proof');
+  return { draw, beacon: verifyFirstBeacon(chainId, genesis.groupKeys, beacon) };
 }
 
 /** Parses the proof `text`, and checks that it belongs to the chain `chainId`. */
@@ -119,13 +135,12 @@ export function openDrawProof(chainId: Hex, text: string): DrawProof {
   return proof;
 }
 
-/** Compares all that `proof` states with the proven `facts`, and recomputes its winners. */
-export async function checkClaims(
-  proof: DrawProof,
-  facts: Pick<VerifiedDraw, 'height' | 'state' | 'draw' | 'beacon'>,
-  options: DrawOptions,
-): Promise<VerifiedDraw> {
-  const [{ drawId, anchor, record }, { draw, beacon }] = [proof, facts];
+/** Compares the beacon and the record that `proof` states with the proven ones. */
+export function checkFacts(
+  proof: Pick<DrawProof, 'drawId' | 'anchor' | 'beacon'> & Partial<Pick<DrawProof, 'record'>>,
+  { draw, beacon }: Pick<VerifiedDraw, 'draw' | 'beacon'>,
+): void {
+  const { drawId, anchor, record } = proof;
   // The group ID of a version 1 beacon is not proven, so a node's false one must not fail a true file.
   const { groupId } = beacon.selection ? beacon : proof.beacon;
   if (!areValuesEqual(BEACON, proof.beacon, { ...beacon, groupId })) {
@@ -141,7 +156,16 @@ export async function checkClaims(
       `the proof's record is not that of draw ${drawId}`,
     );
   }
-  const tickets = await verifyTickets(draw, proof.purchasePages, options);
+}
+
+/** Compares the tickets and the winners of `proof` with those that follow from the proven `facts`. */
+export async function checkClaims(
+  proof: DrawProof,
+  facts: Pick<VerifiedDraw, 'height' | 'state' | 'draw' | 'beacon'>,
+  options: DrawOptions,
+): Promise<VerifiedDraw> {
+  const { drawId } = proof;
+  const tickets = await verifyTickets(facts.draw, proof.purchasePages, options);
   options.onProgress?.({ stage: 'winners' });
   const result = verifyWinners({ ...facts, drawId, tickets });
   if (!areWinnersEqual(proof.winners, result.winners)) {
@@ -161,20 +185,26 @@ async function confirmAnchor(
   checkpoint: Checkpoint | undefined,
   signal: AbortSignal | undefined,
 ): Promise<CertifiedState | null> {
-  if (checkpoint?.historyHash === hashHistoryRoot(chainId, historyRoot)) return null;
-  if (!certification) throw new NotAnchoredError();
+  const isCommitted = checkpoint?.historyHash === hashHistoryRoot(chainId, historyRoot);
+  const start =
+    certification &&
+    [createGenesisCheckpoint(chainId, genesis), checkpoint].find(
+      (root) =>
+        root &&
+        !isExpired(root, genesis, Date.now()) &&
+        startsAtCheckpoint(chainId, root, certification.keyPath),
+    );
+  if (!start) {
+    if (isCommitted) return null;
+    throw new NotAnchoredError();
+  }
   const { keyPath, state } = certification;
-  const start = [checkpoint, createGenesisCheckpoint(chainId, genesis)].find(
-    (root) =>
-      root && !isExpired(root, genesis, Date.now()) && startsAtCheckpoint(chainId, root, keyPath),
-  );
-  if (!start) throw new NotAnchoredError();
   await verifyKeyPath(chainId, start, keyPath, signal);
   const { certificate, summary } = state;
   checkStateRoot(certificate.statement, computeStateRoot(summary));
   const signer = keyPath.groupKeys.find(({ groupId }) => groupId === certificate.groupId);
   if (!signer) throw createUntrustedGroupError(certificate);
   checkCertificate(chainId, certificate, signer);
-  if (areRootsEqual(summary.history, historyRoot)) return state;
+  if (areRootsEqual(summary.history, historyRoot)) return isCommitted ? null : state;
   throw new VerificationError('invalid_path', "the proof's history root is not the certified one");
 }

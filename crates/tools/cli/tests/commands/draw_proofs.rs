@@ -140,6 +140,24 @@ fn names_the_root_of_trust() {
 }
 
 #[test]
+fn verifies_and_anchors_a_player_proof_without_certification() {
+    let fixture = Fixture::new();
+    let account = export_proof(&fixture, 1)["winners"][0]["account"].clone();
+    assert_rejection(&fixture, "draw export 0 --account 9", 1, "has no ticket in draw 0");
+    let mut proof = fixture.run_json(&format!("draw export 0 --account {account}"), 0);
+    proof["anchor"]["certification"] = Value::Null;
+    fixture.write_file("proof.json", &proof.to_string());
+    assert_eq!(fixture.run_json("draw tickets --file proof.json", 0)["result"], "won");
+    let result = fixture.run_json("draw anchor proof.json --output proof.json", 0);
+    let arguments = format!(
+        "{} --checkpoint {}",
+        VERIFY_COMMAND.replace("verify", "tickets"),
+        result["checkpoint"].as_str().unwrap()
+    );
+    assert_eq!(fixture.run_json(&arguments, 0)["result"], "won");
+}
+
+#[test]
 fn reads_resaved_files_and_refuses_others() {
     let fixture = Fixture::new();
     let mut proof = export_proof(&fixture, 0);

@@ -85,7 +85,7 @@ impl Forgery {
                 record: prove_list_element(&[record], 0).unwrap(),
                 history: entry_proof.clone(),
             },
-            beacon: BeaconProof { history: entry_proof.clone(), headers: Vec::new() },
+            beacon: Some(BeaconProof { history: entry_proof.clone(), headers: Vec::new() }),
             certification: Some(Certification { key_path, state }),
         });
         let receipt = LeafProof { leaf: receipt, path: receipt_tree.prove_leaf(0).unwrap() };
@@ -120,7 +120,7 @@ impl Forgery {
             ["draws", _] => {
                 json!(RecordResponse { height, record: &anchor.draw.record.leaf.draw, proof: None })
             }
-            ["history", "blocks", _] => wrap_proof(json!(anchor.beacon.history)),
+            ["history", "blocks", _] => wrap_proof(json!(anchor.beacon.as_ref()?.history)),
             ["history", "draws", _] => wrap_proof(json!(anchor.draw)),
             ["receipts"] => {
                 let id = self.receipt_proof.receipt.leaf.transaction_id;

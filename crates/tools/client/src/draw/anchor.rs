@@ -3,18 +3,23 @@
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::*;
 
-use super::{DrawAnchor, DrawProof, ProgressObserver, VerifiedDraw, get_beacon_height};
-use crate::VerificationError::{self, MissingField};
+use super::{
+    DrawAnchor, DrawProof, PlayerProof, ProgressObserver, VerifiedDraw, VerifiedTickets,
+    get_beacon_height,
+};
 use crate::history::get_root_height;
+use crate::keys::ShortPathCounter;
 use crate::verifier::verify_finished_draw;
-use crate::{Client, ClientError, NodeClient, NodeError, Verified};
+use crate::{
+    Client, ClientError, NodeClient, NodeError, VerificationError, Verified, VerifiedBeacon,
+};
 
 impl Client {
     /// Verifies a draw, and returns a proof of it. If the draw is only closed, it waits for the
     /// block that settles it.
     ///
-    /// The proof's certification starts at genesis until those keys expire, and then at the
-    /// configured checkpoint.
+    /// The proof's certification starts at the configured checkpoint, or else at genesis. If both
+    /// have expired, it has none.
     pub async fn export_draw(
         &self,
         draw_id: DrawId,
@@ -32,14 +37,65 @@ impl Client {
         on_progress: ProgressObserver<'_>,
     ) -> Result<VerifiedDraw, ClientError> {
         proof.check_chain_id(self.get_chain_id())?;
-        let Verified { height, value: draw } = self.get_draw(proof.draw_id).await?;
-        let beacon_height = get_beacon_height(&draw)
-            .ok_or_else(|| VerificationError::DrawNotClosed(proof.draw_id, draw.status.clone()))?;
+        let (Verified { height, value: draw }, beacon) =
+            self.confirm_draw(proof.draw_id, proof.anchor.as_ref(), &proof.beacon).await?;
+        Ok(proof.check_claims(&self.verifier, height, draw, beacon, on_progress)?)
+    }
+
+    /// Performs [`Self::verify_draw_proof`] for one player's `proof`.
+    pub async fn verify_player_proof(
+        &self,
+        proof: &PlayerProof,
+    ) -> Result<VerifiedTickets, ClientError> {
+        Ok(self.confirm_player_proof(proof).await?.0)
+    }
+
+    async fn confirm_player_proof(
+        &self,
+        proof: &PlayerProof,
+    ) -> Result<(VerifiedTickets, VerifiedBeacon), ClientError> {
+        let contents = proof.verify_contents(self.get_chain_id())?;
+        self.confirm_draw(proof.draw_id, Some(&proof.anchor), &proof.beacon).await?;
+        Ok(contents)
+    }
+
+    /// Returns the proven record and beacon of `draw_id`, if a file's `anchor` and `stated_beacon`
+    /// agree with them and with the history.
+    async fn confirm_draw(
+        &self,
+        draw_id: DrawId,
+        anchor: Option<&DrawAnchor>,
+        stated_beacon: &api::BeaconResponse,
+    ) -> Result<(Verified<Draw>, VerifiedBeacon), ClientError> {
+        let draw = match self.get_draw(draw_id).await {
+            Ok(draw) if draw.value.is_finished() => draw,
+            // A state below the stated settlement refutes nothing.
+            Ok(_) | Err(ClientError::NotFound { .. }) => {
+                self.reach_height(stated_beacon.height).await?;
+                self.get_draw(draw_id).await?
+            }
+            Err(error) => return Err(error),
+        };
+        let beacon_height = get_beacon_height(&draw.value)
+            .ok_or_else(|| VerificationError::DrawNotClosed(draw_id, draw.value.status.clone()))?;
         let beacon = self.get_beacon(beacon_height).await?;
-        if !beacon.matches_response(&proof.beacon) {
+        if !beacon.matches_response(stated_beacon) {
             return Err(VerificationError::FalseBeacon(beacon_height).into());
         }
-        Ok(proof.check_claims(&self.verifier, height, draw, beacon, on_progress)?)
+        let Some(anchor) = anchor else { return Ok((draw, beacon)) };
+        if anchor.draw.record.leaf.draw != draw.value {
+            return Err(VerificationError::FalseDrawRecord(draw_id).into());
+        }
+        anchor.verify_draw(&self.verifier, draw_id, stated_beacon)?;
+        let beacon_entry = (anchor.beacon.as_ref())
+            .map(|proof| (&proof.history, VerificationError::FalseBeacon(beacon_height)));
+        let draw_entry = (&anchor.draw.history, VerificationError::FalseDrawRecord(draw_id));
+        for (LeafProof { leaf, path }, error) in beacon_entry.into_iter().chain([draw_entry]) {
+            if self.get_history_entry(Height(path.leaf_index).get_next()).await?.value != *leaf {
+                return Err(error.into());
+            }
+        }
+        Ok((draw, beacon))
     }
 
     /// Verifies `proof`, and returns one that `checkpoint` verifies offline at any later time.
@@ -50,14 +106,33 @@ impl Client {
         on_progress: ProgressObserver<'_>,
     ) -> Result<DrawProof, ClientError> {
         let draw = self.verify_draw_proof(proof, on_progress).await?;
-        if checkpoint.history_hash.is_none() || checkpoint.height < draw.beacon.height {
-            return Err(ClientError::CheckpointPrecedesDraw(proof.draw_id));
-        }
-        let root = self
-            .endpoints
-            .read_with_failover(|node| self.fetch_checkpoint_root(node, checkpoint))
-            .await?;
+        let root = self.get_anchor_root(proof.draw_id, &draw.beacon, checkpoint).await?;
         self.build_proof(proof.draw_id, draw, Some(root)).await
+    }
+
+    /// Performs [`Self::anchor_draw_proof`] for one player's `proof`.
+    pub async fn anchor_player_proof(
+        &self,
+        proof: &PlayerProof,
+        checkpoint: &Checkpoint,
+    ) -> Result<PlayerProof, ClientError> {
+        let (_, beacon) = self.confirm_player_proof(proof).await?;
+        let root = self.get_anchor_root(proof.draw_id, &beacon, checkpoint).await?;
+        let anchor = self.get_anchor(proof.draw_id, &beacon, Some(root)).await?;
+        Ok(PlayerProof { anchor, ..proof.clone() })
+    }
+
+    /// Returns the history root of `checkpoint`, if that includes the draw that `beacon` decides.
+    async fn get_anchor_root(
+        &self,
+        draw_id: DrawId,
+        beacon: &VerifiedBeacon,
+        checkpoint: &Checkpoint,
+    ) -> Result<MerkleRoot, ClientError> {
+        if checkpoint.history_hash.is_none() || checkpoint.height < beacon.height {
+            return Err(ClientError::CheckpointPrecedesDraw(draw_id));
+        }
+        self.endpoints.read_with_failover(|node| self.fetch_checkpoint_root(node, checkpoint)).await
     }
 
     async fn build_proof(
@@ -69,8 +144,7 @@ impl Client {
         if matches!(draw.draw.status, DrawStatus::Closed { .. }) {
             self.wait_for_settlement(draw_id, self.config.read_timeout).await?;
         }
-        let anchor =
-            self.read_history(|node| self.fetch_anchor(node, draw_id, &draw, root)).await?;
+        let anchor = self.get_anchor(draw_id, &draw.beacon, root).await?;
         Ok(DrawProof {
             version: DrawProof::VERSION,
             chain_id: self.get_chain_id(),
@@ -84,33 +158,45 @@ impl Client {
         })
     }
 
+    async fn get_anchor(
+        &self,
+        draw_id: DrawId,
+        beacon: &VerifiedBeacon,
+        root: Option<MerkleRoot>,
+    ) -> Result<DrawAnchor, ClientError> {
+        let short_paths = ShortPathCounter::default();
+        self.read_history(|node| self.fetch_anchor(node, draw_id, beacon, root, &short_paths)).await
+    }
+
     /// Returns the verified paths to `root`, or else to the newest certified state of `node`.
     async fn fetch_anchor(
         &self,
         node: &NodeClient,
         draw_id: DrawId,
-        VerifiedDraw { beacon, .. }: &VerifiedDraw,
+        beacon: &VerifiedBeacon,
         root: Option<MerkleRoot>,
+        short_paths: &ShortPathCounter,
     ) -> Result<DrawAnchor, NodeError> {
         let response = node.get_finished_draw(draw_id, get_root_height(root)).await?;
         let history_root = self.accept_history_root(node, &response, root).await?;
         verify_finished_draw(&history_root, draw_id, &response.proof)?;
-        let (_, beacon_proof) = (self.fetch_beacon_proof(node, beacon.height, Some(history_root)))
-            .await?
-            .ok_or(MissingField("beacon proof"))?;
+        let (_, beacon_proof) =
+            self.fetch_beacon_proof(node, beacon.height, Some(history_root)).await?.unzip();
         self.verifier.verify_beacon_under_root(
             &history_root,
             beacon.height,
             beacon,
-            Some(&beacon_proof),
+            beacon_proof.as_ref(),
         )?;
 
-        let roots = [Some(Checkpoint::from_genesis(self.get_genesis())), self.config.checkpoint];
+        let roots = [self.config.checkpoint, Some(Checkpoint::from_genesis(self.get_genesis()))];
         let now_ms = self.verifier.get_time_ms();
         let start =
             roots.into_iter().flatten().find(|root| !root.is_expired(self.get_genesis(), now_ms));
         let certification = match start.zip(response.state) {
-            Some((start, state)) => Some(self.fetch_certification(node, start, state).await?),
+            Some((start, state)) => {
+                Some(self.fetch_certification(node, start, state, short_paths).await?)
+            }
             None => None,
         };
         Ok(DrawAnchor { history_root, draw: response.proof, beacon: beacon_proof, certification })

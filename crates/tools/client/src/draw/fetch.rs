@@ -28,15 +28,25 @@ impl Client {
         let beacon_height = get_beacon_height(&draw)
             .ok_or_else(|| ClientError::DrawNotClosed(draw_id, draw.status.clone()))?;
         let beacon = self.get_beacon(beacon_height).await?;
+        let purchases = self.download_tickets(draw_id, &draw, on_progress).await?;
+        let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;
+        Ok(VerifiedDraw { height, draw, purchases, beacon, winners })
+    }
+
+    /// Returns the verified ticket list of the verified `draw`, whose sales have ended.
+    pub(super) async fn download_tickets(
+        &self,
+        draw_id: DrawId,
+        draw: &Draw,
+        on_progress: ProgressObserver<'_>,
+    ) -> Result<Vec<Purchase>, ClientError> {
         // Each page has its own timeout, so the time for the whole list grows with their number.
         let page_count = draw.purchase_count / MAX_PAGE_SIZE as u32;
         let transfer_time = self.config.request_timeout.saturating_mul(page_count);
         let read_timeout = self.config.read_timeout.saturating_add(transfer_time);
-        let purchases = (self.endpoints)
-            .read_within(read_timeout, |node| self.fetch_tickets(node, draw_id, &draw, on_progress))
-            .await?;
-        let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;
-        Ok(VerifiedDraw { height, draw, purchases, beacon, winners })
+        (self.endpoints)
+            .read_within(read_timeout, |node| self.fetch_tickets(node, draw_id, draw, on_progress))
+            .await
     }
 
     /// Downloads and verifies the ticket list. Pages must be full, so the certified

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::proof::check_genesis;
 use super::{DrawAnchor, DrawProof, VerifiedTickets};
-use crate::{VerificationError as Error, Verifier};
+use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
 /// A [`DrawProof`] with only those leaves of the ticket list that hold an account's tickets.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,8 @@ pub struct PlayerProof {
 }
 
 impl DrawProof {
-    /// Returns the part that concerns `account`, unless the file or the draw has version 1.
+    /// Returns the part that concerns `account`, unless the file or the draw has version 1. If
+    /// `account` has no ticket, `leaves` is empty, and the result does not verify.
     pub fn create_player_proof(&self, account: AccountId) -> Option<PlayerProof> {
         Some(PlayerProof {
             chain_id: self.chain_id,
@@ -54,6 +55,16 @@ impl PlayerProof {
         trusted_checkpoint: Option<Checkpoint>,
         now_ms: u64,
     ) -> Result<VerifiedTickets, Error> {
+        let (tickets, _) = self.verify_contents(chain_id)?;
+        self.anchor.find_root_of_trust(&self.genesis, trusted_checkpoint, now_ms)?;
+        Ok(tickets)
+    }
+
+    /// Checks everything that the file states against the root of its anchor.
+    pub(super) fn verify_contents(
+        &self,
+        chain_id: ChainId,
+    ) -> Result<(VerifiedTickets, VerifiedBeacon), Error> {
         let Self { draw_id, account, ref genesis, ref anchor, .. } = *self;
         check_genesis(genesis, [chain_id, self.chain_id])?;
         let (draw, beacon) =
@@ -65,18 +76,13 @@ impl PlayerProof {
         let (ticket_count, prize_count) = (draw.ticket_count.into(), draw.count_prizes());
         let expected_tickets =
             select_winning_tickets(&beacon.randomness, draw_id, ticket_count, prize_count);
-        let is_held = |ticket: u64| {
-            let index = result.tickets.partition_point(|range| range.end <= ticket);
-            result.tickets.get(index).is_some_and(|range| range.contains(&ticket))
-        };
         if !winners.iter().map(|winner| u64::from(winner.ticket)).eq(expected_tickets)
             || winners
                 .iter()
-                .any(|winner| winner.account != account && is_held(winner.ticket.into()))
+                .any(|winner| winner.account != account && result.has_ticket(winner.ticket))
         {
             return Err(Error::WinnersMismatch(draw_id));
         }
-        anchor.find_root_of_trust(genesis, trusted_checkpoint, now_ms)?;
-        Ok(result)
+        Ok((result, beacon))
     }
 }

@@ -1,13 +1,13 @@
-//! One account's tickets and their result, without the whole ticket list.
+//! One account's tickets and their result.
 
 use std::ops::Range;
 
-use dervanta_types::api::{MAX_TICKET_LEAF_COUNT, TicketProof};
+use dervanta_types::api::{MAX_PAGE_SIZE, MAX_TICKET_LEAF_COUNT, TicketProof};
 use dervanta_types::marketplace::TicketResult;
 use dervanta_types::*;
 use serde::Serialize;
 
-use crate::VerificationError::TicketListMismatch;
+use crate::VerificationError::{MissingField, TicketListMismatch};
 use crate::read::check_entry_count;
 use crate::{
     Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedState, Verifier,
@@ -20,10 +20,12 @@ pub struct VerifiedTickets {
     pub draw: DrawId,
     /// The holder.
     pub account: AccountId,
-    /// The ticket numbers of each purchase. A faulty node can omit purchases, but not invent them.
+    /// The ticket numbers of each purchase. They include every winning ticket.
     pub tickets: Vec<Range<u64>>,
-    /// The result of all of the account's tickets, also of omitted ones; `None` if it has neither a
-    /// prize nor a proven ticket.
+    /// Whether it is proven that the account has no other ticket.
+    pub is_complete: bool,
+    /// The result of all of the account's tickets, also of omitted ones; `None` if it is proven to
+    /// have no ticket.
     pub result: Option<TicketResult>,
     /// Every prize that the account won.
     pub prizes: Vec<WonPrize>,
@@ -39,7 +41,8 @@ pub struct WonPrize {
 }
 
 impl Verifier {
-    /// Returns the tickets of `account` in the finished draw `draw_id` that `proof` holds.
+    /// Returns the tickets of `account` in the finished draw `draw_id` that `proof` holds. It fails
+    /// if `proof` omits a winning ticket, or has no ticket and only a part of the ticket list.
     pub fn verify_ticket_proof(
         &self,
         state: &VerifiedState,
@@ -53,14 +56,44 @@ impl Verifier {
 }
 
 impl VerifiedTickets {
-    /// Checks `leaves` against the verified, finished `draw`.
+    /// Checks that `leaves` prove the result of `account` in the verified, finished `draw`.
     pub(super) fn verify_leaves(
         draw_id: DrawId,
         draw: &Draw,
         account: AccountId,
         leaves: &[LeafProof<TicketLeaf>],
     ) -> Result<Self, VerificationError> {
+        let tickets = Self::from_leaves(draw_id, draw, account, leaves)?;
+        if tickets.tickets.is_empty() && !tickets.is_complete {
+            return Err(MissingField("ticket of the account"));
+        }
+        Ok(tickets)
+    }
+
+    /// Returns whether `ticket` is among the proven ones.
+    pub(super) fn has_ticket(&self, ticket: u32) -> bool {
+        let index = self.tickets.partition_point(|range| range.end <= ticket.into());
+        self.tickets.get(index).is_some_and(|range| range.contains(&ticket.into()))
+    }
+
+    fn from_leaves(
+        draw_id: DrawId,
+        draw: &Draw,
+        account: AccountId,
+        leaves: &[LeafProof<TicketLeaf>],
+    ) -> Result<Self, VerificationError> {
         let tickets = draw.verify_tickets(account, leaves).ok_or(TicketListMismatch)?;
+        let is_complete = leaves.len() as u64 == draw.get_ticket_root().leaf_count;
+        Self::from_ranges(draw_id, draw, account, tickets, is_complete)
+    }
+
+    fn from_ranges(
+        draw_id: DrawId,
+        draw: &Draw,
+        account: AccountId,
+        tickets: Vec<Range<u64>>,
+        is_complete: bool,
+    ) -> Result<Self, VerificationError> {
         let (mut result, mut prizes) = (TicketResult::Refunded, Vec::new());
         if let DrawStatus::Settled { winners, .. } = &draw.status {
             let wins = winners
@@ -70,55 +103,66 @@ impl VerifiedTickets {
             prizes.extend(wins.map(|(winner, prize)| WonPrize { ticket: winner.ticket, prize }));
             result = if prizes.is_empty() { TicketResult::Lost } else { TicketResult::Won };
         }
-        let result = (!tickets.is_empty() || !prizes.is_empty()).then_some(result);
-        Ok(Self { draw: draw_id, account, tickets, result, prizes })
+        let result = (!tickets.is_empty()).then_some(result);
+        let tickets = Self { draw: draw_id, account, tickets, is_complete, result, prizes };
+        if !tickets.prizes.iter().all(|prize| tickets.has_ticket(prize.ticket)) {
+            return Err(MissingField("leaf of a winning ticket"));
+        }
+        Ok(tickets)
     }
 }
 
 impl Client {
-    /// Returns the tickets of `account` in a settled or refunded `draw`, and their result.
+    /// Returns the tickets of `account` in a settled or refunded draw, and their result.
+    ///
+    /// Only the whole ticket list proves that no ticket is omitted. The call downloads it, unless
+    /// it has several pages and the account's own leaves prove a win or a loss.
     pub async fn get_tickets(
         &self,
-        draw: DrawId,
+        draw_id: DrawId,
         account: AccountId,
     ) -> Result<VerifiedTickets, ClientError> {
         // A node's refusal has no proof, so it would count as a failure of that node.
-        self.retry_lagging_read(|| async {
-            let status = self.get_draw(draw).await?.value.status;
-            status.get_payout_height().ok_or(ClientError::NoTicketResult(draw, status))
-        })
-        .await?;
-        self.endpoints.read_with_failover(|node| self.fetch_ticket_proof(node, draw, account)).await
-    }
-
-    /// Pages must be full and ascend, so the proven `purchase_count` bounds their number.
-    async fn fetch_ticket_proof(
-        &self,
-        node: &NodeClient,
-        draw: DrawId,
-        account: AccountId,
-    ) -> Result<VerifiedTickets, NodeError> {
-        let (mut tickets, mut cursor) = (Vec::<Range<u64>>::new(), 0);
-        loop {
-            let response = node.get_ticket_proof(draw, account, cursor).await?;
-            let state = response.state.ok_or(VerificationError::MissingField("state"))?;
-            let state = self.accept_state(node, &state).await?;
-            let mut page =
-                self.verifier.verify_ticket_proof(&state, draw, account, &response.proof)?;
-            if cursor > 0 && page.tickets.is_empty()
-                || tickets
-                    .last()
-                    .zip(page.tickets.first())
-                    .is_some_and(|(last, next)| next.start < last.end)
-            {
-                return Err(TicketListMismatch.into());
+        let draw = (self.retry_lagging_read(|| async {
+            let draw = self.get_draw(draw_id).await?.value;
+            match draw.status.get_payout_height() {
+                Some(_) => Ok(draw),
+                None => Err(ClientError::NoTicketResult(draw_id, draw.status)),
             }
-            tickets.append(&mut page.tickets);
-            let Some(next_cursor) = response.proof.next_cursor else {
-                return Ok(VerifiedTickets { tickets, ..page });
-            };
-            check_entry_count(MAX_TICKET_LEAF_COUNT, response.proof.leaves.len())?;
-            cursor = next_cursor.max(1);
+        }))
+        .await?;
+        let tickets = (self.endpoints)
+            .read_with_failover(|node| fetch_ticket_leaves(node, draw_id, &draw, account))
+            .await?;
+        let is_decided = matches!(tickets.result, Some(TicketResult::Won | TicketResult::Lost));
+        if tickets.is_complete || is_decided && draw.purchase_count as usize > MAX_PAGE_SIZE {
+            return Ok(tickets);
         }
+        let purchases = self.download_tickets(draw_id, &draw, &|_| ()).await?;
+        let ranges = (TicketLeaf::default().append_purchases(purchases))
+            .flat_map(|leaf| Vec::from_iter(leaf.iter_tickets(account)))
+            .collect();
+        Ok(VerifiedTickets::from_ranges(draw_id, &draw, account, ranges, true)?)
     }
+}
+
+/// Pages must be full, so the proven `purchase_count` bounds their number.
+async fn fetch_ticket_leaves(
+    node: &NodeClient,
+    draw_id: DrawId,
+    draw: &Draw,
+    account: AccountId,
+) -> Result<VerifiedTickets, NodeError> {
+    let (mut leaves, mut cursor) = (Vec::new(), Some(0));
+    while let Some(start) = cursor
+        && (leaves.len() as u64) < draw.get_ticket_root().leaf_count
+    {
+        let page = node.get_ticket_proof(draw_id, account, start).await?.proof;
+        cursor = page.next_cursor;
+        if cursor.is_some() {
+            check_entry_count(MAX_TICKET_LEAF_COUNT, page.leaves.len())?;
+        }
+        leaves.extend(page.leaves);
+    }
+    Ok(VerifiedTickets::from_leaves(draw_id, draw, account, &leaves)?)
 }

@@ -1,8 +1,10 @@
 //! Draw proofs across group rotations, from genesis and from a checkpoint.
 
+use std::time::Duration;
+
 use dervanta_client::VerificationError as Error;
 use dervanta_client::{
-    Client, ClientConfig, DrawProof, DrawStage, PlayerProof, VerifiedDraw, WonPrize,
+    Client, ClientConfig, ClientError, DrawProof, DrawStage, PlayerProof, VerifiedDraw, WonPrize,
 };
 use dervanta_types::api::MAX_PAGE_SIZE;
 use dervanta_types::*;
@@ -171,13 +173,128 @@ async fn player_proof_shows_tickets_prizes_a_loss_and_the_closing_time() {
         Some(closing_state.certificate.statement.timestamp_ms)
     );
 
-    // Omitted tickets cannot turn a win into a loss.
     let empty_proof = PlayerProof { leaves: Vec::new(), ..winner_proof.clone() };
-    assert_eq!(verify_player(&empty_proof).unwrap().prizes, result.prizes);
+    assert_eq!(verify_player(&empty_proof), Err(Error::MissingField("leaf of a winning ticket")));
+    // The only leaf is the whole ticket list, so it proves that the account has no ticket.
     let mut other_proof = PlayerProof { account: AccountId(9), ..winner_proof };
-    assert_eq!(verify_player(&other_proof).unwrap().prizes, []);
+    let result = verify_player(&other_proof).unwrap();
+    assert_eq!((result.result, result.prizes, result.is_complete), (None, vec![], true));
+    let empty_proof = PlayerProof { leaves: Vec::new(), ..other_proof.clone() };
+    assert_eq!(verify_player(&empty_proof), Err(Error::MissingField("ticket of the account")));
     other_proof.anchor.certification = None;
     assert_eq!(verify_player(&other_proof), Err(Error::NotAnchored));
     other_proof.leaves[0].leaf.purchases[0].buyer = AccountId(9);
     assert_eq!(verify_player(&other_proof), Err(Error::TicketListMismatch));
+}
+
+/// Returns a chain at height 1 that starts at `timestamp_ms`, and whose clock stays there.
+fn create_fixed_chain(timestamp_ms: u64) -> SharedChain {
+    let mut chain = create_chain_from_genesis(Parameters::default(), timestamp_ms);
+    chain.fixed_timestamp_ms = Some(timestamp_ms);
+    chain.produce_block(&[]);
+    SharedChain::new(chain.into())
+}
+
+/// Returns the successor of a chain whose last block closed the draw. Height 1 settles it.
+pub fn create_relaunched_chain(timestamp_ms: u64) -> SharedChain {
+    let old_chain = create_fixed_chain(timestamp_ms);
+    close_draw(&old_chain, 3);
+    let mut chain = create_chain_from_genesis(Parameters::default(), timestamp_ms);
+    chain.ledger = old_chain.lock().ledger.create_successor([], &Parameters::default()).unwrap();
+    chain.fixed_timestamp_ms = Some(timestamp_ms);
+    chain.produce_block(&[]);
+    SharedChain::new(chain.into())
+}
+
+#[tokio::test]
+async fn exports_a_draw_that_was_closed_at_a_relaunch() {
+    let chain = create_relaunched_chain(clock::get_unix_time_ms());
+    let proof = export_proof(create_config(&chain, &[Honest]).await).await;
+    assert_eq!(verify_proof(&proof, None).unwrap().beacon.height, Height(1));
+    let client = connect_client(&chain, &[Honest]).await;
+    let player_proof = proof.create_player_proof(proof.winners[0].account).unwrap();
+    assert!(!client.verify_player_proof(&player_proof).await.unwrap().prizes.is_empty());
+    assert_eq!(player_proof.anchor.get_closing_time_ms(), None);
+}
+
+/// Both chains have the same genesis, beacons and draw record.
+#[tokio::test]
+async fn refutes_a_false_closing_time_online() {
+    let start_time_ms = clock::get_unix_time_ms();
+    let [chain, forged_chain] = [1, 2].map(|offset_ms| {
+        let shared_chain = create_fixed_chain(start_time_ms);
+        let mut chain = shared_chain.lock();
+        let terms = DrawTerms {
+            name: "draw".to_owned(),
+            ticket_price: Amount(1),
+            ticket_cap: 1,
+            close_time_ms: u64::MAX,
+            prizes: vec![Prize::Coins(Amount(5))],
+        };
+        let [creation, purchase] = [
+            Operation::CreateDraw(Box::new(terms)),
+            Operation::BuyTickets { draw: DRAW, ticket_count: 1 },
+        ]
+        .map(|operation| create_signer(1).sign_operation(&chain.chain_id, Height(50), operation));
+        chain.produce_block(&[creation]);
+        chain.fixed_timestamp_ms = Some(start_time_ms + offset_ms);
+        chain.produce_block(&[purchase]);
+        chain.produce_block(&[]);
+        shared_chain.clone()
+    });
+    let proof = export_proof(create_config(&forged_chain, &[Honest]).await).await;
+    let client = connect_client(&chain, &[Honest]).await;
+    let expected_error = ClientError::from(Error::FalseBeacon(proof.beacon.height));
+    assert_eq!(client.verify_draw_proof(&proof, &|_| ()).await, Err(expected_error.clone()));
+    let player_proof = proof.create_player_proof(AccountId(1)).unwrap();
+    assert_eq!(client.verify_player_proof(&player_proof).await, Err(expected_error));
+}
+
+#[tokio::test]
+async fn state_below_the_settlement_does_not_refute_a_proof() {
+    let start_time_ms = clock::get_unix_time_ms();
+    let [chain, lagging_chain] = [(); 2].map(|()| create_fixed_chain(start_time_ms));
+    close_draw(&chain, 3);
+    chain.lock().produce_block(&[]);
+    let proof = export_proof(create_config(&chain, &[Honest]).await).await;
+    let client = connect_client(&lagging_chain, &[Honest]).await;
+    let verify_online = async || client.verify_draw_proof(&proof, &|_| ()).await.unwrap_err();
+    let error = verify_online().await;
+    assert!(matches!(error, ClientError::Exhausted { .. }), "absent draw: {error}");
+    close_draw(&lagging_chain, 3);
+    lagging_chain.lock().produce_beacon();
+    let error = verify_online().await;
+    assert!(matches!(error, ClientError::Exhausted { .. }), "closed draw: {error}");
+}
+
+#[tokio::test]
+async fn starts_the_certification_at_the_configured_checkpoint_before_genesis_expires() {
+    let chain = create_rotated_chain();
+    let checkpoint = chain.lock().get_checkpoint();
+    chain.lock().rotate_groups(1);
+    let config = create_config(&chain, &[Honest]).await;
+    let proof = export_proof(ClientConfig { checkpoint: Some(checkpoint), ..config }).await;
+    let last_time_ms = checkpoint.timestamp_ms + proof.genesis.get_max_key_age_ms();
+    assert!(Checkpoint::from_genesis(&proof.genesis).is_expired(&proof.genesis, last_time_ms));
+    proof.verify_offline(proof.chain_id, Some(checkpoint), last_time_ms, &|_| ()).unwrap();
+}
+
+/// Each step spans one height of a lifetime of 8,640, as after sustained exits.
+#[tokio::test]
+async fn exports_a_proof_whose_key_path_has_many_short_steps() {
+    let chain = create_chain(5000);
+    close_draw(&chain, 2);
+    (0..70).for_each(|_| chain.lock().rotate_groups(GROUP_COUNT.into()));
+    let proof = export_proof(create_config(&chain, &[Honest; 3]).await).await;
+    assert_eq!(verify_proof(&proof, None).unwrap().winners, proof.winners);
+}
+
+#[tokio::test]
+async fn waits_for_a_settlement_through_failed_reads() {
+    let chain = create_chain(5000);
+    close_draw(&chain, 2);
+    let (client, wait_timeout) =
+        (connect_client(&chain, &[NotSynced]).await, Duration::from_secs(2));
+    let expected_error = ClientError::DrawNotSettled { draw: DRAW, wait_timeout };
+    assert_eq!(client.wait_for_settlement(DRAW, wait_timeout).await, Err(expected_error));
 }

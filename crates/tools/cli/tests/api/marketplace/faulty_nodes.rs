@@ -6,7 +6,11 @@ use axum::body::Bytes;
 use axum::http::{Method, Uri};
 use axum::{Json, Router, routing};
 use dervanta_client::VerificationError::*;
-use dervanta_client::{ClientError, EventFilter, EventSubscription, create_http_client_builder};
+use dervanta_client::{
+    Client, ClientError, EventFilter, EventSubscription, List, SendOptions, Signer,
+    create_http_client_builder,
+};
+use dervanta_types::marketplace::{ListOptions, TicketResult};
 use dervanta_types::*;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -144,4 +148,92 @@ async fn check_false_streams(market: &Marketplace) {
             client.subscribe_events(create_filter(), Some(events.get_last_id())).await.unwrap();
         assert_eq!(receive_row(&mut events).await.amount.0, 20);
     }
+}
+
+/// Each read has a new client, which starts at a random one of `endpoints`.
+async fn repeat_read(market: &Marketplace, endpoints: &[String], read: impl AsyncFn(Client)) {
+    for _ in 0..8 {
+        read(connect_client(&market.network, endpoints.to_vec()).await).await;
+    }
+}
+
+#[tokio::test]
+async fn client_completes_answers_that_omit_data() {
+    let market = Marketplace::start().await;
+    let start_proxies = async |count, pointer, edit: fn(&mut Value)| {
+        let mut endpoints = Vec::new();
+        for _ in 0..count {
+            endpoints.push(market.start_proxy(pointer, edit, String::new()).await);
+        }
+        endpoints
+    };
+    let append_archive = |endpoints: Vec<_>| [endpoints, vec![market.get_endpoint(1)]].concat();
+
+    market.execute_operation(0, create_draw(2, vec![Prize::Coins(Amount(5))])).await;
+    for buyer in [1, 2] {
+        let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 };
+        market.execute_operation(buyer, purchase).await;
+    }
+    market.client.wait_for_settlement(DrawId(0), WAIT_TIMEOUT).await.unwrap();
+    let winner = market.client.verify_draw(DrawId(0)).await.unwrap().winners[0].account;
+    let endpoints = start_proxies(1, "/proof/leaves", |leaves| *leaves = json!([])).await;
+    let client = connect_client(&market.network, endpoints).await;
+    let tickets = client.get_tickets(DrawId(0), AccountId(3 - winner.0)).await.unwrap();
+    assert_eq!((tickets.result, tickets.is_complete), (Some(TicketResult::Lost), true));
+
+    let history = List::for_history(ACCOUNT);
+    let page = market.client.get_unverified_list(&history, ListOptions::default()).await.unwrap();
+    let truncate_history = |page: &mut Value| {
+        if page.get("entries").is_some() {
+            (page["entries"], page["first_height"]) = (json!([]), json!(1000));
+        }
+    };
+    let endpoints = append_archive(start_proxies(7, "", truncate_history).await);
+    repeat_read(&market, &endpoints, async |client| {
+        client.wait_for_beacon(page.height, WAIT_TIMEOUT).await.unwrap();
+        let actual = client.get_unverified_list(&history, ListOptions::default()).await.unwrap();
+        assert_eq!(
+            (actual.first_height, actual.entries.len()),
+            (Some(Height(1)), page.entries.len())
+        );
+    })
+    .await;
+
+    // A node of an earlier release states no cause.
+    let expiry = market.client.select_expiry().await.unwrap();
+    let signer = Signer::new(AccountId(0), market.derive_key(AccountId(0)));
+    let chain_id = market.client.get_chain_id();
+    let transaction = signer.sign_operation(&chain_id, expiry, create_transfer(1, 1));
+    market
+        .client
+        .send_transaction(
+            &transaction,
+            SendOptions { timeout: WAIT_TIMEOUT, first_endpoint_index: None },
+        )
+        .await;
+    let id = transaction.body.compute_id(&chain_id);
+    for edit in [
+        |result: &mut Value| *result = json!({ "id": result["id"], "status": "unknown" }),
+        |result: &mut Value| {
+            *result = json!({ "id": result["id"], "status": "unknown", "cause": "pruned" });
+        },
+    ] {
+        let endpoints = append_archive(start_proxies(24, "/results/0", edit).await);
+        repeat_read(&market, &endpoints, async |client| {
+            client.get_receipt(id, Some(expiry)).await.unwrap();
+        })
+        .await;
+    }
+
+    let public_key = market.derive_key(ACCOUNT).get_public_key();
+    market.execute_operation(0, Operation::CreateAccount { public_key, amount: Amount(0) }).await;
+    let omit_account = |entries: &mut Value| drop(entries.as_array_mut().unwrap().remove(0));
+    let endpoints = append_archive(start_proxies(1, "/entries", omit_account).await);
+    let height = market.client.get_highest_height();
+    repeat_read(&market, &endpoints, async |client| {
+        client.wait_for_beacon(height.get_next().get_next(), WAIT_TIMEOUT).await.unwrap();
+        let result = client.find_indexed_account(&public_key).await;
+        assert!(matches!(result, Err(ClientError::AmbiguousKey(ACCOUNT, _))), "{result:?}");
+    })
+    .await;
 }

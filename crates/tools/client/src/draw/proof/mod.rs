@@ -48,8 +48,8 @@ pub struct DrawAnchor {
     pub history_root: MerkleRoot,
     /// The draw's record.
     pub draw: FinishedDrawProof,
-    /// The inputs of the beacon.
-    pub beacon: BeaconProof,
+    /// The inputs of the beacon; `None` at height 1, whose inputs are in the genesis header.
+    pub beacon: Option<BeaconProof>,
     /// A certified state with that root.
     pub certification: Option<Certification>,
 }
@@ -143,10 +143,12 @@ impl DrawProof {
 
 impl DrawAnchor {
     /// Returns the timestamp of the block that closed the draw, unless that block has protocol
-    /// version 1. It is proven once the proof with this anchor has been verified.
+    /// version 1 or precedes a relaunch. It is proven once the proof with this anchor has been
+    /// verified.
     pub fn get_closing_time_ms(&self) -> Option<u64> {
-        let HistoryBlock::Recorded(record) = &self.beacon.history.leaf.block else { return None };
-        self.beacon.headers.is_empty().then_some(record.timestamp_ms)
+        let BeaconProof { history, headers } = self.beacon.as_ref()?;
+        let HistoryBlock::Recorded(record) = &history.leaf.block else { return None };
+        headers.is_empty().then_some(record.timestamp_ms)
     }
 
     /// Verifies the record of `draw_id` and its `beacon` against `history_root`.
@@ -160,10 +162,15 @@ impl DrawAnchor {
         let draw = verify_finished_draw(root, draw_id, &self.draw)?;
         let height = get_beacon_height(&draw)
             .ok_or_else(|| Error::DrawNotClosed(draw_id, draw.status.clone()))?;
-        Ok((draw, verifier.verify_beacon_under_root(root, height, beacon, Some(&self.beacon))?))
+        if height == Height(1) && self.beacon.is_some() {
+            return Err(Error::InvalidBeacon { height, field: "proof" });
+        }
+        Ok((draw, verifier.verify_beacon_under_root(root, height, beacon, self.beacon.as_ref())?))
     }
 
-    pub(super) fn find_root_of_trust(
+    /// Returns the root of trust that confirms `history_root` at the time `now_ms`. The caller has
+    /// compared the hash of `genesis` with its trusted chain ID.
+    pub fn find_root_of_trust(
         &self,
         genesis: &GenesisHeader,
         checkpoint: Option<Checkpoint>,

@@ -141,10 +141,10 @@ fn describe_draw_case(chain: &MockChain) -> Value {
         anchor: Some(DrawAnchor {
             history_root: state.summary.history,
             draw: chain.prove_finished_draw(DRAW_ID, None).unwrap(),
-            beacon: BeaconProof {
+            beacon: Some(BeaconProof {
                 history: chain.prove_history(Height(2), None).unwrap(),
                 headers: Vec::new(),
-            },
+            }),
             certification: Some(certify_state(Height(0))),
         }),
         version1_draw: None,

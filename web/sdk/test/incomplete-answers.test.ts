@@ -1,0 +1,160 @@
+/** Reads from nodes that omit data, lag or are unavailable. */
+
+import { assert, expect, test } from 'vitest';
+import { type Client, verifyPlayerProof } from '../src/index.js';
+import { BEACON } from '../src/schema/chain.js';
+import { verifyBeaconByHeader } from '../src/verify/beacon.js';
+import { collectElements, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
+
+const { client, nodeUrl, seller, buyer, connectClient, applyOperation, createRecord, runCli } =
+  await startFixture();
+const { chainId } = client;
+
+const drawId = await createRecord(seller, describeDraw(2));
+const openDrawText = await (
+  await fetch(`${nodeUrl}/v1/draws/${drawId}?proof=true&min_height=${client.highestHeight}`)
+).text();
+for (const signer of [seller, buyer])
+  await applyOperation(signer, { type: 'buy_tickets', draw: drawId, ticketCount: 1 });
+await client.waitForDraw(drawId);
+const { winners, beacon } = await client.verifyDraw(drawId);
+const loser = winners[0]?.account === 0 ? 1 : 0;
+
+const omitLeaves = changeField('/proof/leaves', () => []);
+
+async function connectProxy(pattern: RegExp, handler: ProxyHandler): Promise<Client> {
+  return connectClient({ endpoints: [await startProxy(nodeUrl, pattern, handler)] });
+}
+
+/** Calls `read` with new clients, whose endpoints are `proxyCount` proxies and an archive. */
+async function repeatRead(
+  proxyCount: number,
+  pattern: RegExp,
+  handler: ProxyHandler,
+  read: (other: Client) => Promise<unknown>,
+): Promise<void> {
+  const proxies = Array.from({ length: proxyCount }, () => startProxy(nodeUrl, pattern, handler));
+  const endpoints = [nodeUrl, ...(await Promise.all(proxies))];
+  for (let index = 0; index < 8; index++)
+    await read(await connectClient({ endpoints, minHeight: client.highestHeight }));
+}
+
+test('omitted leaves hide no loss, and give no empty proof', async () => {
+  const other = await connectProxy(/ticket-proof/, omitLeaves);
+  expect(await other.verifyTickets(drawId, loser)).toMatchObject({
+    result: 'lost',
+    isComplete: true,
+  });
+  await expect(other.exportPlayerProof(drawId, loser)).rejects.toThrow('omits a ticket');
+  await expect(client.exportPlayerProof(drawId, 9)).rejects.toThrow('has no ticket');
+  const text = (await client.exportPlayerProof(drawId, loser)).replace(
+    /"leaves":.*/,
+    '"leaves":[]}',
+  );
+  await expect(verifyPlayerProof(text, { chainId })).rejects.toThrow('proves no result');
+  await expect(client.verifyPlayerProof(text)).rejects.toThrow('proves no result');
+});
+
+test('an omitted leaf does not shrink a refund', async () => {
+  const closeTimeMs = BigInt((await client.getChainTimeMs()) + 15_000);
+  const rules = [{ type: 'min_ticket_count', ticketCount: 100 } as const];
+  const draw = await createRecord(seller, { ...describeDraw(100), closeTimeMs, rules });
+  const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
+  const transactions = Array.from({ length: 70 }, () => client.signOperation(buyer, purchase));
+  await client.sendTransactions(await Promise.all(transactions));
+  const { value } = await client.waitForDraw(draw);
+  const other = await connectProxy(
+    /ticket-proof/,
+    changeField('/proof/leaves', (leaves) => (leaves as unknown[]).slice(0, 1)),
+  );
+  await other.waitForDraw(draw);
+  const { result, purchases } = await other.verifyTickets(draw, buyer.account);
+  expect([result, value.purchaseCount, purchases.length]).toEqual(['refunded', 70, 70]);
+});
+
+test('a header of protocol version 2 proves no beacon', async () => {
+  const header = await client.getHeader(beacon.height);
+  const response = await fetch(`${nodeUrl}/v1/beacons/${beacon.height}`);
+  const falseBeacon = { ...BEACON.parse(await response.json()), groupId: 999 };
+  expect(() => verifyBeaconByHeader(chainId, header, falseBeacon)).toThrow('expected 1');
+});
+
+test('refuses a false closing time online', async () => {
+  const text = await runCli('draw', 'export', String(drawId));
+  const falseText = text.replace(`${beacon.previousTimestampMs}`, '1');
+  expect(falseText).not.toBe(text);
+  await expect(client.verifyDrawProof(falseText)).rejects.toMatchObject({ code: 'invalid_path' });
+});
+
+test('a state below the settlement does not refute a proof', async () => {
+  const text = await runCli('draw', 'export', String(drawId));
+  let requestCount = 0;
+  const proxy = await startProxy(nodeUrl, /v1\/draws/, ({ forward }) =>
+    requestCount++ === 0 ? new Response(openDrawText) : forward(),
+  );
+  const other = await connectClient({ endpoints: [proxy], allowStale: true });
+  expect((await other.verifyDrawProof(text)).winners).toEqual(winners);
+});
+
+test.each([undefined, 'pruned', 'unavailable'])(
+  'finds the archive among nodes whose receipt is unknown with the cause %s',
+  async (cause) => {
+    const { id, transaction } = await applyOperation(seller, TRANSFER);
+    const handler = changeField('/results/0', () => ({ id, status: 'unknown', cause }));
+    await repeatRead(24, /receipts/, handler, (other) => other.getReceipt(id, transaction.body));
+  },
+);
+
+const truncateHistory: ProxyHandler = () =>
+  Response.json({ height: client.highestHeight, first_height: 1000, entries: [] });
+
+test('a history continues at the node with the longest index', async () => {
+  const listEntries = (other: Client) =>
+    collectElements(other.unverified.listAccountHistory(buyer.account, { limit: 20 }));
+  const { length } = await listEntries(client);
+  expect(length).toBeGreaterThan(0);
+  await repeatRead(3, /history/, truncateHistory, async (other) =>
+    expect(await listEntries(other)).toHaveLength(length),
+  );
+});
+
+test('a traversal fails if only a shorter index serves its last page', async () => {
+  const other = await connectProxy(/history.*cursor/, truncateHistory);
+  await expect(
+    collectElements(other.unverified.listAccountHistory(seller.account, { limit: 1 })),
+  ).rejects.toMatchObject({ code: 'pruned' });
+});
+
+test('refuses an empty page of a statement that has a cursor', async () => {
+  let cursor = 0;
+  const other = await connectProxy(/statement/, () =>
+    Response.json({ height: 1, from_height: 1, to_height: 1, entries: [], next_cursor: ++cursor }),
+  );
+  await expect(other.getStatements([0])).rejects.toMatchObject({
+    cause: { code: 'entry_count_mismatch' },
+  });
+});
+
+test.each([
+  [503, 'unavailable'],
+  [404, 'not_found'],
+])('finds an account although another index answers %i', async (status, code) => {
+  const { publicKey } = (await client.getAccount(5)).value;
+  await repeatRead(1, /accounts\?/, answerWithError(status, code), async (other) =>
+    expect(await other.findAccounts(publicKey)).toMatchObject([{ id: 5 }]),
+  );
+});
+
+test.each([
+  ['waitForDraw', (other: Client) => other.waitForDraw(drawId)],
+  ['waitForBeacon', (other: Client) => other.waitForBeacon(beacon.height + 1)],
+])('%s outlasts more failures than a read has attempts', async (_name, wait) => {
+  let failureCount = 0;
+  const refuseRequest = answerWithError(503, 'not_synced');
+  const other = await connectProxy(/v1\/(draws|state)/, (request) =>
+    ++failureCount <= 8 ? refuseRequest(request) : request.forward(),
+  );
+  assert(await wait(other));
+  expect(failureCount).toBeGreaterThan(8);
+});
