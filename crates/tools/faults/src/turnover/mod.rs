@@ -161,7 +161,8 @@ impl Runner {
         source.renew_checkpoint().await?;
         let checkpoint_path = source.format_checkpoint_path()?;
         let seeds = self.turnover.new_seeds.clone();
-        self.start_added_node(archive_index, &["--seed", &seeds[0], "--archive"])?;
+        let arguments = ["--seed", &seeds[0], "--checkpoint-file", &checkpoint_path, "--archive"];
+        self.start_added_node(archive_index, &arguments)?;
         let arguments = ["--seed", &seeds[seeds.len() - 1], "--checkpoint-file", &checkpoint_path];
         self.start_added_node(pruned_index, &arguments)?;
         self.expect_event(&[(pruned_index, 0)], "snapshot_installed").await?;
