@@ -8,4 +8,4 @@ A model testing as an operator relaunched a chain whose last block had closed a 
 
 **Cost.** The Rust field is now an `Option`. Released verifiers cannot read such a file, which has no closing time.
 
-**Tests.** `exports_a_draw_that_was_closed_at_a_relaunch`, and two variants of the shared vectors. The finder's script exports the draw. TypeScript's export of such a draw has not been run.
+**Tests.** `exports_a_draw_that_was_closed_at_a_relaunch`, and two variants of the shared vectors. The finder's script exports the draw. In a copy of it, TypeScript exported a player's proof, which both SDKs verified.

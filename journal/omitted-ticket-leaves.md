@@ -10,4 +10,4 @@ Two models found this, one testing the clients and one the explorer. With one of
 
 **Cost.** One more request for a draw of 65 to 10,000 purchases. A non-player or a refunded buyer of a larger draw downloads its whole list. A file that the last release exported for a non-player no longer verifies; it never proved anything.
 
-**Tests.** `client_completes_answers_that_omit_data`, `player_proof_shows_tickets_prizes_a_loss_and_the_closing_time`, `incomplete-answers.test.ts`, and the explorer's test of a winner and a loser. The finder's script now gets `lost` and `refunded` in 20 of 20 reads of each client. No test has a draw above 10,000 purchases.
+**Tests.** `client_completes_answers_that_omit_data`, `player_proof_shows_tickets_prizes_a_loss_and_the_closing_time`, `incomplete-answers.test.ts`, and the explorer's test of a winner and a loser. The finder's script now gets `lost` and `refunded` in 20 of 20 reads of each client. No automated test has a draw above 10,000 purchases. In one run with 12,500, both SDKs gave a loser all 125 purchases: from the leaves at a correct node, and from the whole list at one that omitted every leaf.
