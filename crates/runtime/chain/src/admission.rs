@@ -202,8 +202,7 @@ impl Chain {
         id: TransactionId,
         transaction: &Transaction,
     ) -> Result<Admission, ApiError> {
-        let (expiry, parameters) = (transaction.body.expiry, state.get_parameters());
-        let next_height = state.tip.height.get_next();
+        let parameters = state.get_parameters();
         if is_decided(state, &id, transaction) {
             return Ok(Admission::Decided);
         }
@@ -216,7 +215,6 @@ impl Chain {
         let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
             .map_err(|refusal| self.create_refusal_error(basis, &refusal))?;
         let Charge { payer, fee, balance } = charge;
-        let last_height = expiry.min(Height(next_height.0 + parameters.get_free_expiry_distance()));
         let total_fee = pending.sum_fees(payer) + u128::from(fee.0);
         if total_fee > balance.0.into() {
             let message = format!(
@@ -226,7 +224,7 @@ impl Chain {
             return Err(basis.create_error(ErrorCode::InsufficientFee, message));
         }
 
-        if !pending.insert_transaction(id, transaction, charge, last_height) {
+        if !pending.insert_transaction(id, transaction, charge, now_ms) {
             let message = format!(
                 "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
                  {MAX_PENDING_BYTES} pending bytes"

@@ -201,6 +201,7 @@ impl Chain {
         head.advance_tip(&state);
         drop(head);
         update_pending(&mut pending);
+        pending.remove_outdated(&state);
         previous_state
     }
 

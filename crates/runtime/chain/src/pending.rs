@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 
+use dervanta_lanes::HoldPeriod;
 use dervanta_ledger::{Charge, Ledger};
-use dervanta_types::{AccountId, Amount, BlockResults, Height, Transaction, TransactionId};
+use dervanta_state::State;
+use dervanta_types::{AccountId, Amount, BlockResults, Transaction, TransactionId};
 
 /// Maximum number of pending transactions.
 pub const MAX_PENDING_COUNT: usize = 65_536;
@@ -21,9 +23,7 @@ const INCLUDED_BYTES_FACTOR: usize = 3;
 struct PendingEntry {
     payer: AccountId,
     fee: Amount,
-    expiry: Height,
-    /// At most `expiry`. A transaction that is valid for a day must not hold its entry that long.
-    last_height: Height,
+    period: HoldPeriod,
     size_bytes: u32,
 }
 
@@ -58,7 +58,7 @@ impl PendingSet {
         id: TransactionId,
         transaction: &Transaction,
         Charge { payer, fee, .. }: Charge,
-        last_height: Height,
+        admission_ms: u64,
     ) -> bool {
         let size_bytes = transaction.body.get_signed_size();
         let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.size_bytes);
@@ -73,11 +73,8 @@ impl PendingSet {
         {
             return false;
         }
-        let expiry = transaction.body.expiry;
-        self.entries.insert(
-            id,
-            PendingEntry { payer, fee, expiry, last_height, size_bytes: size_bytes as u32 },
-        );
+        let period = HoldPeriod::new(admission_ms, transaction.body.expiry);
+        self.entries.insert(id, PendingEntry { payer, fee, period, size_bytes: size_bytes as u32 });
         let total = self.payers.entry(payer).or_default();
         total.fee += u128::from(fee.0);
         total.size_bytes += size_bytes;
@@ -85,10 +82,10 @@ impl PendingSet {
         true
     }
 
-    /// Removes the transactions that the block included, and those that no later block can.
+    /// Removes the transactions that the block included.
     pub fn remove_decided(&mut self, results: &BlockResults) {
         let included_ids = results.receipts.iter().map(|receipt| &receipt.transaction_id);
-        let mut removed: Vec<_> = included_ids.filter_map(|id| self.entries.remove(id)).collect();
+        let removed: Vec<_> = included_ids.filter_map(|id| self.entries.remove(id)).collect();
         self.included_bytes.retain(|_, size_bytes| {
             *size_bytes /= 2;
             INCLUDED_BYTES_FACTOR * *size_bytes > MAX_LIGHT_PAYER_BYTES
@@ -96,17 +93,24 @@ impl PendingSet {
         for entry in &removed {
             *self.included_bytes.entry(entry.payer).or_default() += entry.size_bytes as usize;
         }
-        let expired = self.entries.extract_if(|_, entry| entry.last_height <= results.height);
-        removed.extend(expired.map(|(_, entry)| entry));
         self.release_entries(removed);
     }
 
-    /// Removes the transactions that the blocks which a snapshot skipped have decided.
+    /// Removes the transactions that the blocks which a snapshot skipped have included.
     pub fn remove_skipped(&mut self, ledger: &Ledger) {
-        let decided = self.entries.extract_if(|id, entry| {
-            entry.last_height <= ledger.get_height() || ledger.is_included(id, entry.expiry)
-        });
+        let decided =
+            self.entries.extract_if(|id, entry| ledger.is_included(id, entry.period.get_expiry()));
         let removed = decided.map(|(_, entry)| entry).collect();
+        self.release_entries(removed);
+    }
+
+    /// Removes the transactions whose period ends with the tip of `state`.
+    pub fn remove_outdated(&mut self, state: &State) {
+        let (tip, parameters) = (&state.tip, state.get_parameters());
+        let outdated = (self.entries).extract_if(|_, entry| {
+            entry.period.advance_tip(tip.height, tip.timestamp_ms, parameters)
+        });
+        let removed = outdated.map(|(_, entry)| entry).collect();
         self.release_entries(removed);
     }
 
@@ -126,7 +130,7 @@ impl PendingSet {
 #[cfg(test)]
 mod tests {
     use dervanta_crypto::Ed25519Signature;
-    use dervanta_types::{Created, Operation, Outcome, Receipt, TransactionBody};
+    use dervanta_types::{Created, Height, Operation, Outcome, Receipt, TransactionBody};
 
     use super::*;
 
@@ -142,7 +146,7 @@ mod tests {
             id[..8].copy_from_slice(&(index as u64).to_le_bytes());
             TransactionId(id)
         });
-        ids.filter(|&id| set.insert_transaction(id, &transaction, charge, expiry)).collect()
+        ids.filter(|&id| set.insert_transaction(id, &transaction, charge, 0)).collect()
     }
 
     #[test]

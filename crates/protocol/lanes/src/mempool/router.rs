@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{Entry, Height, TermId, TransactionId, ValidatorId};
+use dervanta_types::{Entry, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations};
@@ -14,6 +14,7 @@ use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
 use super::forwarding::Route;
 use super::retry_budget::RetryBudget;
+use crate::HoldPeriod;
 use crate::environment::Environment;
 
 /// The node sends at up to the rate of this many lanes, which is the budget that peers give it.
@@ -37,9 +38,8 @@ fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, ent
 
 struct HeldEntry {
     entry: Entry,
-
-    /// At most its expiry. Admission, which bounds the held entries, counts one only until then.
-    last_height: Height,
+    /// Admission, which bounds the held entries, counts one only for this period.
+    period: HoldPeriod,
     attempts: Attempts,
     /// Whether a verified batch has held it.
     is_seen: bool,
@@ -71,30 +71,25 @@ impl Router {
         id: TransactionId,
         entry: Entry,
     ) {
-        let max_height =
-            env.tip.height.get_next().0 + env.tip.parameters.get_free_expiry_distance();
-        let last_height = entry.get_expiry().min(Height(max_height));
+        let period = HoldPeriod::new(env.clock.get_unix_ms(), entry.get_expiry());
         // After a key change, the same ID can arrive with new signatures.
         if self.entries.get(&id).is_some_and(|held| held.entry != entry) {
             self.discard_entries(env, &[id]);
         }
-        self.entries.entry(id).and_modify(|held| held.last_height = last_height).or_insert_with(
-            || {
-                queue_entry(&mut self.new_ids, id, &entry);
-                if !coverage.covers_entry(env, &id) {
-                    let (index, size_bytes) = (get_sender_index(&entry), get_encoded_size(&entry));
-                    self.backlog.add_entry(env.get_time(), id, index, size_bytes);
-                }
-                HeldEntry {
-                    entry,
-
-                    last_height,
-                    attempts: Attempts::default(),
-                    is_seen: false,
-                    deadline: None,
-                }
-            },
-        );
+        self.entries.entry(id).and_modify(|held| held.period = period).or_insert_with(|| {
+            queue_entry(&mut self.new_ids, id, &entry);
+            if !coverage.covers_entry(env, &id) {
+                let (index, size_bytes) = (get_sender_index(&entry), get_encoded_size(&entry));
+                self.backlog.add_entry(env.get_time(), id, index, size_bytes);
+            }
+            HeldEntry {
+                entry,
+                period,
+                attempts: Attempts::default(),
+                is_seen: false,
+                deadline: None,
+            }
+        });
     }
 
     pub fn remove_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
@@ -113,8 +108,11 @@ impl Router {
     }
 
     pub fn remove_expired_entries(&mut self, env: &Environment) {
-        let expired = self.entries.iter().filter(|(_, held)| held.last_height <= env.tip.height);
-        self.discard_entries(env, &expired.map(|(&id, _)| id).collect::<Vec<_>>());
+        let tip = &env.tip;
+        let expired_ids = Vec::from_iter(self.entries.iter_mut().filter_map(|(&id, held)| {
+            held.period.advance_tip(tip.height, tip.timestamp_ms, &tip.parameters).then_some(id)
+        }));
+        self.discard_entries(env, &expired_ids);
     }
 
     /// Credits the successes in a verified batch, and measures their latency.

@@ -104,3 +104,25 @@ async fn reads_state_the_height_that_they_searched_while_blocks_arrive() {
     }
     writer.join().unwrap();
 }
+
+#[tokio::test]
+async fn holds_a_transaction_for_the_free_validity_after_it_has_caught_up() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let height_count = fixture.genesis.header.parameters.get_free_expiry_distance() as usize;
+    let transaction = [fixture.sign_transfer(0, 3 * height_count as u64, 1)];
+    let query = [fixture.create_query(&transaction[0])];
+    assert_eq!(
+        node.api.submit_transactions(&transaction).await,
+        Ok(vec![TransactionStatus::Pending])
+    );
+    for _ in 0..height_count + 10 {
+        node.apply_block(&node.build_block(&[], get_unix_time_ms() - 3_600_000));
+    }
+    for (block_count, expected) in
+        [(height_count, TransactionStatus::Pending), (1, TransactionStatus::Unknown)]
+    {
+        node.commit_empty_blocks(block_count);
+        assert_eq!(node.api.get_receipts(&query, 0).await.results[0].status, expected);
+    }
+}

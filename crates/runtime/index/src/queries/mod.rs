@@ -239,18 +239,21 @@ impl Index {
     }
 
     fn check_record<R: Record>(&self, record_name: &str, id: u64) -> IndexResult<()> {
-        if id < R::get_record_count(&self.chain.read_ledger().get_summary()) {
+        let summary = self.chain.read_ledger().get_summary();
+        if id < R::get_record_count(&summary) {
             return Ok(());
         }
-        Err(self.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist")))
+        let message = format!("{record_name} {id} does not exist");
+        Err(ApiError { code: ErrorCode::NotFound, message, height: summary.height })
     }
 
     fn check_finality(&self, height: Height) -> IndexResult<()> {
-        if height <= self.chain.get_height() {
+        let tip_height = self.chain.get_height();
+        if height <= tip_height {
             return Ok(());
         }
         let message = format!("height {height} is not final at this node");
-        Err(self.create_error(ErrorCode::NotFinal, message))
+        Err(ApiError { code: ErrorCode::NotFinal, message, height: tip_height })
     }
 
     fn check_retention(&self, reader: &HistoryReader, height: Height) -> IndexResult<()> {
@@ -308,7 +311,8 @@ impl Index {
             (ErrorCode::NotFound, "")
         };
         let range = format!("from first_height {first_height} to height {height}");
-        self.create_error(code, format!("no block {range} holds transaction {id}{cause}"))
+        let message = format!("no block {range} holds transaction {id}{cause}");
+        ApiError { code, message, height: ledger_height }
     }
 
     fn create_lag_error(&self, height: Option<Height>, min_height: Height) -> ApiError {

@@ -1,0 +1,40 @@
+//! How long a node holds an entry that it has admitted.
+
+use dervanta_types::{Height, Parameters};
+
+/// The free validity, counted from the first block that is not older than the admission. A
+/// transaction that is valid for a day must not be held that long, but the blocks that a lagging
+/// node catches up on could never have included it.
+#[derive(Debug, Clone, Copy)]
+pub struct HoldPeriod {
+    admission_ms: u64,
+    expiry: Height,
+    /// At most `expiry`; `None` until that first block.
+    last_height: Option<Height>,
+}
+
+impl HoldPeriod {
+    /// Starts the period of an entry with `expiry`, at the Unix time `admission_ms`.
+    pub fn new(admission_ms: u64, expiry: Height) -> Self {
+        Self { admission_ms, expiry, last_height: None }
+    }
+
+    /// Returns the entry's expiry.
+    pub fn get_expiry(&self) -> Height {
+        self.expiry
+    }
+
+    /// Records a new tip with `height` and `timestamp_ms`, and returns whether the period is over.
+    pub fn advance_tip(
+        &mut self,
+        height: Height,
+        timestamp_ms: u64,
+        parameters: &Parameters,
+    ) -> bool {
+        if timestamp_ms.saturating_add(parameters.round_interval_ms) >= self.admission_ms {
+            let last_height = Height(height.0 + parameters.get_free_expiry_distance());
+            self.last_height.get_or_insert(last_height.min(self.expiry));
+        }
+        self.last_height.unwrap_or(self.expiry) <= height
+    }
+}
