@@ -1,5 +1,8 @@
 //! The validity window, the replay set and no-op transactions.
 
+use dervanta_crypto::merkle::{hash_children, hash_leaf};
+use dervanta_crypto::{Hash, hash_parts};
+use dervanta_types::encoding::encode;
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -83,4 +86,32 @@ fn expiry_that_is_filled_in_advance_still_admits_the_default_validity() {
         .collect();
     assert_eq!(fixture.execute_transactions(&block).len(), 500_000);
     assert_eq!(fixture.execute_transactions(&block[500_000..]), [APPLIED]);
+}
+
+#[test]
+fn replay_set_hash_matches_its_specification() {
+    let mut fixture = Fixture::new();
+    let [first, second, third, fourth] = [(9, 0), (9, 1), (9, 2), (5, 0)]
+        .map(|(expiry, salt)| build_transaction(0, expiry, salt, build_transfer(1, 1)));
+    let describe_run = |transactions: &[&Transaction], distance: u32| {
+        let mut entries = Vec::from_iter(transactions.iter().map(|transaction| {
+            [&transaction.body.compute_id(&CHAIN_ID).0[..], &distance.to_le_bytes()].concat()
+        }));
+        entries.sort();
+        (entries.len(), hash_parts("dervanta/replay-run", &[&entries.concat()]))
+    };
+    let mut leaves: Vec<Vec<(usize, Hash)>> = vec![Vec::new(); 16];
+    leaves[5] = vec![describe_run(&[&fourth], 3)];
+    leaves[9] = vec![describe_run(&[&first], 8), describe_run(&[&second, &third], 7)];
+    let mut nodes = Vec::from_iter(leaves.iter().map(|runs| hash_leaf(&encode(runs))));
+    let mut empty_node = nodes[0];
+    for _ in 0..48 {
+        let hash_pair = |pair: &[Hash]| hash_children(&pair[0], pair.get(1).unwrap_or(&empty_node));
+        nodes = nodes.chunks(2).map(hash_pair).collect();
+        empty_node = hash_children(&empty_node, &empty_node);
+    }
+
+    fixture.execute_block(&[first]);
+    fixture.execute_block(&[second, third, fourth]);
+    assert_eq!(fixture.ledger.get_summary().replay_set_hash, nodes[0]);
 }

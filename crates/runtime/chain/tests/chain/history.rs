@@ -4,6 +4,7 @@ use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
 use dervanta_types::*;
 
+use crate::documented_errors::check_documented_pruning;
 use crate::support::*;
 
 type EntryResponse = HistoryResponse<LeafProof<HistoryEntry>>;
@@ -98,13 +99,13 @@ async fn archive_serves_and_proves_draws_that_have_left_the_state() {
 #[tokio::test]
 async fn pruning_node_refers_to_an_archive_for_old_heights_and_draws() {
     let (_fixture, node, _) = start_aged_node(false).await;
-    for path in [
-        "history/blocks/2",
-        "history/draws/0",
-        "draws/0?allow_stale=true",
-        "draws/0/winners?allow_stale=true",
+    for (template, path) in [
+        ("/v1/history/blocks/{height}", "/v1/history/blocks/2"),
+        ("/v1/history/draws/{index}", "/v1/history/draws/0"),
+        ("/v1/draws/{index}", "/v1/draws/0?allow_stale=true"),
+        ("/v1/draws/{index}/winners", "/v1/draws/0/winners?allow_stale=true"),
     ] {
-        assert_eq!(node.api.get_refusal(&format!("/v1/{path}")).await, (410, Pruned));
+        check_documented_pruning(&node.api, template, path).await;
     }
     node.api.get_json::<EntryResponse>("/v1/history/blocks/44").await;
 }

@@ -9,6 +9,7 @@ use dervanta_types::api::{ErrorCode, StateResponse};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
+use crate::documented_errors::check_documented_pruning;
 use crate::support::*;
 
 /// The first group after those of the genesis.
@@ -18,6 +19,7 @@ const NEW_GROUP_PATH: &str = "/v1/key-path?from=0&group=3";
 fn create_fixture(read_wait_timeout: Duration) -> Fixture {
     let mut fixture = Fixture::with_parameters(Parameters {
         group_lifetime: 40,
+        evidence_period: 100,
         dkg_phase_length: 4,
         activation_delay: 2,
         ..Parameters::default()
@@ -126,4 +128,17 @@ async fn keeps_proving_from_an_older_state_while_the_newest_signer_has_no_key_pa
     assert_eq!(node.chain.certify_state(Height(0)).unwrap().state.get_height(), Height(1));
     let response: StateResponse = node.api.get_json("/v1/state?allow_stale=true").await;
     assert_eq!(response.height, Height(1));
+}
+
+#[tokio::test]
+async fn refuses_a_path_from_before_the_evidence_period() {
+    let fixture = create_fixture(Duration::ZERO);
+    let mut node = start_with_unlogged_group(&fixture).await;
+    // The key log keeps an update for the evidence period in both heights and time.
+    for _ in 0..200 {
+        let mut block = node.build_block(&[], node.chain.read_state().tip.timestamp_ms + 5000);
+        Arc::make_mut(&mut block.block.header).parent_state_signature = Some(create_beacon(0));
+        node.apply_block(&block);
+    }
+    check_documented_pruning(&node.api, "/v1/key-path", NEW_GROUP_PATH).await;
 }

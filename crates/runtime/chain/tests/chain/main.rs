@@ -2,6 +2,7 @@
 
 mod admission;
 mod certificates;
+mod documented_errors;
 mod events;
 mod fee_recipients;
 mod gaps;
@@ -16,6 +17,6 @@ mod receipts;
 mod recovery;
 mod sharing;
 mod signers;
+mod stored_chains;
 mod support;
 mod transfer;
-mod version1;

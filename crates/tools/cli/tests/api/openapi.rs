@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 use crate::events::{parse_events, read_events_until};
 use crate::scenario::*;
 
-/// Their 410 takes 8 MiB of newer draws or an evidence period, so other tests cover it.
+/// Their 410 takes 8 MiB of newer draws or an evidence period, so the chain's tests compare it
+/// with the document.
 const LATE_PRUNING_TEMPLATES: [&str; 3] =
     ["/v1/draws/{index}", "/v1/draws/{index}/winners", "/v1/key-path"];
 

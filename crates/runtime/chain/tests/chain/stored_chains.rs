@@ -1,4 +1,4 @@
-//! Reads of the heights of protocol version 1, before and after the first block of version 2.
+//! Reads of the chains that earlier releases stored.
 
 use std::process::Command;
 use std::sync::Arc;
@@ -11,6 +11,18 @@ use tempfile::TempDir;
 
 use crate::support::*;
 
+/// Returns a fixture with the data of node 0 of the stored devnet of protocol `version`.
+fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
+    let (directory, mut fixture) = (TempDir::new().unwrap(), Fixture::new());
+    let archive_path =
+        format!("{}/../../../fixtures/version-{version}/devnet.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let status = Command::new("tar").args(["-xf", &archive_path]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    fixture.genesis = Arc::new(Genesis::open(&directory.path().join("devnet/genesis")).unwrap());
+    fixture.options.data_directory = directory.path().join("devnet/nodes/0/data");
+    (fixture, directory)
+}
+
 /// Checks the beacons from `first_height` against the groups that an execution from genesis selects.
 async fn check_beacons(node: &Node, first_height: Height, expected: &[(Header, GroupKey)]) {
     for (header, group) in expected.iter().filter(|(header, _)| header.height >= first_height) {
@@ -21,14 +33,8 @@ async fn check_beacons(node: &Node, first_height: Height, expected: &[(Header, G
 }
 
 #[tokio::test]
-async fn serves_retained_beacons_before_the_upgrade_and_after_pruning() {
-    let (directory, mut fixture) = (TempDir::new().unwrap(), Fixture::new());
-    let archive_path =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1/devnet.tar.gz");
-    let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
-    assert!(status.unwrap().success());
-    fixture.genesis = Arc::new(Genesis::open(&directory.path().join("devnet/genesis")).unwrap());
-    fixture.options.data_directory = directory.path().join("devnet/nodes/0/data");
+async fn serves_retained_beacons_of_version_1_before_the_upgrade_and_after_pruning() {
+    let (fixture, _directory) = unpack_devnet(1);
     let mut node = fixture.start_node().await;
     let mut state: State = fixture.genesis.load_state().unwrap();
     let expected = Vec::from_iter((1..=node.chain.get_height().0).map(|height| {
@@ -53,4 +59,25 @@ async fn serves_retained_beacons_before_the_upgrade_and_after_pruning() {
     );
     drop(history);
     check_beacons(&fixture.start_node().await, first_height.get_next(), &expected).await;
+}
+
+/// Peers combine the chunks of one snapshot from nodes of different releases.
+#[tokio::test]
+async fn snapshots_of_version_2_keep_their_stored_bytes() {
+    let (fixture, _directory) = unpack_devnet(2);
+    let chain = &fixture.start_node().await.chain;
+    let mut state = fixture.genesis.load_state().unwrap();
+    let heights = chain.list_snapshot_heights();
+    assert!(!heights.is_empty());
+    for height in heights {
+        while state.tip.height < height {
+            state.execute_block(&chain.load_final_block(state.tip.height.get_next()).unwrap());
+        }
+        let mut bytes = Vec::new();
+        state.write_snapshot(&mut bytes).unwrap();
+        let chunk_count = chain.read_snapshot_manifest(height).unwrap().chunk_hashes.len();
+        let chunks =
+            (0..chunk_count).flat_map(|index| chain.read_snapshot_chunk(height, index).unwrap());
+        assert!(chunks.eq(bytes), "the snapshot of height {height} has other bytes");
+    }
 }
