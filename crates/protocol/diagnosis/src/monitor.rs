@@ -204,7 +204,7 @@ impl Monitor {
             let query = stall.open_query.insert(self.start_query(now, progress, steps));
             stall.next_query_time = now + self.query_interval;
             stall.next_scrape_time = now + scrape_interval;
-            (query.list_pending_collectors(), DiagnosisMessage::Query(progress.height))
+            (query.list_pending_peers(), DiagnosisMessage::Query(progress.height))
         });
         diagnosis.querying = stall.open_query.is_some();
         self.stall = Some(stall);

@@ -1,4 +1,4 @@
-//! One query to the collectors, and the tallies that follow from their answers.
+//! One query to the collectors and the signers, and the tallies that follow from their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,12 +9,16 @@ use dervanta_types::{Bitmap, Height, ValidatorId, View};
 
 use super::message::CollectorReport;
 
+/// A collector keeps the signature of a signer that has stopped, so a step's signers are asked too,
+/// up to this number. Each may cost a dial.
+pub(super) const MAX_PROBED_SIGNER_COUNT: usize = 128;
+
 pub(super) struct Query {
     height: Height,
     view: View,
     deadline: Duration,
     steps: Vec<(PauseReason, StepRoles)>,
-    pending_collectors: BTreeSet<ValidatorId>,
+    pending_peers: BTreeSet<ValidatorId>,
     reports: BTreeMap<ValidatorId, CollectorReport>,
 }
 
@@ -25,29 +29,31 @@ impl Query {
         steps: Vec<(PauseReason, StepRoles)>,
         deadline: Duration,
     ) -> Self {
-        let collectors = steps.iter().flat_map(|(_, roles)| &roles.collectors);
-        let pending_collectors = collectors.copied().collect();
-        Self { height, view, deadline, steps, pending_collectors, reports: BTreeMap::new() }
+        let peers = (steps.iter())
+            .flat_map(|(_, roles)| roles.collectors.iter().chain(list_probed_signers(roles)));
+        let pending_peers = peers.copied().collect();
+        Self { height, view, deadline, steps, pending_peers, reports: BTreeMap::new() }
     }
 
-    pub fn list_pending_collectors(&self) -> Vec<ValidatorId> {
-        self.pending_collectors.iter().copied().collect()
+    pub fn list_pending_peers(&self) -> Vec<ValidatorId> {
+        self.pending_peers.iter().copied().collect()
     }
 
-    /// Keeps the first answer of each collector that was asked.
-    pub fn add_report(&mut self, collector: ValidatorId, report: CollectorReport) {
-        if report.height == self.height && self.pending_collectors.remove(&collector) {
-            self.reports.insert(collector, report);
+    /// Keeps the first answer of each peer that was asked.
+    pub fn add_report(&mut self, peer: ValidatorId, report: CollectorReport) {
+        if report.height == self.height && self.pending_peers.remove(&peer) {
+            self.reports.insert(peer, report);
         }
     }
 
     pub fn is_complete(&self, now: Duration) -> bool {
-        self.pending_collectors.is_empty() || now >= self.deadline
+        self.pending_peers.is_empty() || now >= self.deadline
     }
 
     /// Returns the tally of `step` as of `view`, if a collector has answered for it.
     ///
-    /// It rests on the median answer, which lies between two correct ones if most are correct.
+    /// It rests on the median answer, which lies between two correct ones if most are correct. A
+    /// signer that was asked and has not answered counts as absent.
     pub fn compute_tally(&self, step: PauseReason, view: View) -> Option<Tally> {
         let (_, roles) = self.steps.iter().find(|(asked_step, _)| *asked_step == step)?;
         let is_vote = roles.group_id.is_none();
@@ -59,21 +65,30 @@ impl Query {
             .map(|signers| (signers.count_positions() as u32, signers))
             .collect();
         answers.sort_by_key(|&(count, _)| count);
-        let &(seen_count, signers) = answers.get(answers.len() / 2)?;
+        let (_, signers) = answers.get(answers.len() / 2)?;
+        let is_probed = !list_probed_signers(roles).is_empty();
+        let has_stopped = |id| is_probed && !self.reports.contains_key(&id);
         let mut absent_validators: Vec<_> = (roles.signers.iter().enumerate())
-            .filter_map(|(position, &id)| (!signers.contains(position)).then_some(id))
+            .filter_map(|(position, &id)| {
+                (!signers.contains(position) || has_stopped(id)).then_some(id)
+            })
             .collect();
+        let seen_count = (roles.signers.len() - absent_validators.len()) as u32;
         absent_validators.sort_unstable();
         absent_validators.truncate(MAX_ABSENT_VALIDATOR_COUNT);
         Some(Tally {
             seen_count,
             missing_count: (roles.required_count as u32).saturating_sub(seen_count),
-            min_seen_count: answers.first()?.0,
+            min_seen_count: answers.first()?.0.min(seen_count),
             max_seen_count: answers.last()?.0,
             collector_count: answers.len() as u32,
             absent_validators,
         })
     }
+}
+
+fn list_probed_signers(roles: &StepRoles) -> &[ValidatorId] {
+    if roles.signers.len() <= MAX_PROBED_SIGNER_COUNT { &roles.signers } else { &[] }
 }
 
 fn select_signers(

@@ -9,7 +9,7 @@ use super::clock::ClockCheck;
 use super::explanation::add_explanation;
 use super::message::CollectorReport;
 use super::neighbours::Neighbours;
-use super::query::Query;
+use super::query::{MAX_PROBED_SIGNER_COUNT, Query};
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
 
 const HEIGHT: Height = Height(9);
@@ -22,15 +22,46 @@ fn create_report(view: u32, signer_count: usize) -> CollectorReport {
     CollectorReport { height: HEIGHT, view: View(view), signatures }
 }
 
-/// Returns a query to collectors 0 to 7 about signers 100 to 109, of which 6 are required.
+/// Returns a query to collectors 0 to 7 about `signer_count` signers from ID 100, of which 6 are
+/// required. Only the signers in `stopped_ids` do not answer.
+fn create_query_with_signers(
+    step: PauseReason,
+    group_id: Option<GroupId>,
+    signer_count: usize,
+    stopped_ids: &[u32],
+) -> Query {
+    let signers = Vec::from_iter((100..).take(signer_count).map(ValidatorId));
+    let collectors = (0..8).map(ValidatorId).collect();
+    let roles = StepRoles { group_id, signers: signers.clone(), required_count: 6, collectors };
+    let mut query = Query::new(HEIGHT, View(0), vec![(step, roles)], Duration::MAX);
+    (signers.into_iter().filter(|id| !stopped_ids.contains(&id.0)))
+        .for_each(|id| query.add_report(id, create_report(0, 0)));
+    query
+}
+
 fn create_query(step: PauseReason, group_id: Option<GroupId>) -> Query {
-    let roles = StepRoles {
-        group_id,
-        signers: (100..110).map(ValidatorId).collect(),
-        required_count: 6,
-        collectors: (0..8).map(ValidatorId).collect(),
-    };
-    Query::new(HEIGHT, View(0), vec![(step, roles)], Duration::MAX)
+    create_query_with_signers(step, group_id, 10, &[])
+}
+
+/// Returns the tally after the signers 100 to 104 have signed, and 101 and 102 have stopped.
+fn compute_tally_after_stops(signer_count: usize) -> Tally {
+    let mut query = create_query_with_signers(PauseReason::Skip, None, signer_count, &[101, 102]);
+    (0..8).for_each(|id| query.add_report(ValidatorId(id), create_report(0, 5)));
+    query.compute_tally(PauseReason::Skip, View(0)).unwrap()
+}
+
+#[test]
+fn signer_that_has_stopped_since_its_signature_is_absent() {
+    let tally = compute_tally_after_stops(7);
+    assert_eq!((tally.seen_count, tally.missing_count, tally.max_seen_count), (3, 3, 5));
+    assert_eq!(tally.absent_validators, [101, 102, 105, 106].map(ValidatorId));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large step counts stopped signers")]
+fn known_issue_large_step_counts_stopped_signers() {
+    let tally = compute_tally_after_stops(MAX_PROBED_SIGNER_COUNT + 1);
+    assert_eq!(tally.missing_count, 3, "known issue: a large step counts stopped signers");
 }
 
 #[test]
