@@ -1,5 +1,7 @@
 //! What peers, guests and clients together can make one node send and hold.
 
+use std::time::Duration;
+
 use dervanta_lanes::{Content, LaneRequest};
 use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::*;
@@ -110,7 +112,18 @@ fn neither_checks_nor_relays_an_entry_that_fits_no_batch() {
 /// Admission stops counting a transaction at that height, so nothing else would bound the memory.
 #[test]
 fn releases_an_entry_with_a_distant_expiry_after_the_free_validity() {
+    check_release_time(0);
+}
+
+#[test]
+fn counts_no_block_from_before_the_admission_against_the_free_validity() {
+    check_release_time(30);
+}
+
+/// Admits an entry at a time that the blocks' timestamps reach after `lag_round_count` rounds.
+fn check_release_time(lag_round_count: u32) {
     let mut network = Network::start(20);
+    network.clock_offset += lag_round_count * ROUND_INTERVAL;
     let Entry::Account(mut transaction) = create_entry(INSOLVENT_SENDER, 0, 80) else {
         unreachable!()
     };
@@ -120,7 +133,9 @@ fn releases_an_entry_with_a_distant_expiry_after_the_free_validity() {
         ValidatorId(0),
         LaneRequest::Submit(vec![(entry.compute_id(&CHAIN_ID), entry)]),
     );
-    let height_count = network.parameters.get_free_expiry_distance() as u32;
+    network.run_for(Duration::ZERO);
+    network.clock_offset -= lag_round_count * ROUND_INTERVAL;
+    let height_count = network.parameters.get_free_expiry_distance() as u32 + lag_round_count;
     network.run_for((height_count - 4) * ROUND_INTERVAL);
     network.forwarded_bytes = 0;
     network.run_for(6 * ROUND_INTERVAL);
