@@ -195,6 +195,13 @@ impl Run<'_> {
         if report.counts.unknown > 0 {
             self.failures.push(format!("{} transactions have no outcome", report.counts.unknown));
         }
+        let causes = &report.sends.causes;
+        for (outcome, counts) in [("were refused", &causes.refused), ("expired", &causes.expired)] {
+            let losses = counts.iter().filter(|(cause, _)| *cause != "draw_closed");
+            self.failures.extend(losses.map(|(cause, count)| {
+                format!("{count} transactions {outcome} with the last rejection {cause}; expected draw_closed")
+            }));
+        }
         if let Some(limit) = self.options.max_p99
             && report.latency_ms.p99.is_none_or(|p99_ms| Duration::from_millis(p99_ms) > limit)
         {

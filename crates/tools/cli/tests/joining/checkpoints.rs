@@ -47,7 +47,10 @@ impl EarlyHistory {
             let root = Checkpoint::from_genesis(&genesis);
             match Self::settle_draw(network).await {
                 Ok(history) => return history,
-                Err(error) => assert!(root.is_expired(&genesis, get_unix_time_ms()), "{error}"),
+                Err(error) => {
+                    assert!(error.contains(r#""code":"checkpoint_required""#), "{error}");
+                    assert!(root.is_expired(&genesis, get_unix_time_ms()), "{error}");
+                }
             }
         }
         panic!("the genesis keys expired in each of {MAX_SETUP_ATTEMPT_COUNT} attempts");
