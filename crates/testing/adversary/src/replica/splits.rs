@@ -56,7 +56,11 @@ impl ViewSplitter {
                     .extend(matches!(vote.kind, VoteKind::Prepare(_)).then_some(envelope));
                 None
             }
-            Message::Share(Subject::Notarization(..), _) if self.is_requested => None,
+            Message::Share(Subject::Notarization(..), _) if self.is_requested => {
+                // The view can end before the withheld share is due.
+                env.control.trigger_action(Behaviour::LateShares);
+                None
+            }
             _ => Some(envelope),
         }
     }
