@@ -153,6 +153,8 @@ class Cluster:
             replace_file(self._get_partition_path(node), json.dumps(unreachable))
 
     def set_behaviours(self, behaviours: str, nodes: list[int] | None = None) -> None:
+        for name in set(behaviours.split()) - {"none"}:
+            self._record.behaviour_counts.setdefault(name, 0)
         for node in nodes or self._record.byzantine_nodes:
             replace_file(self._get_directory(node) / "keys/behaviours", behaviours)
 

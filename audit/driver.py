@@ -5,7 +5,7 @@ import os
 import signal
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import TypeVar
 
 from audit.cluster import ARCHIVE_NODES
@@ -174,11 +174,22 @@ class Driver:
         reads = asyncio.gather(*map(read_statements, self.cluster.correct_indexed_nodes))
         await self.measure_wait("Until each index has served every statement", reads)
 
+    async def wait_for_actions(self) -> None:
+        """Waits until each behaviour that was enabled has acted. One that needs a role may not get
+        it in time, which makes the record incomplete, and is no failure of liveness."""
+        counts = self.record.behaviour_counts
+        actions = wait_until(
+            lambda: all(count or self.cluster.count_actions(name) for name, count in counts.items())
+        )
+        with suppress(TimeoutError):
+            await asyncio.wait_for(actions, self.timeout_s)
+
     async def run_until_action(self, behaviour: str, other_behaviours: str = "") -> None:
         previous_count = self.cluster.count_actions(behaviour)
         self.cluster.set_behaviours(f"false-api {behaviour} {other_behaviours}")
         action = wait_until(lambda: self.cluster.count_actions(behaviour) > previous_count)
         await self.measure_wait(f"Until {behaviour} acts", action)
+        await self.wait_for_actions()
         await self.wait_for_height(self.workload.height + 2)
 
     async def wait_for_view_change(self, first_height: int) -> None:

@@ -49,8 +49,15 @@ def find_regressions(
             yield f"{read}: height {height} is below {min_height}, implied by {source}"
 
 
+def is_proven_read(read: Exchange) -> bool:
+    return read.route == "state" or "proof" in read.response
+
+
 def check_read_order(record: Record, _: Chain) -> Iterator[str]:
-    """No height decreases while a node keeps its data, and no current read's ever does."""
+    """No height decreases while a node keeps its data, and no current read's ever does.
+
+    With allow_stale, a proof is of the newest certified state, so only earlier proofs bound it.
+    """
     reads_by_process = group_by_process(select_answers(record, "status", *STATE_ROUTES))
     for node in range(record.node_count):
         sequences: list[list[Exchange]] = [[]]
@@ -61,7 +68,14 @@ def check_read_order(record: Record, _: Chain) -> Iterator[str]:
                 sequences[-1] += reads_by_process[process_index]
         current_reads = [read for reads in sequences for read in reads if is_current_read(read)]
         for reads in (*sequences, current_reads):
-            yield from find_regressions(((read, read.response["height"]) for read in reads), reads)
+            bounds = [(read, read.response["height"]) for read in reads]
+            proof_bounds = [bound for bound in bounds if is_proven_read(bound[0])]
+            stale_proofs = [read for read, _ in proof_bounds if not is_current_read(read)]
+            tip_reads = [
+                each for each in reads if is_current_read(each) or not is_proven_read(each)
+            ]
+            yield from find_regressions(bounds, tip_reads)
+            yield from find_regressions(proof_bounds, stale_proofs)
 
 
 def check_outcome_stability(record: Record, _: Chain) -> Iterator[str]:

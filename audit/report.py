@@ -151,6 +151,10 @@ def check_record(record: Record) -> Verdict:
         if not count:
             print(f"  INCOMPLETE the record has no case of {name}")
             is_complete = False
+    for name, count in record.behaviour_counts.items():
+        if not count:
+            print(f"  INCOMPLETE the behaviour {name} was enabled, but never acted")
+            is_complete = False
     if record.has_timeout:
         return Verdict.LIVENESS_TIMEOUT
     return Verdict.PASSED if is_complete else Verdict.INCOMPLETE

@@ -56,6 +56,7 @@ async def run_byzantine_schedule(driver: Driver) -> None:
     async def run_behaviours(behaviours: str) -> None:
         driver.cluster.set_behaviours(f"false-api {behaviours}")
         await asyncio.sleep(FAULT_DURATION_S)
+        await driver.wait_for_actions()
         await driver.wait_for_receipt(behaviours, driver.cluster.correct_nodes)
 
     await run_behaviours("censor")
@@ -74,12 +75,16 @@ async def run_byzantine_schedule(driver: Driver) -> None:
     await run_behaviours("censor unfinished-proposal share-flood")
     await driver.restart_producers(1, "current", "current")
     await run_behaviours("admit-everything early-proposal dkg-silent-deal")
-    await run_behaviours("admit-everything late-proposal dkg-silent-report dkg-padded-report")
+    await run_behaviours("admit-everything late-proposal dkg-silent-report")
+    await run_behaviours("admit-everything late-proposal dkg-padded-report")
     await driver.wait_for_height(SNAPSHOT_SYNC_HEIGHT)
     # A node with lost data counts as a fourth fault, so the others deviate only in what they serve.
     driver.cluster.set_behaviours("false-api false-sync")
     await driver.restart_producers(1, "empty", "current")
     await driver.restart_producers(1, "old", "current")
+    # No DKG advances during the partition, so the bad shares are dealt just before it.
+    driver.cluster.set_behaviours("false-api dkg-bad-shares")
+    await driver.wait_for_actions()
     # Equivocation is last, because correct nodes then disconnect the offenders.
     driver.cluster.set_behaviours("false-api sign-everything equivocate dkg-bad-shares")
     # Both sides notarize only if a faulty node proposes, and each side has a group majority.
@@ -96,6 +101,7 @@ async def run_slashing_schedule(driver: Driver) -> None:
     for node, offence in zip(nodes, offences, strict=True):
         driver.cluster.set_behaviours(f"false-api {offence}", [node])
     await driver.wait_for_height(driver.workload.height + 40)
+    await driver.wait_for_actions()
 
 
 async def run_split_view_schedule(driver: Driver) -> None:

@@ -1,0 +1,23 @@
+# Tests that had been loosened, and an audit that could pass without its fault
+
+A model reviewed every test whose limits had changed. These are the ones that it judged weaker.
+
+| Test | Weakness | Now |
+| --- | --- | --- |
+| The set-up of the checkpoint test | Any error after 19 s started another chain. | Only `checkpoint_required` does. |
+| The fault schedules | Any number of transactions could expire or be refused. | Any last rejection other than `draw_closed` fails the schedule. |
+| The replay set's hash | Deleted with its old format | Computed from the specification again |
+| The snapshot's bytes | Deleted with its old format | An execution of the stored devnet of version 2 must give the stored snapshots, byte for byte. |
+| Three 410 statuses | Never compared with the OpenAPI document | The chain's tests compare them. No chain test had provoked the key path's. |
+| The audit | Passed although a behaviour never acted, and CI did not run it | It waits for each enabled behaviour, and is `INCOMPLETE` otherwise. CI runs `split-view`. |
+
+The schedules that CI runs pass with the stricter rule. Those with Byzantine nodes, except `marketplace`, were not run with it.
+
+## What the stricter audit found
+
+- `dkg-padded-report` did not act, because it was enabled together with `dkg-silent-report`. It has its own step now.
+- `dkg-bad-shares` did not act in `byzantine`, where it was enabled only during the last partition. It now acts before that.
+- `late-shares` did not act in one run of `split-view`, which waited only for the behaviour beside it.
+- One run reported 30 decreasing heights. During a partition, a node had served `allow_stale` proofs of its newest certified state, one below its tip.
+  That is the documented answer since certificates are stored; before, it was 503. The check now bounds such a proof by all earlier proofs, and every other
+  read by all earlier reads. The same record then passed, with 89 of 89 planted violations detected.
