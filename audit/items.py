@@ -62,8 +62,15 @@ def set_listing(
     if price is None and transaction.max_fee is None:
         fail_unless(item["price"] is not None, "item_not_listed")
     sequence = transaction.get_extension("listing_sequence", transaction.expiry << 20)
-    fail_unless(sequence >= item["listing_sequence"], "stale_listing")
-    sequence = min(sequence, (state.height + 61) << 20)
+    limit, min_sequence = (state.height + 61) << 20, item["listing_sequence"]
+    if state.version >= 3 and price is not None:
+        fail_unless(sequence < limit, "stale_listing")
+        is_explicit = transaction.get_extension("listing_sequence", None) is not None
+        min_sequence += is_explicit and item["price"] is not None
+    is_repeated = state.version >= 3 and ("item", item_id) in state.ordered_records
+    fail_unless(is_repeated or sequence >= min_sequence, "stale_listing")
+    state.ordered_records.add(("item", item_id))
+    sequence = min(sequence + (state.version >= 3 and price is None), limit)
     state.items[item_id] = item | {"price": price, "listing_sequence": sequence}
 
 

@@ -6,9 +6,10 @@ capacity limits and the membership operations.
 
 from collections import defaultdict
 
-from audit import draws, items
+from audit import draws, items, keys
 from audit.encoding import Json, split_variant
 from audit.groups import resolve_operation
+from audit.royalties import RoyaltyGuard
 from audit.state import BlockResults, OperationError, State, fail_unless
 from audit.transactions import Transaction
 
@@ -40,10 +41,6 @@ class Ledger(State):
         self._burned = 0
         # In execution order. Several encodings share an ID if different keys signed one body.
         self.executed_encodings: list[str] = []
-        # The accounts that, in the current transaction, gave or sold an item with a royalty, and
-        # those that received a transfer.
-        self._royalty_sellers: set[int] = set()
-        self._transfer_recipients: set[int] = set()
         self._store_state()
 
     def execute_block(
@@ -51,7 +48,7 @@ class Ledger(State):
     ) -> BlockResults:
         """Each of `entries` is a transaction and the check height of its batch."""
         self.height, self.timestamp_ms = block["height"], block["timestamp_ms"]
-        self.results = BlockResults()
+        self.version, self.results = block["header"]["version"], BlockResults()
         draws.remove_finished_draws(self)
         for draw_id in draws.find_draws(self, "closed"):
             draws.settle_draw(self, draw_id, randomness)
@@ -80,7 +77,7 @@ class Ledger(State):
         record_bytes = sum(count_record_bytes(each["operation"]) for each in operations)
         fee = space_fee + record_bytes * self.state_price
         is_stale = any(
-            self._get_key_change(signer["account"])["height"] > check_height
+            keys.get_key_change(self, signer["account"])["height"] > check_height
             for signer in transaction.signers
             if "account" in signer
         )
@@ -110,14 +107,15 @@ class Ledger(State):
     def _apply_operations(self, transaction: Transaction) -> tuple[Json, Json]:
         """Applies all operations or none, and returns the receipt's `outcome` and `group`."""
         created: list[Json] = []
-        self._royalty_sellers, self._transfer_recipients = set(), set()
+        guard, self.ordered_records = RoyaltyGuard(self), set()
         try:
             with self.roll_back_on_failure():
                 for index in range(len(transaction.operations)):
                     operation = resolve_operation(transaction, index, created)
+                    old_items = list(self.items)
                     result = self._apply_operation(transaction, *operation)
-                    is_bypass = self._royalty_sellers & self._transfer_recipients
-                    fail_unless(not is_bypass, "royalty_bypassed")
+                    guard.record_operation(*operation, old_items)
+                    fail_unless(not guard.is_bypassed(), "royalty_bypassed")
                     created.append(result or "nothing")
         except OperationError as error:
             return {"failed": str(error)}, {"failed": {"operation_index": len(created)}}
@@ -139,23 +137,17 @@ class Ledger(State):
             case "transfer":
                 self._transfer_coins(sender, fields["recipient"], int(fields["amount"]))
             case "change_key":
-                self._replace_key(sender, fields["public_key"])
+                keys.replace_key(self, sender, fields["public_key"])
             case "set_recovery_key":
-                recovery_key = self._get_key_change(sender)["recovery_key"]
-                is_permitted = recovery_key is None or {"key": recovery_key} in cosigners
-                fail_unless(is_permitted, "recovery_key_required")
-                key_change = self._get_key_change(sender) | fields
-                self.accounts[sender] = self.accounts[sender] | {"key_change": key_change}
+                keys.set_recovery_key(self, transaction, sender, fields)
             case "recover_account":
-                recovery_key = self._get_key_change(fields["account"])["recovery_key"]
-                fail_unless({"key": recovery_key} in cosigners, "recovery_key_required")
-                self._replace_key(fields["account"], fields["public_key"])
+                keys.recover_account(self, transaction, fields)
             case "mint_item":
                 item = {"owner": {"account": sender}, "issuer": sender, "name": fields["name"]}
                 self.items.append(items.BURNED_ITEM | item)
                 return {"item": len(self.items) - 1}
             case "transfer_item":
-                self._track_seller(items.get_owned_item(self, fields["item"], sender))
+                items.get_owned_item(self, fields["item"], sender)
                 self.get_account(fields["recipient"])
                 items.trade_item(self, fields["item"], sender, fields["recipient"], kind="transfer")
             case "list_item" | "cancel_listing":
@@ -164,9 +156,7 @@ class Ledger(State):
                 items.get_owned_item(self, fields["item"], sender)
                 self.items[fields["item"]] = items.BURNED_ITEM
             case "buy_item":
-                sold_item = items.get_item(self, fields["item"])
                 items.buy_item(self, sender, fields["item"], int(fields["price"]))
-                self._track_seller(sold_item)
             case "create_collection":
                 self.collections.append({"issuer": sender, "terms": fields, "minted_count": 0})
                 return {"collection": len(self.collections) - 1}
@@ -188,17 +178,3 @@ class Ledger(State):
         self.get_account(recipient)
         self.change_balance(sender, -amount, "transfer")
         self.change_balance(recipient, amount, "transfer")
-        if amount:
-            self._transfer_recipients.add(recipient)
-
-    def _track_seller(self, item: Json) -> None:
-        if items.get_royalty_ppm(self, item):
-            self._royalty_sellers.add(item["owner"]["account"])
-
-    def _get_key_change(self, account_id: int) -> Json:
-        return self.get_account(account_id)["key_change"] or {"height": 0, "recovery_key": None}
-
-    def _replace_key(self, account_id: int, public_key: str) -> None:
-        key_change = self._get_key_change(account_id) | {"height": self.height}
-        changes = {"public_key": public_key, "key_change": key_change}
-        self.accounts[account_id] = self.accounts[account_id] | changes

@@ -61,7 +61,13 @@ class State:
         }
         self.purchases: list[list[Json]] = []
         self.removed_draws: set[int] = set()
-        self.height = self.timestamp_ms = 0
+        self.height = self.timestamp_ms = self.version = 0
+        self.round_interval_ms: int = parameters["round_interval_ms"]
+        # By account, each replaced key with its height, and each value of the recovery height.
+        self.replaced_keys: list[tuple[int, str, int]] = []
+        self.recovery_heights: list[tuple[int, int]] = []
+        # The items and accounts whose order the current transaction has checked.
+        self.ordered_records: set[tuple[str, int]] = set()
         self.transaction_id: str | None = None  # None while the block itself changes balances.
         self.results = BlockResults()
 
@@ -71,6 +77,8 @@ class State:
         lists: list[list[Json]] = [
             *self.tables.values(),
             self.purchases,
+            self.replaced_keys,
+            self.recovery_heights,
             results.trades,
             results.tickets,
         ]

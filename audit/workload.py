@@ -98,13 +98,17 @@ class Workload:
     ) -> Transaction:
         """Signs in format 2, and omits a `group` extension that would add nothing."""
         group = build_group(steps, payer, cosigners or [])
+        extensions: list[Json] = [] if group == EMPTY_GROUP else [{"group": group}]
+        names = {name for step in steps for name in step.operation}
+        if names & {"recover_account", "set_recovery_key"} and self.random.random() < 0.7:
+            extensions.insert(0, {"listing_sequence": (self.height + 61) << 20})
         body = Body(
             sender=int(steps[0].signer),
             expiry=self.height + MAX_EXPIRY_DISTANCE,
             salt=FIRST_SALT + len(self.transactions),
             max_fee=MAX_FEE,
             operation=steps[0].operation,
-            extensions=[] if group == EMPTY_GROUP else [{"group": group}],
+            extensions=extensions,
         )
         return self.sign_body(body)
 

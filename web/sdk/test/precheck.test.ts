@@ -74,6 +74,13 @@ const CASES: [Failure, ...[Signer, Operation][]][] = [
     [player, { type: 'transfer_item', item, recipient: 1 }],
     [buyer, { ...TRANSFER, recipient: player.account }],
   ],
+  [
+    'royalty_bypassed',
+    [player, { type: 'transfer_item', item, recipient: 1 }],
+    [buyer, { type: 'transfer_item', item: 1, recipient: player.account }],
+    [player, { ...LISTING, item: 1 }],
+    [buyer, { ...SALE, item: 1 }],
+  ],
   ['not_collection_issuer', [buyer, MINT]],
   ['supply_cap_exceeded', [seller, { ...MINT, count: 1 }], [seller, { ...MINT, count: 3 }]],
   ['sold_out', [buyer, { ...PURCHASE, ticketCount: 51 }]],

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
-    BlockId, Certificate, ChainId, GroupId, Height, LaneSchedule, PROTOCOL_VERSION, Parameters,
+    BlockId, Certificate, ChainId, GENESIS_VERSION, GroupId, Height, LaneSchedule, Parameters,
     StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
 };
 
@@ -139,7 +139,7 @@ impl ParentBlock {
     pub fn from_genesis(chain_id: ChainId, timestamp_ms: u64, state_root: Hash) -> Self {
         let (height, block_id) = (Height(0), BlockId(chain_id.0));
         Self {
-            version: PROTOCOL_VERSION,
+            version: GENESIS_VERSION,
             statement: StateStatement { height, block_id, timestamp_ms, state_root },
             beacon: None,
             certificate: None,

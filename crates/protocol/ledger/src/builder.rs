@@ -96,7 +96,7 @@ impl LedgerBuilder {
 
 impl Ledger {
     /// Returns the genesis state of a chain that continues this one, with the same IDs and supply.
-    /// Finished draws and the replay set are dropped, and `bond_refunds` are paid to their accounts.
+    /// Finished draws, the replay set and the key histories are dropped, and `bond_refunds` are paid to their accounts.
     ///
     /// # Panics
     ///

@@ -4,8 +4,8 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     AccountId, Amount, BalanceCause, BlockResults, ChainId, CheckedTransaction, Created, Failure,
-    GroupOutcome, Height, Operation, Outcome, Parameters, Receipt, SPACE_UNIT_BYTES, Transaction,
-    TransactionBody, ValidatorRegistry,
+    GroupOutcome, Height, Operation, Outcome, Parameters, Receipt, RecordId, SPACE_UNIT_BYTES,
+    Transaction, TransactionBody, ValidatorRegistry,
 };
 
 use crate::admission::Offer;
@@ -23,6 +23,8 @@ const PREFETCH_LENGTH: usize = 128;
 pub struct BlockContext<'a> {
     /// Chain that the transaction IDs cover.
     pub chain_id: ChainId,
+    /// Protocol version of the block, at least 2.
+    pub version: u32,
     /// Height of the block.
     pub height: Height,
     /// Timestamp of the block.
@@ -69,11 +71,23 @@ pub(crate) struct BlockScope<'a> {
     pub context: &'a BlockContext<'a>,
     pub registry: &'a mut dyn ValidatorRegistry,
     pub cancellation_budget: ClosingBudget,
+    /// The items and accounts whose order check the current transaction has passed. Its operations
+    /// share one sequence number, so the first must not revoke the others.
+    ordered_records: Vec<RecordId>,
     /// Total size of the records that the block has created.
     created_bytes: u64,
     /// Sum of [`count_budgeted_operations`] over the groups that the block has run.
     group_operation_count: u64,
     fees: BlockFees,
+}
+
+impl BlockScope<'_> {
+    /// Returns whether the current transaction has yet to pass the order check of `record`.
+    pub fn begin_order_check(&mut self, record: RecordId) -> bool {
+        let is_first = !self.ordered_records.contains(&record);
+        self.ordered_records.extend(is_first.then_some(record));
+        is_first
+    }
 }
 
 /// Returns the number of further operations of `body` if it has more operations than signers, or else
@@ -118,6 +132,7 @@ impl Ledger {
             context,
             registry,
             cancellation_budget,
+            ordered_records: Vec::new(),
             created_bytes,
             group_operation_count,
             fees,
@@ -192,6 +207,7 @@ impl Ledger {
         self.items.commit_changes();
         self.collections.commit_changes();
         self.draws.commit_changes();
+        self.key_histories.commit_changes();
     }
 
     fn prefetch_records(&self, transactions: &[CheckedTransaction]) {
@@ -280,6 +296,7 @@ impl Ledger {
                 return Err(Failure::BlockLimitExceeded);
             }
         }
+        scope.ordered_records.clear();
         let created = if body.get_group_operations().is_empty() {
             self.apply_operation(scope, body, body.sender, &body.operation)?
         } else {

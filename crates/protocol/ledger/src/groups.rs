@@ -5,35 +5,17 @@ use dervanta_types::*;
 use crate::Ledger;
 use crate::execution::BlockScope;
 
-/// Finds a sale that a group spells as a transfer of coins, which would pay no royalty.
-#[derive(Default)]
-struct RoyaltyGuard {
-    /// The accounts that gave or sold an item with a royalty.
-    sellers: Vec<AccountId>,
-    /// The recipients of transfers of coins.
-    payees: Vec<AccountId>,
-}
-
-impl RoyaltyGuard {
-    /// Records the parties of an `operation` that `ledger` applies next.
-    fn record_operation(&mut self, ledger: &Ledger, operation: &Operation) {
-        match *operation {
-            Operation::Transfer { recipient, amount: Amount(1..) } => self.payees.push(recipient),
-            Operation::TransferItem { item, .. } | Operation::BuyItem { item, .. } => {
-                if let Some(row) = ledger.items.get_row(item.0)
-                    && let Owner::Account(seller) = row.owner
-                    && ledger.collections.find_royalty(row.get_edition(), seller).is_some()
-                {
-                    self.sellers.push(seller);
-                }
-            }
-            _ => {}
-        }
+impl RoyaltyRecords for Ledger {
+    fn find_seller(&self, item: ItemId) -> Option<(AccountId, Option<CollectionId>)> {
+        let row = self.items.get_row(item.0)?;
+        let (seller, edition) = (row.owner.get_account()?, row.get_edition());
+        let has_royalty = self.collections.find_royalty(edition, seller).is_some();
+        Some((seller, edition.filter(|_| has_royalty).map(|edition| edition.collection)))
     }
 
-    fn check_parties(&self) -> Result<(), Failure> {
-        let is_bypassed = self.sellers.iter().any(|seller| self.payees.contains(seller));
-        if is_bypassed { Err(Failure::RoyaltyBypassed) } else { Ok(()) }
+    fn find_ticket_seller(&self, draw: DrawId) -> Option<(AccountId, Amount)> {
+        let record = &self.draws.get_draw(draw).ok()?.record;
+        Some((record.creator, record.terms.ticket_price))
     }
 }
 
@@ -46,13 +28,13 @@ impl Ledger {
         body: &TransactionBody,
     ) -> Result<Vec<Created>, (u8, Failure)> {
         // A single operation writes these only after its last check, and so needs no savepoint.
-        let key_records = self.get_key_records().clone();
+        let keys = (self.get_key_records().clone(), self.key_histories.clone());
         self.collections.begin_write_set();
         let mut created = Vec::with_capacity(1 + body.get_group_operations().len());
         let result = self.apply_group_operations(scope, body, &mut created);
         self.collections.end_write_set(result.is_ok());
         if let Err(failure) = result {
-            self.accounts.get_layout_mut().key_records = key_records;
+            (self.accounts.get_layout_mut().key_records, self.key_histories) = keys;
             return Err((created.len() as u8, failure));
         }
         Ok(created)
@@ -80,9 +62,11 @@ impl Ledger {
             if let new_bytes @ 1.. = operation.get_state_bytes() {
                 self.check_capacity(scope.context.parameters, new_bytes)?;
             }
-            guard.record_operation(self, &operation);
+            guard.record_operation(self, signer, &operation);
             let result = self.apply_operation(scope, body, signer, &operation)?;
-            guard.check_parties()?;
+            if guard.find_bypassing_seller(scope.context.version).is_some() {
+                return Err(Failure::RoyaltyBypassed);
+            }
             let key_holder = match (&*operation, result) {
                 (&Operation::RecoverAccount { account, .. }, _)
                 | (_, Created::Account(account)) => account,

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use dervanta_crypto::Ed25519PublicKey;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     Account, AccountId, Amount, BondTotals, Collection, CollectionId, Draw, DrawId, Height, Item,
     ItemId, KEY_STATE_BYTES, LedgerSummary, Owner, Prices, Purchase, REPLAY_STATE_BYTES,
@@ -15,7 +16,24 @@ use crate::closing::Queue;
 use crate::collections::CollectionTable;
 use crate::draws::Draws;
 use crate::items::ItemTable;
+use crate::key_history::KeyHistories;
 use crate::replay_set::ReplaySet;
+
+/// The preimage of `replay_set_hash`: the trees that decide whether a signature can still execute.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplayRoots {
+    pub replay_set: Hash,
+    /// `None` while no account has a history, as in protocol version 2.
+    pub key_histories: Option<Hash>,
+}
+
+impl ReplayRoots {
+    pub fn compute_hash(&self) -> Hash {
+        self.key_histories.map_or(self.replay_set, |key_histories| {
+            hash_value("dervanta/replay-state", &(self.replay_set, key_histories))
+        })
+    }
+}
 
 /// The state after some block. Every proof verifies against [`Ledger::get_summary`].
 ///
@@ -28,6 +46,7 @@ pub struct Ledger {
     pub(crate) collections: CollectionTable,
     pub(crate) draws: Draws,
     pub(crate) replay_set: ReplaySet,
+    pub(crate) key_histories: KeyHistories,
     pub(crate) bonds: BondTotals,
     pub(crate) burned: Amount,
     pub(crate) congestion: u32,
@@ -47,6 +66,7 @@ impl Ledger {
             collections,
             draws,
             replay_set,
+            key_histories: KeyHistories::default(),
             bonds,
             burned,
             congestion,
@@ -66,7 +86,7 @@ impl Ledger {
             items: self.items.get_root(),
             draws: self.draws.get_table().get_root(),
             collections: self.collections.get_root(),
-            replay_set_hash: self.replay_set.get_buckets().get_root().hash,
+            replay_set_hash: self.get_replay_roots().compute_hash(),
             bonds: self.bonds,
             burned: self.burned,
             state_bytes: self.get_state_bytes(),
@@ -187,6 +207,13 @@ impl Ledger {
         );
         // Only a state that fails `check_invariants` can saturate.
         amounts.map(|amount| u128::from(amount.0)).chain(escrows).fold(0, u128::saturating_add)
+    }
+
+    pub(crate) fn get_replay_roots(&self) -> ReplayRoots {
+        ReplayRoots {
+            replay_set: self.replay_set.get_buckets().get_root().hash,
+            key_histories: self.key_histories.get_tree().map(|tree| tree.get_root().hash),
+        }
     }
 
     pub(crate) fn get_state_bytes(&self) -> u64 {

@@ -58,21 +58,18 @@ impl Ledger {
                 self.items.edit_owned_item(item, sender, |row| *row = ItemRow::default())?;
             }
             Operation::ListItem { item, price } => {
-                self.set_listing(body, sender, item, Some(price), context.height)?;
+                self.set_listing(scope, body, sender, item, Some(price))?;
             }
             Operation::CancelListing { item } => {
-                self.set_listing(body, sender, item, None, context.height)?
+                self.set_listing(scope, body, sender, item, None)?
             }
             Operation::BuyItem { item, price } => self.buy_item(sender, item, price)?,
-            Operation::ChangeKey { public_key } => {
-                self.change_key(sender, public_key, context.height)
-            }
+            Operation::ChangeKey { public_key } => self.change_key(sender, public_key, context)?,
             Operation::SetRecoveryKey { recovery_key } => {
-                self.set_recovery_key(body, sender, recovery_key)?;
+                self.set_recovery_key(scope, body, sender, recovery_key)?;
             }
             Operation::RecoverAccount { account, public_key } => {
-                self.check_recovery_cosigner(body, account)?;
-                self.change_key(account, public_key, context.height);
+                self.recover_account(scope, body, account, public_key)?;
             }
             Operation::CreateCollection(ref terms) => {
                 return self.create_collection(sender, terms).map(Created::Collection);
@@ -122,30 +119,6 @@ impl Ledger {
         let account = AccountId(index.try_into().expect("the index is below MAX_ROW_COUNT"));
         self.transfer_coins(sender, account, amount, BalanceCause::AccountCreation)?;
         Ok(account)
-    }
-
-    fn set_listing(
-        &mut self,
-        body: &TransactionBody,
-        owner: AccountId,
-        item: ItemId,
-        price: Option<Amount>,
-        height: Height,
-    ) -> Result<(), Failure> {
-        self.items.edit_owned_item(item, owner, |row| {
-            // In format 2, the cancellation of an unlisted item revokes a listing that is pending.
-            if body.max_fee.is_none() && price.or(row.price).is_none() {
-                return Err(Failure::ItemNotListed);
-            }
-            let sequence = body.get_listing_sequence();
-            if sequence < row.listing_sequence {
-                return Err(Failure::StaleListing);
-            }
-            // The limit lets whoever has seen this block replace the listing.
-            row.listing_sequence = sequence.min(get_first_listing_sequence(height));
-            row.price = price;
-            Ok(())
-        })?
     }
 
     fn buy_item(&mut self, buyer: AccountId, item: ItemId, price: Amount) -> Result<(), Failure> {

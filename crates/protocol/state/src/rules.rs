@@ -4,8 +4,8 @@ use dervanta_types::Height;
 
 use crate::State;
 
-/// Versions from this one on start by signal.
-const FIRST_SIGNALLED_VERSION: u32 = 3;
+/// The first version that may need a migration. Version 3 starts from any state of version 2.
+const FIRST_MIGRATED_VERSION: u32 = 4;
 
 /// Converts the state at the start of a version's first block. It must be deterministic.
 pub type Migration = fn(&mut State);
@@ -26,14 +26,14 @@ pub struct UnsupportedVersion {
 /// The protocol versions that a program can execute. The default is this release's.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Rules {
-    /// The migration of each version from 3 on, in order.
+    /// The migration of each version from 4 on, in order.
     pub migrations: &'static [Migration],
 }
 
 impl Rules {
     /// Returns the highest version.
     pub fn get_supported_version(&self) -> u32 {
-        FIRST_SIGNALLED_VERSION - 1 + self.migrations.len() as u32
+        FIRST_MIGRATED_VERSION - 1 + self.migrations.len() as u32
     }
 
     /// Fails unless the program has the rules of `version`, which applies at `height`.
@@ -58,7 +58,7 @@ impl Rules {
     /// Runs the migration of a signalled `version`, if the next block is its first.
     pub(crate) fn migrate_state(&self, state: &mut State, version: u32) {
         if version > state.tip.version
-            && let Some(index) = version.checked_sub(FIRST_SIGNALLED_VERSION)
+            && let Some(index) = version.checked_sub(FIRST_MIGRATED_VERSION)
         {
             self.migrations[index as usize](state);
         }

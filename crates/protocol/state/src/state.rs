@@ -13,7 +13,7 @@ use crate::lazy_ledger::LazyLedger;
 /// The newest final block.
 #[derive(Debug, Clone)]
 pub struct Tip {
-    /// Protocol version of the block, or of genesis at height 0.
+    /// Protocol version of the block, or of the genesis state at height 0.
     pub version: u32,
     /// Height of the block.
     pub height: Height,
@@ -39,8 +39,12 @@ pub struct Tip {
 impl Tip {
     pub(crate) fn from_genesis(genesis: &GenesisHeader, membership: &Membership) -> Self {
         let chain_id = genesis.compute_chain_id();
+        let version = match genesis.version {
+            1 => 1,
+            _ => membership.get_upgrade().get_version(Height(0)),
+        };
         Self {
-            version: genesis.version,
+            version,
             height: Height(0),
             block_id: BlockId(chain_id.0),
             timestamp_ms: genesis.timestamp_ms,

@@ -10,8 +10,11 @@ use utoipa::ToSchema;
 use crate::encoding::hash_value;
 use crate::{ChainId, GroupId, Parameters, StateSummary, version1};
 
-/// The protocol version with which a new chain starts.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// The protocol version of the first block of a new chain.
+pub const PROTOCOL_VERSION: u32 = 3;
+/// The version of a new genesis header, which selects its format. The genesis state, and not the
+/// header, names the version of the first block, so clients of version 2 accept a new chain.
+pub const GENESIS_VERSION: u32 = 2;
 
 /// The public key of an active group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -74,7 +77,7 @@ impl GenesisState {
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, remote = "Self")]
 pub struct GenesisHeader {
-    /// The protocol version of height 0.
+    /// The protocol version whose format the header has. The chain starts with at least that one.
     pub version: u32,
     /// The initial parameters. A header of version 1 omits the later fields.
     pub parameters: Parameters,

@@ -44,7 +44,9 @@ pub enum Failure {
     NotDrawCreator,
     #[error("the draw has sold a ticket")]
     DrawHasTickets,
-    #[error("the public key is not a curve point of large order")]
+    #[error(
+        "the public key is not a curve point of large order, or the account replaced it within a day"
+    )]
     WeakPublicKey,
     #[error("the ledger holds the maximum number of entries of this kind")]
     CapacityExceeded,
@@ -72,13 +74,15 @@ pub enum Failure {
     VerificationLimitExceeded,
     #[error("max_fee is below the price of the block")]
     FeeBelowPrice,
-    #[error("the item has a listing or a cancellation that was signed later")]
+    #[error("the item has a later listing or cancellation, or the sequence number is too high")]
     StaleListing,
     #[error("the state would exceed max_state_bytes")]
     StateFull,
     #[error("the block has reached its limit of new state or of cancellations; send it again")]
     BlockLimitExceeded,
-    #[error("the account's recovery key has not cosigned, or the account has none")]
+    #[error(
+        "the account's recovery key has not cosigned since its last use, or the account has none"
+    )]
     RecoveryKeyRequired,
     #[error("the collection does not exist")]
     UnknownCollection,
@@ -86,7 +90,7 @@ pub enum Failure {
     NotCollectionIssuer,
     #[error("the collection would exceed its supply_cap")]
     SupplyCapExceeded,
-    #[error("the group transfers coins to the seller of an item with a royalty; list and buy it")]
+    #[error("the group pays the seller of an item with a royalty in another way; list and buy it")]
     RoyaltyBypassed,
     #[error("the draw's admission key has not cosigned the purchase")]
     AdmissionKeyRequired,

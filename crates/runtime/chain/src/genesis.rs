@@ -22,7 +22,7 @@ use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
 use dervanta_types::{
-    AccountId, Amount, ChainId, GenesisHeader, GenesisState, GroupId, History, PROTOCOL_VERSION,
+    AccountId, Amount, ChainId, GENESIS_VERSION, GenesisHeader, GenesisState, GroupId, History,
 };
 use serde::de::DeserializeOwned;
 
@@ -134,7 +134,7 @@ impl Genesis {
         let membership = &ceremony.membership;
         let group_keys = membership.get_group_keys();
         GenesisHeader {
-            version: PROTOCOL_VERSION,
+            version: GENESIS_VERSION,
             parameters: ceremony.parameters.clone(),
             timestamp_ms,
             genesis_dealer_count: ceremony.dealer_count,

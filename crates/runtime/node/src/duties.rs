@@ -8,8 +8,8 @@ use dervanta_context::find_local_id;
 use dervanta_lanes::LaneRequest;
 use dervanta_membership::{Identity, Membership};
 use dervanta_types::{
-    ChainId, Entry, Evidence, Region, ValidatorId, ValidatorOperation, ValidatorTransaction,
-    ValidatorTransactionBody,
+    ChainId, Entry, Evidence, Height, Region, ValidatorId, ValidatorOperation,
+    ValidatorTransaction, ValidatorTransactionBody,
 };
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -41,6 +41,24 @@ impl ValidatorDuties {
     pub fn needs_heartbeat(&self, chain: &Chain) -> bool {
         let membership = &chain.read_state().membership;
         membership.needs_heartbeat(find_local_id(membership, &self.identity))
+    }
+
+    /// Warns a validator whose chain lacks the next version of its release until it consents.
+    pub fn check_signal(&self, chain: &Chain) {
+        let membership = &chain.read_state().membership;
+        let version = membership.get_upgrade().get_version(Height(u64::MAX)) + 1;
+        if version <= chain.get_protocol_status().supported_version
+            && self.signal_version < Some(version)
+            && membership.get_validator(find_local_id(membership, &self.identity)).is_some()
+        {
+            warn!(
+                event = "signal_missing",
+                version,
+                "protocol version {version} is not scheduled at height {}; set signal_version = \
+                 {version} once the other operators have installed this release",
+                membership.get_height()
+            );
+        }
     }
 
     /// Makes the data path hold the address, region, readiness signal and evidence that the

@@ -130,6 +130,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         submissions: Mutex::default(),
         evidence: Mutex::default(),
     });
+    duties.check_signal(&chain);
     key_setup.start_thread(chain.clone(), peers.clone(), lanes.clone())?;
     let mut tips = TipBuilder::new(identity.clone());
     let tip = tips.build_tip(&chain.read_state());

@@ -43,7 +43,7 @@ impl Fixture {
         };
         let mut history = History::default();
         let verifier = Verifier::new(GenesisHeader {
-            version: PROTOCOL_VERSION,
+            version: GENESIS_VERSION,
             parameters: Parameters::default(),
             timestamp_ms: 0,
             genesis_dealer_count: 1,
@@ -126,6 +126,7 @@ pub(super) fn execute_next_block(
 ) -> ExecutedBlock {
     let height = ledger.get_height().get_next();
     let context = BlockContext {
+        version: PROTOCOL_VERSION,
         chain_id,
         height,
         timestamp_ms: height.0,

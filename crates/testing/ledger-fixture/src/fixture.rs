@@ -156,6 +156,8 @@ impl GroupBuilder {
 pub struct Fixture {
     pub ledger: Ledger,
     pub parameters: Parameters,
+    /// Protocol version of the next block.
+    pub version: u32,
     /// Timestamp of the last block.
     pub timestamp_ms: u64,
 }
@@ -172,7 +174,8 @@ impl Fixture {
     }
 
     pub fn from_builder(builder: LedgerBuilder, parameters: Parameters) -> Self {
-        Self { ledger: builder.build(&parameters).unwrap(), parameters, timestamp_ms: 0 }
+        let ledger = builder.build(&parameters).unwrap();
+        Self { ledger, parameters, version: PROTOCOL_VERSION, timestamp_ms: 0 }
     }
 
     /// Returns a fixture whose accounts can pay any price.
@@ -197,6 +200,7 @@ impl Fixture {
         let height = self.ledger.get_height().get_next();
         let context = BlockContext {
             chain_id: CHAIN_ID,
+            version: self.version,
             height,
             timestamp_ms,
             parent_timestamp_ms: std::mem::replace(&mut self.timestamp_ms, timestamp_ms),

@@ -41,6 +41,8 @@ pub struct MockChain {
     pub clock_lag: Duration,
     /// Replaces the clock, which makes the chain reproducible.
     pub fixed_timestamp_ms: Option<u64>,
+    /// Protocol version of the next block.
+    pub version: u32,
     /// The height and the group count of each rotation.
     rotations: Vec<(Height, u32)>,
     history_records: Vec<Arc<HistoryRecord>>,
@@ -101,7 +103,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
     let ledger = builder.build(&parameters).unwrap();
     let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
-        version: PROTOCOL_VERSION,
+        version: GENESIS_VERSION,
         parameters,
         timestamp_ms,
         genesis_dealer_count: 1,
@@ -127,6 +129,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
         block_events: watch::Sender::new(()),
         clock_lag: Duration::ZERO,
         fixed_timestamp_ms: None,
+        version: PROTOCOL_VERSION,
         history: History::default(),
         blocks: Vec::new(),
         receipt_positions: HashMap::new(),
@@ -292,6 +295,7 @@ impl MockChain {
         let timestamp_ms = self.fixed_timestamp_ms.unwrap_or(time_ms);
         let parent_statement = self.states.last().map(|state| &state.certificate.statement);
         let context = BlockContext {
+            version: self.version,
             chain_id: self.chain_id,
             height,
             timestamp_ms,

@@ -108,6 +108,7 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
     }
     let node = Node { chain: chain.clone(), fault };
     let router = Router::new()
+        .route("/v1/status", get(get_status))
         .route("/v1/state", get(get_state))
         .route("/v1/key-path", get(get_key_path))
         .route("/v1/checkpoint", get(get_checkpoint))
@@ -304,6 +305,29 @@ async fn get_genesis(State(node): State<Node>) -> Json<GenesisHeader> {
         genesis.group_keys[0].public_key = derive_group_key(GroupId(99)).get_public_key();
     }
     Json(genesis)
+}
+
+async fn get_status(State(node): State<Node>) -> Json<StatusResponse> {
+    let chain = node.chain.lock();
+    let StateStatement { height, block_id, timestamp_ms, state_root } =
+        chain.states.last().unwrap().certificate.statement;
+    Json(StatusResponse {
+        chain_id: chain.genesis.compute_chain_id(),
+        height,
+        block_id,
+        timestamp_ms,
+        state_root,
+        clock_ms: timestamp_ms,
+        synced: true,
+        voting: true,
+        validator_count: 1,
+        active_group_count: 1,
+        genesis_dealer_count: 1,
+        oldest_height: Height(1),
+        indexed: false,
+        indexed_height: None,
+        protocol: ProtocolStatus { version: chain.version, ..ProtocolStatus::default() },
+    })
 }
 
 async fn get_state(State(node): State<Node>) -> Json<StateResponse> {

@@ -10,9 +10,7 @@ use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_membership::{Identity, Membership};
 use dervanta_state::{State, compute_summary};
 use dervanta_types::encoding::encode;
-use dervanta_types::{
-    AccountId, Amount, GenesisHeader, GenesisState, PROTOCOL_VERSION, Parameters,
-};
+use dervanta_types::{AccountId, Amount, GENESIS_VERSION, GenesisHeader, GenesisState, Parameters};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 
@@ -34,7 +32,7 @@ pub(crate) fn create_genesis(config: &SimulationConfig, ledger: Ledger) -> (Stat
     let CeremonyResult { identities, membership, polynomials } =
         load_ceremony(&parameters, config.validator_count as u32);
     let header = GenesisHeader {
-        version: PROTOCOL_VERSION,
+        version: GENESIS_VERSION,
         parameters,
         timestamp_ms: GENESIS_TIMESTAMP_MS,
         genesis_dealer_count: 1,

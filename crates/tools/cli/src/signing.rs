@@ -185,7 +185,7 @@ impl TransactionOptions {
         if let Some(validity) = self.valid_for {
             builder = builder.with_validity(validity);
         }
-        let quote = client.select_quote(builder.has_listing()).await?;
+        let quote = client.select_quote(builder.needs_signing_height()).await?;
         let mut transaction = match builder.build_transaction(&quote) {
             Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
                 bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")

@@ -60,6 +60,5 @@ pub fn list_literal_ids(step: &GroupOperation) -> Vec<RecordId> {
 /// Returns the height at which the listings of `body` claim to be signed. Only a cancellation in a
 /// later block revokes them.
 pub fn get_listing_height(body: &TransactionBody) -> Option<Height> {
-    let offset = body.get_listing_sequence().saturating_sub(get_first_listing_sequence(Height(0)));
-    body.iter_operations().any(is_listing).then_some(Height(offset / SEQUENCES_PER_HEIGHT))
+    body.iter_operations().any(is_listing).then(|| get_signing_height(body.get_listing_sequence()))
 }

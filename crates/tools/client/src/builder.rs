@@ -6,7 +6,7 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::*;
 
 use crate::signer::MISSING_SIGNATURE;
-use crate::{ClientError, Quote, is_listing};
+use crate::{ClientError, Quote};
 
 /// Describes a transaction of one or more operations, which apply together or not at all.
 #[derive(Debug, Clone)]
@@ -79,9 +79,9 @@ impl TransactionBuilder {
         Self { close_time_ms: Some(close_time_ms), ..self }
     }
 
-    /// Returns whether an operation offers an item for sale.
-    pub fn has_listing(&self) -> bool {
-        self.iter_operations().any(is_listing)
+    /// Returns whether an operation is ordered by the height of the transaction's quote.
+    pub fn needs_signing_height(&self) -> bool {
+        self.iter_operations().any(Operation::needs_signing_height)
     }
 
     /// Returns a well-formed transaction with a new ID and no signature.

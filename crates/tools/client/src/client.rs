@@ -14,7 +14,7 @@ use crate::height_store::HeightStore;
 use crate::pacing::Pacing;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
-    VerificationError, VerifiedState, Verifier, is_listing,
+    VerificationError, VerifiedState, Verifier,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -69,7 +69,7 @@ impl Client {
             .as_ref()
             .map(|directory| Arc::new(HeightStore::new(directory, &expected)));
         let mut client = match verifier.get_genesis().version {
-            1..=PROTOCOL_VERSION => Ok(Self {
+            1..=GENESIS_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),
@@ -134,10 +134,10 @@ impl Client {
         Ok(self.create_quote(&state))
     }
 
-    /// Performs [`Self::get_quote`], but reads the state in any case if `has_listing`: the height of
-    /// a quote orders its listings among those of other processes.
-    pub async fn select_quote(&self, has_listing: bool) -> Result<Quote, ClientError> {
-        if has_listing {
+    /// Performs [`Self::get_quote`], but reads the state in any case if `needs_signing_height`: the
+    /// height of a quote orders its listings and recoveries among those of other processes.
+    pub async fn select_quote(&self, needs_signing_height: bool) -> Result<Quote, ClientError> {
+        if needs_signing_height {
             return Ok(self.create_quote(&self.get_state().await?.value));
         }
         self.get_quote().await
@@ -168,7 +168,7 @@ impl Client {
         operation: Operation,
     ) -> Result<Transaction, ClientError> {
         operation.check_form()?;
-        let quote = self.select_quote(is_listing(&operation)).await?;
+        let quote = self.select_quote(operation.needs_signing_height()).await?;
         let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
         Ok(signer.sign_body(&self.config.chain_id, body))
     }

@@ -66,7 +66,7 @@ pub enum VerificationError {
          is neither verified nor forged; verify it with a current checkpoint and an archive node"
     )]
     NotAnchored,
-    #[error("protocol version {0} is not supported; expected {PROTOCOL_VERSION}")]
+    #[error("protocol version {0} is not supported; expected {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
 }
 
@@ -178,7 +178,7 @@ impl PredictedFailure {
 pub enum ClientError {
     #[error("endpoints is empty")]
     NoEndpoints,
-    #[error("protocol version {0} is not supported; expected {PROTOCOL_VERSION}")]
+    #[error("protocol version {0} is not supported; expected {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("no endpoint gave a usable answer in {attempt_count} attempts; {endpoint}: {error}")]
     Exhausted { attempt_count: usize, endpoint: String, error: NodeError },

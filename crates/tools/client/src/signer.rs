@@ -131,7 +131,8 @@ impl Quote {
     }
 
     /// Returns a body with a new ID and the default maximum fee. A listing takes precedence over those
-    /// that were created before it, and a cancellation over those created before its block.
+    /// that were created before it, and a cancellation over those created before its block. A
+    /// recovery or a change of the recovery key fails after another one above the quote's height.
     pub fn create_body(
         &self,
         sender: AccountId,
@@ -152,12 +153,14 @@ impl Quote {
         let mut body =
             TransactionBody::new(sender, expiry, generate_salt(), Amount(u64::MAX), operation);
         body.extensions = extensions;
-        if body.iter_operations().any(Operation::is_listing_change) {
-            let has_listing = body.iter_operations().any(is_listing);
-            let sequence =
-                if has_listing { self.generate_sequence() } else { CANCELLATION_SEQUENCE };
-            body.extensions.insert(0, TransactionExtension::ListingSequence(sequence));
-        }
+        let sequence = if body.iter_operations().any(Operation::needs_signing_height) {
+            Some(self.generate_sequence())
+        } else {
+            body.iter_operations()
+                .any(Operation::is_listing_change)
+                .then_some(CANCELLATION_SEQUENCE)
+        };
+        body.extensions.splice(..0, sequence.map(TransactionExtension::ListingSequence));
         body.max_fee = Some(self.compute_max_fee(&body));
         body
     }

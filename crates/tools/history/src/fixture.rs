@@ -13,6 +13,8 @@ pub struct TestChain {
     pub header: GenesisHeader,
     pub group_key: bls::SecretKey,
     pub ledger: Ledger,
+    /// Protocol version of the next block.
+    pub version: u32,
     pub model: Model,
     /// Height `h` has index `h - 1`.
     pub receipt_roots: Vec<MerkleRoot>,
@@ -46,7 +48,7 @@ impl TestChain {
         let group_keys =
             vec![GroupKey { group_id: GroupId(0), public_key: group_key.get_public_key() }];
         let header = GenesisHeader {
-            version: PROTOCOL_VERSION,
+            version: GENESIS_VERSION,
             parameters,
             timestamp_ms: GENESIS_TIME_MS,
             genesis_dealer_count: 1,
@@ -63,6 +65,7 @@ impl TestChain {
             header,
             group_key,
             ledger,
+            version: PROTOCOL_VERSION,
             receipt_roots: Vec::new(),
         }
     }
@@ -77,6 +80,7 @@ impl TestChain {
         let (randomness, fee_recipient) = (hash_bytes(&[&height.0.to_be_bytes()]), AccountId(0));
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
+            version: self.version,
             parameters: &self.header.parameters,
             height,
             timestamp_ms,
@@ -96,7 +100,7 @@ impl TestChain {
         self.receipt_roots.push(results.build_receipt_tree().get_root());
         let expected_receipts = results.receipts;
         let block = self.model.apply_block(
-            &BlockInput { timestamp_ms, randomness, fee_recipient },
+            &BlockInput { version: self.version, timestamp_ms, randomness, fee_recipient },
             bodies.iter().map(|body| (Height(height.0 - 1), body)),
             &mut EmptyRegistry,
         );

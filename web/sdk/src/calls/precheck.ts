@@ -3,6 +3,7 @@
 import type { LedgerSummary } from '../schema/chain.js';
 import type { Operation } from '../schema/operation.js';
 import { type RecordKind, type Table, TABLES } from '../schema/proofs.js';
+import { NODE_STATUS } from '../schema/views.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
 import { type AccountEffect, computeEffect } from '../transaction/effects.js';
@@ -66,19 +67,36 @@ export async function predictFailure(
   const records = await fetchRecords(reader, { ...description, steps }, options);
   const context = await reader.getRecentContext(options);
   const { view, roundIntervalMs } = reader;
-  const simulation = new Simulation(
-    isSimulated ? description : { ...description, steps: [] },
-    records,
-    context.timestampMs,
-    context.prices.stateByte,
-  );
+  const simulate = (version: number) =>
+    new Simulation(
+      isSimulated ? description : { ...description, steps: [] },
+      structuredClone(records),
+      context.timestampMs,
+      context.prices.stateByte,
+    ).findFailure(quoteBody(body, context).fee, version);
   // A local clock that is ahead must not end the sales early.
   const timeMs = Math.min(view.nowMs, context.timestampMs + roundIntervalMs);
   const failure =
     findRefusal(body, records, context, checkKey) ??
-    simulation.findFailure(quoteBody(body, context).fee) ??
+    (await simulateCurrentVersion(reader, simulate, options)) ??
     findLatePurchase(description, records, timeMs, view.keys.genesis.parameters);
   return failure && { ...failure, height: view.highestHeight };
+}
+
+/** No state proves the protocol version, so a node is asked for it if the result depends on it. */
+async function simulateCurrentVersion(
+  reader: Reader,
+  simulate: (version: number) => SimulatedFailure | undefined,
+  { signal }: CallOptions,
+): Promise<SimulatedFailure | undefined> {
+  const failure = simulate(3);
+  if (failure?.code !== 'royalty_bypassed') return failure;
+  if (simulate(2)?.operationIndex === failure.operationIndex) return failure;
+  const { protocol } = await reader.readWithFailover(
+    ({ node, signal }) => node.fetchJson(NODE_STATUS, { path: 'status' }, signal),
+    { signal },
+  );
+  return simulate(protocol.version);
 }
 
 /** Reads the records that `body` names, and returns what its steps change for `account`. */

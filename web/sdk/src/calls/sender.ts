@@ -21,7 +21,7 @@ import {
 import {
   generateListingSequence,
   getFirstSequence,
-  hasOperation,
+  needsSigningHeight,
 } from '../transaction/listing-order.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
@@ -125,11 +125,11 @@ export class Sender {
 
   async #createBody(steps: readonly GroupStep[], options: SignOptions) {
     const plan = createPlan(steps, options);
-    const hasListing = hasOperation(plan, 'list_item');
-    // A cached state could order this listing before one that another client signed earlier.
-    if (hasListing) await this.reader.getState(options);
+    const isOrdered = needsSigningHeight(plan);
+    // A cached state could order this transaction before one that another client signed earlier.
+    if (isOrdered) await this.reader.getState(options);
     const context = await this.reader.getRecentContext(options);
-    const listingSequence = hasListing
+    const listingSequence = isOrdered
       ? generateListingSequence(this.reader.view.keys.chainId, context, this.isSequenceStored)
       : undefined;
     // The caller may change its operations during the precheck.

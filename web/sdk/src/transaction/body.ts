@@ -6,7 +6,7 @@ import { MEMO, type TransactionBody, type TransactionExtension } from '../schema
 import { getDefaultExpiryDistance, MAX_VALIDITY_MS, type PriceContext, quoteBody } from './fees.js';
 import { checkPlan, checkSize } from './form.js';
 import { packPlan, type Plan } from './group.js';
-import { hasOperation, MAX_LISTING_SEQUENCE } from './listing-order.js';
+import { hasOperation, MAX_LISTING_SEQUENCE, needsSigningHeight } from './listing-order.js';
 
 const SALT_MODULUS = 2 ** 53;
 const VALIDITY_MS = defineInteger(1, MAX_VALIDITY_MS);
@@ -31,7 +31,7 @@ export interface BodyOptions {
   memo?: string;
 }
 
-/** Without `listingSequence`, a listing is ordered by its expiry. */
+/** Without `listingSequence`, a listing or a use of the recovery key is ordered by its expiry. */
 export type BodyContext = PriceContext & { listingSequence?: number };
 
 /** Returns the body that requests `plan` after the block of `context`. */
@@ -45,7 +45,7 @@ export function createBody(
   checkPlan(plan, group !== undefined);
   const extensions: TransactionExtension[] = [];
   // All steps share one number, so a cancellation beside a listing cannot have the maximum.
-  const sequence = hasOperation(plan, 'list_item')
+  const sequence = needsSigningHeight(plan)
     ? context.listingSequence
     : hasOperation(plan, 'cancel_listing')
       ? MAX_LISTING_SEQUENCE

@@ -38,6 +38,13 @@ export function hasOperation({ steps }: Plan, type: 'list_item' | 'cancel_listin
   return steps.some(({ operation }) => operation.type === type);
 }
 
+/** Returns whether the ledger orders a step of `plan` by the height that its number states. */
+export function needsSigningHeight({ steps }: Plan): boolean {
+  return steps.some(({ operation }) =>
+    ['list_item', 'recover_account', 'set_recovery_key'].includes(operation.type),
+  );
+}
+
 /** Lets signers of `chainId` bound the current height without a request. */
 export function setPositionSource(chainId: Hex, getPosition: () => ChainPosition): void {
   positionSources.set(chainId, getPosition);

@@ -14,6 +14,7 @@ import type { RecordKind } from '../schema/proofs.js';
 import { measureReservedState } from './fees.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
 import { packReferences } from './references.js';
+import { RoyaltyGuard, type Sale } from './royalty-guard.js';
 
 interface RecordByKind {
   account: Account;
@@ -48,10 +49,7 @@ export class Simulation {
   /** Whether {@link findFailure} has applied every step. */
   isComplete = false;
   readonly royaltyBySeller = new Map<number, bigint>();
-  /** The accounts that gave or sold an item with a royalty. */
-  readonly #royaltySellers = new Set<number>();
-  /** The recipients of transfers of coins. */
-  readonly #payees = new Set<number>();
+  readonly #royaltyGuard = new RoyaltyGuard();
 
   /** `timestampMs` is that of a final block. */
   constructor(
@@ -61,8 +59,8 @@ export class Simulation {
     private readonly stateBytePrice: bigint,
   ) {}
 
-  /** Charges `fee` and applies the steps, until one fails. */
-  findFailure(fee: bigint): SimulatedFailure | undefined {
+  /** Charges `fee` and applies the steps, until one fails. A later `version` fails more of them. */
+  findFailure(fee: bigint, version = 2): SimulatedFailure | undefined {
     let operationIndex: number | null = null;
     try {
       this.#debitCoins(this.description.payer, fee, 'insufficient_fee');
@@ -71,7 +69,7 @@ export class Simulation {
         if (step.signer.type === 'key' || referenceMask !== 0) return undefined;
         operationIndex = index;
         this.#applyOperation(step.signer.id, operation);
-        this.#checkRoyalties();
+        this.#checkRoyalties(version);
       }
       this.isComplete = true;
       return undefined;
@@ -90,14 +88,18 @@ export class Simulation {
       case 'transfer':
         this.#getRecord('account', operation.recipient);
         this.#debitCoins(signer, operation.amount);
-        if (operation.amount > 0n) this.#payees.add(operation.recipient);
+        this.#royaltyGuard.recordTransfer(operation.recipient, operation.amount);
         this.#creditCoins(operation.recipient, operation.amount);
         break;
-      case 'transfer_item':
-        this.#moveItem(this.#getOwnedItem(signer, operation.item), signer, operation.recipient);
+      case 'transfer_item': {
+        const item = this.#getOwnedItem(signer, operation.item);
+        this.#royaltyGuard.recordGift(this.#describeSale(item, signer));
+        this.#moveItem(item, signer, operation.recipient);
         this.#getRecord('account', operation.recipient);
         break;
+      }
       case 'list_item':
+        this.#royaltyGuard.recordListing(operation.item);
         this.#setListing(signer, operation.item, operation.price);
         break;
       case 'cancel_listing':
@@ -148,6 +150,7 @@ export class Simulation {
       throw new Rejection('price_mismatch', `item ${id} costs ${item.price}; price is ${price}`);
     const seller = item.owner.id;
     const royalty = computeShare(price, this.getRoyaltyPpm(item, seller));
+    this.#royaltyGuard.recordPurchase(this.#describeSale(item, seller), buyer, id, price);
     this.#moveItem(item, seller, buyer);
     this.#debitCoins(buyer, price);
     this.#creditCoins(item.issuer, royalty);
@@ -165,11 +168,10 @@ export class Simulation {
     }
     for (const prize of prizes) {
       if (prize.type === 'coins') continue;
+      const item = this.#getOwnedItem(creator, prize.id);
+      this.#royaltyGuard.recordPrize(this.#describeSale(item, creator));
       // No check depends on the ID of the draw that holds an item.
-      Object.assign(this.#getOwnedItem(creator, prize.id), {
-        owner: { type: 'draw', id: 0 },
-        price: null,
-      });
+      [item.owner, item.price] = [{ type: 'draw', id: 0 }, null];
     }
     const deposit = BigInt(measureReservedState(operation)) * this.stateBytePrice;
     this.#debitCoins(creator, computeEscrow(prizes, rules) + deposit);
@@ -208,6 +210,7 @@ export class Simulation {
     }
     this.#debitCoins(buyer, cost);
     draw.ticketCount += ticketCount;
+    this.#royaltyGuard.recordTickets(draw.creator, buyer, cost);
   }
 
   #cancelDraw(signer: number, id: number): void {
@@ -255,10 +258,10 @@ export class Simulation {
     throw new Rejection('recovery_key_required', message);
   }
 
-  #checkRoyalties(): void {
-    const seller = [...this.#royaltySellers].find((account) => this.#payees.has(account));
+  #checkRoyalties(version: number): void {
+    const seller = this.#royaltyGuard.findBypassingSeller(version);
     if (seller === undefined) return;
-    const message = `account ${seller} gives an item with a royalty and receives a transfer; use list_item and buy_item`;
+    const message = `account ${seller} gives an item with a royalty and receives another payment; use list_item and buy_item`;
     throw new Rejection('royalty_bypassed', message);
   }
 
@@ -292,8 +295,12 @@ export class Simulation {
       : 0;
   }
 
+  #describeSale(item: Item, seller: number): Sale {
+    const hasRoyalty = this.getRoyaltyPpm(item, seller) > 0;
+    return { seller, collection: hasRoyalty ? item.edition?.collection : undefined };
+  }
+
   #moveItem(item: Item, owner: number, recipient: number): void {
-    if (this.getRoyaltyPpm(item, owner) > 0) this.#royaltySellers.add(owner);
     if (recipient !== owner) item.listingSequence = 0;
     [item.owner, item.price] = [{ type: 'account', id: recipient }, null];
   }

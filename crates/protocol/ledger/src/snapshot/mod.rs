@@ -11,21 +11,25 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::encoding::{DecodeError, append_encoding, decode};
-use dervanta_types::{ACCOUNT_STATE_BYTES, Draw, DrawId, LedgerSummary, Record};
+use dervanta_types::{ACCOUNT_STATE_BYTES, AccountId, Draw, DrawId, LedgerSummary, Record};
 
 use self::frames::{
     DRAW_FRAME_LEVEL, FRAME_LEVEL, MAX_FRAME_BYTES, read_array, read_tree, write_tree,
 };
 use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
+use crate::key_history::{HistoryLeaf, KeyHistories};
+use crate::ledger::ReplayRoots;
 use crate::replay_set::{MAX_BUCKET_LENGTH, ReplaySet, Run};
 use crate::table::{Layout, Table};
 use crate::ticket_list::TicketList;
 use crate::tree::{LeafUpdate, MAX_LEAF_COUNT};
 use crate::{InvariantError, Ledger};
 
-/// The first byte of a ledger snapshot.
+/// The first byte of a snapshot without key histories, which protocol version 2 can read.
 pub const SNAPSHOT_VERSION: u8 = 2;
+/// The first byte of any other snapshot.
+const KEY_HISTORY_VERSION: u8 = 3;
 
 /// Reason that a snapshot cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -33,7 +37,9 @@ pub const SNAPSHOT_VERSION: u8 = 2;
 pub enum LedgerSnapshotError {
     #[error("cannot read the ledger snapshot: {0}")]
     Io(#[from] io::Error),
-    #[error("ledger snapshot has format version {0}; expected {SNAPSHOT_VERSION}")]
+    #[error(
+        "ledger snapshot has format version {0}; expected {SNAPSHOT_VERSION} or {KEY_HISTORY_VERSION}"
+    )]
     UnsupportedVersion(u8),
     #[error("ledger snapshot has a frame of {0} bytes; the maximum is {MAX_FRAME_BYTES}")]
     FrameTooLarge(usize),
@@ -53,7 +59,14 @@ impl Ledger {
     /// Writes the state to `writer`, which should be buffered. Equal states give equal bytes.
     pub fn write_snapshot(&self, mut writer: impl Write) -> io::Result<()> {
         let writer: &mut dyn Write = &mut writer;
-        writer.write_all(&[SNAPSHOT_VERSION])?;
+        match self.get_replay_roots() {
+            ReplayRoots { key_histories: None, .. } => writer.write_all(&[SNAPSHOT_VERSION])?,
+            ReplayRoots { replay_set, key_histories: Some(key_histories) } => {
+                writer.write_all(
+                    &[&[KEY_HISTORY_VERSION][..], &replay_set.0, &key_histories.0].concat(),
+                )?;
+            }
+        }
         self.write_trees(writer)
     }
 
@@ -62,10 +75,18 @@ impl Ledger {
         mut reader: impl Read,
         summary: &LedgerSummary,
     ) -> Result<Self, LedgerSnapshotError> {
-        match read_array(&mut reader)? {
-            [SNAPSHOT_VERSION] => Self::read_trees(&mut reader, summary),
-            [version] => Err(LedgerSnapshotError::UnsupportedVersion(version)),
-        }
+        let roots = match read_array(&mut reader)? {
+            [SNAPSHOT_VERSION] => {
+                ReplayRoots { replay_set: summary.replay_set_hash, key_histories: None }
+            }
+            [KEY_HISTORY_VERSION] => ReplayRoots {
+                replay_set: Hash(read_array(&mut reader)?),
+                key_histories: Some(Hash(read_array(&mut reader)?)),
+            },
+            [version] => return Err(LedgerSnapshotError::UnsupportedVersion(version)),
+        };
+        require_match(roots.compute_hash() == summary.replay_set_hash)?;
+        Self::read_trees(&mut reader, summary, roots)
     }
 
     fn write_trees(&self, writer: &mut dyn Write) -> io::Result<()> {
@@ -83,12 +104,16 @@ impl Ledger {
             buffer.extend(bucket.encode_leaf())
         })?;
         let mut runs = buckets.iter_leaves(0).flat_map(|(_, bucket)| &bucket.runs);
-        runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))
+        runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))?;
+        self.key_histories.get_tree().map_or(Ok(()), |tree| {
+            write_tree(writer, tree, FRAME_LEVEL, &|_, leaf, buffer| append_encoding(leaf, buffer))
+        })
     }
 
     fn read_trees(
         reader: &mut dyn Read,
         summary: &LedgerSummary,
+        roots: ReplayRoots,
     ) -> Result<Self, LedgerSnapshotError> {
         let LedgerSummary { height, bonds, burned, congestion, prices, .. } = *summary;
         let accounts = read_table(reader, summary, FRAME_LEVEL)?;
@@ -98,7 +123,8 @@ impl Ledger {
         let items = read_table(reader, summary, FRAME_LEVEL)?;
         let collections = read_table(reader, summary, FRAME_LEVEL)?;
         let draws = read_draws(reader, summary)?;
-        let replay_set = read_replay_set(reader, summary.replay_set_hash)?;
+        let replay_set = read_replay_set(reader, roots.replay_set)?;
+        let key_histories = read_key_histories(reader, roots.key_histories)?;
         let ledger = Self {
             height,
             accounts,
@@ -106,6 +132,7 @@ impl Ledger {
             collections,
             draws,
             replay_set,
+            key_histories,
             bonds,
             burned,
             congestion,
@@ -200,4 +227,21 @@ fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, Ledge
         }
     }
     Ok(replay_set)
+}
+
+fn read_key_histories(
+    reader: &mut dyn Read,
+    hash: Option<Hash>,
+) -> Result<KeyHistories, LedgerSnapshotError> {
+    let mut histories = KeyHistories::default();
+    let Some(root) = hash.map(KeyHistories::create_root) else { return Ok(histories) };
+    read_tree(reader, &root, FRAME_LEVEL, &mut |leaves| {
+        for (index, _, bytes) in leaves {
+            let leaf = Arc::unwrap_or_clone(decode::<HistoryLeaf>(bytes)?.unwrap_or_default());
+            histories.edit_history(AccountId(index as u32), |history| *history = leaf);
+        }
+        histories.commit_changes();
+        Ok(())
+    })?;
+    Ok(histories)
 }

@@ -109,3 +109,41 @@ fn group_cannot_pay_the_seller_outside_the_sale() {
         assert_eq!(create_fixture().execute_group(group).outcome, expected_outcome);
     }
 }
+
+#[test]
+fn group_cannot_pay_the_seller_through_another_item_or_a_ticket() {
+    let buy_plain_item = Operation::BuyItem { item: ItemId(21), price: Amount(500) };
+    let [gift, listing, plain_listing] =
+        [build_item_transfer(EDITION, 2), build_listing(EDITION, 0), build_listing(21, 500)]
+            .map(|operation| (1, operation));
+    let create_draw = |price| (1, build_draw(price, 1, 99, &[Prize::Item(ItemId(EDITION))]));
+    let [ticket, new_ticket] = [0, 1].map(|draw| (2, build_ticket_purchase(draw, 1)));
+    let bypass = Outcome::Failed(RoyaltyBypassed);
+    let cases = [
+        (vec![gift.clone(), plain_listing.clone(), (2, buy_plain_item.clone())], bypass),
+        (
+            vec![listing, (2, build_trade(0)), plain_listing.clone(), (2, buy_plain_item.clone())],
+            bypass,
+        ),
+        (vec![ticket.clone(), gift.clone()], bypass),
+        (vec![create_draw(500), new_ticket.clone()], bypass),
+        (vec![create_draw(0), new_ticket.clone(), (2, build_transfer(1, 500))], bypass),
+        (vec![create_draw(0), new_ticket], APPLIED),
+        (vec![gift, (1, ticket.1.clone())], APPLIED),
+        (vec![(1, build_listing(EDITION, 90)), (2, build_trade(90))], APPLIED),
+        // Anybody could have bought the edition at its public price.
+        (vec![(2, build_trade(7)), plain_listing, (2, buy_plain_item), ticket], APPLIED),
+    ];
+    for (index, (operations, expected_outcome)) in cases.into_iter().enumerate() {
+        for (version, expected_outcome) in [(2, APPLIED), (3, expected_outcome)] {
+            let mut fixture = Fixture { version, ..create_fixture() };
+            let draw = build_draw(100, 9, 99, &[Prize::Coins(Amount(0))]);
+            fixture.execute_operations(&[(1, draw), (1, build_listing(EDITION, 7))]);
+            let mut group = GroupBuilder::new(9, build_transfer(9, 0));
+            for (signer, operation) in operations.clone() {
+                group = group.add_operation(signer, operation);
+            }
+            assert_eq!(fixture.execute_group(group).outcome, expected_outcome, "case {index}");
+        }
+    }
+}

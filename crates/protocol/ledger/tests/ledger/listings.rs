@@ -68,7 +68,7 @@ fn listing_without_a_sequence_is_limited_to_the_validity_of_format_1() {
 
 #[test]
 fn largest_sequence_blocks_neither_its_owner_nor_the_next_one() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture { version: 2, ..Fixture::new() };
     fixture.execute_block(&[add_sequence(0, (1 << SALT_BIT_COUNT) - 1, build_listing(0, 1))]);
     let outcomes = fixture.execute_transactions(&[
         add_sequence(0, get_first_listing_sequence(Height(1)), build_listing(0, 2)),
@@ -87,4 +87,49 @@ fn sequence_survives_an_escrow_that_returns_the_item() {
         add_sequence(0, 1, build_listing(0, 1)),
     ]);
     assert_eq!(outcomes[2..], [APPLIED, STALE]);
+}
+
+#[test]
+fn listing_from_the_future_fails_and_a_cancellation_may_have_the_largest_sequence() {
+    let (limit, max_sequence) = (get_first_listing_sequence(Height(1)), (1 << SALT_BIT_COUNT) - 1);
+    let block = [
+        add_sequence(0, max_sequence, build_listing(0, 1)),
+        add_sequence(0, limit, build_listing(0, 1)),
+        add_sequence(0, limit - 1, build_listing(0, 2)),
+        add_sequence(0, max_sequence, CANCELLATION),
+    ];
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.execute_transactions(&block), [STALE, STALE, APPLIED, APPLIED]);
+    assert_eq!(
+        fixture.execute_transactions(&[add_sequence(0, limit, build_listing(0, 3))]),
+        [APPLIED]
+    );
+    let outcomes = Fixture { version: 2, ..Fixture::new() }.execute_transactions(&block);
+    assert_eq!(outcomes, [APPLIED, APPLIED, STALE, APPLIED]);
+}
+
+#[test]
+fn cancellation_wins_a_tie_and_a_delayed_listing_loses_it() {
+    for (first, second, expected_outcome) in [
+        (CANCELLATION, build_listing(0, 1), STALE),
+        (build_listing(0, 1_000), build_listing(0, 1), STALE),
+        (build_listing(0, 1), CANCELLATION, APPLIED),
+    ] {
+        let block = [first, second].map(|operation| add_sequence(0, 5, operation));
+        assert_eq!(Fixture::new().execute_transactions(&block), [APPLIED, expected_outcome]);
+        let mut fixture = Fixture { version: 2, ..Fixture::new() };
+        assert_eq!(fixture.execute_transactions(&block), [APPLIED; 2]);
+    }
+}
+
+#[test]
+fn operations_of_one_group_do_not_revoke_each_other() {
+    let group = GroupBuilder::new(0, CANCELLATION)
+        .add_operation(0, build_listing(0, 1))
+        .add_operation(0, build_listing(0, 2));
+    let (mut fixture, mut transaction) = (Fixture::new(), group.build());
+    transaction.body.extensions.insert(0, TransactionExtension::ListingSequence(5));
+    let block = [transaction, add_sequence(0, 5, build_listing(0, 3))];
+    assert_eq!(fixture.execute_transactions(&block), [APPLIED, STALE]);
+    assert_eq!(fixture.get_item(0).price, Some(Amount(2)));
 }

@@ -2,6 +2,7 @@
 
 mod closing;
 mod collections;
+mod delayed_keys;
 mod draw_rules;
 mod draws;
 mod formats;

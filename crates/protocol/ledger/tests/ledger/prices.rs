@@ -200,3 +200,17 @@ fn failed_creation_pays_for_no_state() {
     );
     assert_eq!(fixture.get_balance(0), LARGE_BALANCE - FEE);
 }
+
+#[test]
+#[should_panic(expected = "known issue: unsold tickets raise the price of state")]
+fn known_issue_unsold_tickets_raise_the_price_of_state() {
+    let mut fixture = Fixture::create_funded(Parameters::default());
+    let draw = build_draw(1, MAX_PURCHASE_COUNT, 999, &[Prize::Coins(Amount(1))]);
+    let outcomes = fixture.execute_operations(&vec![(0, draw); 160]);
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Applied(_))));
+    assert_eq!(
+        fixture.ledger.get_summary().prices.state_byte,
+        fixture.parameters.state_byte_price,
+        "known issue: unsold tickets raise the price of state"
+    );
+}

@@ -220,6 +220,7 @@ impl TestChain {
 
         let (chain_id, parent_signers) = (CHAIN_ID, Some(&signers));
         let context = dervanta_ledger::BlockContext {
+            version: PROTOCOL_VERSION,
             chain_id,
             height,
             timestamp_ms: height.0,

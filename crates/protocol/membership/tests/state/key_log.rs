@@ -18,7 +18,7 @@ fn create_chain(evidence_period: u64) -> (TestChain, GenesisHeader) {
     };
     let chain = TestChain::new(4, parameters.clone());
     let genesis = GenesisHeader {
-        version: PROTOCOL_VERSION,
+        version: GENESIS_VERSION,
         parameters,
         timestamp_ms: 0,
         genesis_dealer_count: 1,

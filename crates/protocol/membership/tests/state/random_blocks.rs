@@ -48,7 +48,9 @@ fn sample_transaction(
     let operation = match sampler.sample_below(40) {
         0 => ValidatorOperation::SubmitEvidence(create_evidence(offender, chain.get_height())),
         1..10 => ValidatorOperation::SetRegion(Region(sampler.sample_below(20) as u8)),
-        _ => ValidatorOperation::SignalReadiness { version: 3 + sampler.sample_below(2) as u32 },
+        _ => ValidatorOperation::SignalReadiness {
+            version: PROTOCOL_VERSION + 1 + sampler.sample_below(2) as u32,
+        },
     };
     chain.create_transaction(sender, operation)
 }

@@ -19,11 +19,17 @@ pub fn get_first_listing_sequence(height: Height) -> u64 {
     height.0.saturating_add(1 + MAX_EXPIRY_DISTANCE).saturating_mul(SEQUENCES_PER_HEIGHT)
 }
 
+/// Returns the final height that the signer of `sequence` claims to know.
+pub fn get_signing_height(sequence: u64) -> Height {
+    Height(sequence.saturating_sub(get_first_listing_sequence(Height(0))) / SEQUENCES_PER_HEIGHT)
+}
+
 /// An optional part of a transaction.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionExtension {
-    /// Orders a listing or cancellation among those of its item, so that a delayed one fails.
+    /// Orders a listing or cancellation among those of its item, and a recovery or a change of the
+    /// recovery key among those of its account, so that a delayed one fails.
     ListingSequence(u64),
     /// Text for the recipient. It has no effect on the state.
     Memo(String),
@@ -60,6 +66,14 @@ impl TransactionBody {
     pub fn with_group(mut self, group: AtomicGroup) -> Self {
         self.extensions.push(TransactionExtension::Group(Box::new(group)));
         self
+    }
+
+    /// Returns the value of [`TransactionExtension::ListingSequence`], if the body has it.
+    pub fn get_explicit_sequence(&self) -> Option<u64> {
+        match self.extensions.first() {
+            Some(&TransactionExtension::ListingSequence(sequence)) => Some(sequence),
+            _ => None,
+        }
     }
 
     /// Returns the group, if there is one.

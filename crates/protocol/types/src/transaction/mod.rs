@@ -103,17 +103,14 @@ impl TransactionBody {
     /// Without the extension, the transaction counts as signed at the lowest height at which a node
     /// would accept its expiry in format 1. It then never replaces a listing that was signed later.
     pub fn get_listing_sequence(&self) -> u64 {
-        match self.extensions.first() {
-            Some(&TransactionExtension::ListingSequence(sequence)) => sequence,
-            _ => self.expiry.0.saturating_mul(SEQUENCES_PER_HEIGHT),
-        }
+        self.get_explicit_sequence().unwrap_or(self.expiry.0.saturating_mul(SEQUENCES_PER_HEIGHT))
     }
 
     /// Returns the greatest distance from an including block to `expiry`. A listing that is ordered
     /// by its expiry has the limit of format 1, since its item stores no higher sequence number.
     pub fn get_max_expiry_distance(&self, parameters: &Parameters) -> u64 {
         let is_ordered_by_expiry = self.iter_operations().any(Operation::is_listing_change)
-            && !matches!(self.extensions.first(), Some(TransactionExtension::ListingSequence(_)));
+            && self.get_explicit_sequence().is_none();
         if self.max_fee.is_none() || is_ordered_by_expiry {
             return MAX_EXPIRY_DISTANCE;
         }

@@ -145,6 +145,15 @@ impl Operation {
         matches!(self, Self::ListItem { .. } | Self::CancelListing { .. })
     }
 
+    /// Returns whether the operation lists an item, recovers an account or sets a recovery key. The
+    /// sequence number of its transaction must then state a height that is already final.
+    pub fn needs_signing_height(&self) -> bool {
+        matches!(
+            self,
+            Self::ListItem { .. } | Self::RecoverAccount { .. } | Self::SetRecoveryKey { .. }
+        )
+    }
+
     /// Returns the draw and the ticket count, if the operation buys tickets.
     pub fn get_purchase(&self) -> Option<(DrawId, u32)> {
         match *self {

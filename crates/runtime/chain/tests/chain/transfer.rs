@@ -107,7 +107,7 @@ async fn reads_nothing_beyond_a_preamble_with_a_false_root_or_membership_size() 
 async fn stops_at_a_snapshot_of_a_later_protocol_version_instead_of_blaming_peers() {
     let scenario = Scenario::create().await;
     let node = scenario.fixture.start_node().await;
-    let anchor = Header { version: 3, ..scenario.get_anchor().clone() };
+    let anchor = Header { version: PROTOCOL_VERSION + 1, ..scenario.get_anchor().clone() };
     let error = verify_payload(&node, &[99; 64], &anchor).err();
     assert!(matches!(error, Some(ChainError::UnsupportedVersion(_))), "{error:?}");
 }

@@ -17,3 +17,4 @@ mod testnet;
 mod transactions;
 mod version1;
 mod version2;
+mod version3;

@@ -26,8 +26,12 @@ pub struct StoredDevnet {
 }
 
 impl StoredDevnet {
-    /// The stored state holds the validators' addresses, so the `ports` cannot be chosen.
     pub async fn open_fixture(format_version: u32, ports: Range<u16>) -> Self {
+        Self::open_archive(format_version, "devnet.tar.gz", ports).await
+    }
+
+    /// The stored state holds the validators' addresses, so the `ports` cannot be chosen.
+    pub async fn open_archive(format_version: u32, archive_name: &str, ports: Range<u16>) -> Self {
         let port_locks = poll_with_timeout("the fixture's ports", PORT_TIMEOUT, async || {
             ports.clone().map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect()
         })
@@ -40,7 +44,7 @@ impl StoredDevnet {
             fs::copy(entry.path(), workspace.get_path("").join(entry.file_name())).unwrap();
         }
         let status = Command::new("tar")
-            .args(["-xf", "devnet.tar.gz"])
+            .args(["-xf", archive_name])
             .current_dir(workspace.get_path(""))
             .status();
         assert!(status.unwrap().success());

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use self::admission::{check_admission, iter_admission_ids};
 use self::simulation::{Records, iter_independent_operations, simulate_body};
-use crate::{Client, ClientError, PredictedFailure, Quote};
+use crate::{Client, ClientError, NodeClient, PredictedFailure, Quote};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
@@ -28,7 +28,7 @@ impl Client {
         body: &TransactionBody,
     ) -> Result<Option<PredictedFailure>, ClientError> {
         let (records, quote) = self.read_records(body, true).await?;
-        Ok(simulate_body(body, &quote, records).err())
+        self.find_failure(body, &quote, records).await
     }
 
     /// Fails with the result of [`Self::predict_failure`], unless a lagging node caused it.
@@ -55,9 +55,10 @@ impl Client {
         self.retry_lagging_read(|| async {
             let (records, quote) = self.read_records(&transaction.body, is_simulated).await?;
             let admission = check_admission(&self.config.chain_id, transaction, &quote, &records);
-            if is_simulated {
-                simulate_body(&transaction.body, &quote, records)
-                    .map_err(ClientError::WouldFail)?;
+            if is_simulated
+                && let Some(failure) = self.find_failure(&transaction.body, &quote, records).await?
+            {
+                return Err(ClientError::WouldFail(failure));
             }
             admission.map_err(ClientError::WouldBeRefused)
         })
@@ -121,6 +122,24 @@ impl Client {
                 return Ok(());
             }
         }
+    }
+
+    /// Simulates `body`. No state proves the protocol version, so a node is asked for it if the
+    /// result depends on it.
+    async fn find_failure(
+        &self,
+        body: &TransactionBody,
+        quote: &Quote,
+        records: Records,
+    ) -> Result<Option<PredictedFailure>, ClientError> {
+        let result = simulate_body(body, quote, records.clone(), PROTOCOL_VERSION).err();
+        if result.as_ref().is_none_or(|result| result.failure != Failure::RoyaltyBypassed)
+            || result == simulate_body(body, quote, records.clone(), 2).err()
+        {
+            return Ok(result);
+        }
+        let status = self.endpoints.read_with_failover(NodeClient::get_status).await?;
+        Ok(simulate_body(body, quote, records, status.protocol.version).err())
     }
 
     /// Reads the records that [`check_admission`] needs, and if `is_simulated` all that `body` names.

@@ -24,7 +24,7 @@ macro_rules! reject_unless {
 }
 
 /// The records that a transaction names. An absent one does not exist.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Records {
     pub accounts: HashMap<AccountId, Account>,
     pub items: HashMap<ItemId, Item>,
@@ -43,11 +43,12 @@ pub(super) fn iter_independent_operations(
     std::iter::once((body.sender, &body.operation)).chain(operations)
 }
 
-/// Charges the fee and applies the operations, in the block after that of `quote`.
+/// Charges the fee and applies the operations, in a block of `version` after that of `quote`.
 pub(super) fn simulate_body(
     body: &TransactionBody,
     quote: &Quote,
     records: Records,
+    version: u32,
 ) -> Result<(), PredictedFailure> {
     let describe_failure = |operation_index, (failure, message)| PredictedFailure {
         failure,
@@ -55,12 +56,15 @@ pub(super) fn simulate_body(
         operation_index,
         height: quote.height,
     };
-    let (royalty_sellers, payees) = Default::default();
-    let mut simulation = Simulation { body, quote, records, royalty_sellers, payees };
+    let (mut simulation, mut guard) =
+        (Simulation { body, quote, records }, RoyaltyGuard::default());
     simulation.charge_fee().map_err(|cause| describe_failure(None, cause))?;
     (0..).zip(iter_independent_operations(body)).try_for_each(|(index, (signer, operation))| {
-        (simulation.apply_operation(signer, operation).and_then(|()| simulation.check_royalties()))
-            .map_err(|cause| describe_failure(Some(index), cause))
+        guard.record_operation(&simulation.records, signer, operation);
+        (simulation
+            .apply_operation(signer, operation)
+            .and_then(|()| check_royalties(&guard, version)))
+        .map_err(|cause| describe_failure(Some(index), cause))
     })
 }
 
@@ -68,10 +72,6 @@ struct Simulation<'a> {
     body: &'a TransactionBody,
     quote: &'a Quote,
     records: Records,
-    /// The accounts that gave or sold an item with a royalty.
-    royalty_sellers: Vec<AccountId>,
-    /// The recipients of transfers of coins.
-    payees: Vec<AccountId>,
 }
 
 impl Simulation<'_> {
@@ -105,7 +105,6 @@ impl Simulation<'_> {
                 records.get_account(recipient)?;
                 records.debit_coins(signer, amount.0.into())?;
                 records.credit_coins(recipient, amount);
-                self.payees.extend((amount.0 > 0).then_some(recipient));
             }
             TransferItem { item, recipient } => {
                 records.get_owned_item(signer, item)?;
@@ -177,11 +176,7 @@ impl Simulation<'_> {
         let item = self.records.get_item(id)?;
         (item.owner, item.price) = (Owner::Account(recipient), None);
         let (issuer, edition) = (item.issuer, item.edition);
-        let royalty_ppm = (edition.filter(|_| issuer != seller))
-            .and_then(|edition| self.records.collections.get(&edition.collection))
-            .map_or(0, |collection| collection.terms.royalty_ppm);
-        self.royalty_sellers.extend((royalty_ppm > 0).then_some(seller));
-        let royalty = price.compute_share(royalty_ppm);
+        let royalty = price.compute_share(self.records.get_royalty_ppm(edition, seller));
         self.records.credit_coins(issuer, royalty);
         self.records.credit_coins(seller, Amount(price.0 - royalty.0));
         Ok(())
@@ -255,14 +250,28 @@ impl Simulation<'_> {
         reject_unless!(ticket_count == 0, DrawHasTickets, "draw {id} has sold {ticket_count}");
         Ok(())
     }
+}
 
-    fn check_royalties(&self) -> Result<(), Rejection> {
-        let seller = self.royalty_sellers.iter().find(|seller| self.payees.contains(seller));
-        seller.map_or(Ok(()), |id| Err((RoyaltyBypassed, format!("the seller is account {id}"))))
+impl RoyaltyRecords for Records {
+    fn find_seller(&self, item: ItemId) -> Option<(AccountId, Option<CollectionId>)> {
+        let &Item { owner, edition, .. } = self.items.get(&item)?;
+        let seller = owner.get_account()?;
+        let edition = edition.filter(|_| self.get_royalty_ppm(edition, seller) > 0);
+        Some((seller, edition.map(|edition| edition.collection)))
+    }
+
+    fn find_ticket_seller(&self, draw: DrawId) -> Option<(AccountId, Amount)> {
+        self.draws.get(&draw).map(|draw| (draw.creator, draw.terms.ticket_price))
     }
 }
 
 impl Records {
+    fn get_royalty_ppm(&self, edition: Option<Edition>, seller: AccountId) -> u32 {
+        (edition.and_then(|edition| self.collections.get(&edition.collection)))
+            .filter(|collection| collection.issuer != seller)
+            .map_or(0, |collection| collection.terms.royalty_ppm)
+    }
+
     fn get_account(&mut self, id: AccountId) -> Result<&mut Account, Rejection> {
         (self.accounts.get_mut(&id))
             .ok_or_else(|| (UnknownAccount, format!("no account has index {id}")))
@@ -331,6 +340,11 @@ impl Records {
             account.balance.0 = account.balance.0.saturating_add(amount.0);
         }
     }
+}
+
+fn check_royalties(guard: &RoyaltyGuard, version: u32) -> Result<(), Rejection> {
+    let seller = guard.find_bypassing_seller(version);
+    seller.map_or(Ok(()), |id| Err((RoyaltyBypassed, format!("the seller is account {id}"))))
 }
 
 fn check_sales(quote: &Quote, id: DrawId, draw: &Draw) -> Result<(), Rejection> {

@@ -221,3 +221,37 @@ async fn sends_a_plain_transfer_whose_precheck_cannot_read() {
     let outcome = client.execute_operation(&create_signer(1), TRANSFER).await.unwrap().outcome;
     assert!(is_applied(&outcome), "{outcome:?}");
 }
+
+#[tokio::test]
+async fn predicts_a_disguised_sale_only_under_version_3() {
+    use Operation::*;
+
+    for (version, expected_failure) in [(2, None), (3, Some(Failure::RoyaltyBypassed))] {
+        let chain = create_chain(600_000);
+        chain.lock().version = version;
+        let client = connect_client(&chain, &[Honest]).await;
+        let (seller, buyer, price) = (AccountId(1), AccountId(2), Amount(9));
+        let item_count = chain.lock().ledger.get_summary().item_count;
+        let [edition, item] = [item_count, item_count + 1].map(ItemId);
+        let (name, metadata) = (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
+        for (sender, operation) in [
+            (
+                0,
+                CreateCollection(
+                    CollectionTerms { name, supply_cap: 1, metadata, royalty_ppm: 1 }.into(),
+                ),
+            ),
+            (0, MintEditions { collection: CollectionId(0), count: 1, recipient: seller }),
+            (1, MintItem { name: String::new() }),
+        ] {
+            let transaction = client.sign_operation(&create_signer(sender), operation).await;
+            chain.lock().produce_block(&[transaction.unwrap()]);
+        }
+        let builder = TransactionBuilder::new(seller, ListItem { item, price })
+            .add_operation(buyer, BuyItem { item, price })
+            .add_operation(seller, TransferItem { item: edition, recipient: buyer });
+        let body = client.prepare_transaction(builder).await.unwrap().body;
+        let prediction = client.predict_failure(&body).await.unwrap();
+        assert_eq!(prediction.map(|prediction| prediction.failure), expected_failure);
+    }
+}

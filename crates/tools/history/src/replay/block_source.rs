@@ -107,6 +107,7 @@ impl BlockVerifier {
         }
         let owner = self.owners.get(&header.proposer);
         Ok(BlockInput {
+            version: header.version,
             timestamp_ms: header.timestamp_ms,
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
             fee_recipient: *owner.ok_or(BlockError::UnknownProposer(header.proposer))?,

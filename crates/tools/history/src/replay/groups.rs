@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use dervanta_types::*;
 
-use super::model::Model;
+use super::model::{KeyHistory, Model};
 use super::operations::require;
+use super::royalties::is_royalty_bypassed;
 use super::sizes::measure_operation;
 
 impl Model {
@@ -26,6 +27,7 @@ impl Model {
         created: &mut Vec<Created>,
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
+        self.ordered_records.clear();
         if body.get_group().is_none() {
             created.push(self.apply_operation(body, body.sender, &body.operation, registry)?);
             return Ok(());
@@ -35,13 +37,15 @@ impl Model {
         self.items.begin_group();
         self.collections.begin_group();
         self.draws.begin_group();
-        let result = self.apply_group(body, created, registry);
+        let mut old_histories = Vec::new();
+        let result = self.apply_group(body, created, &mut old_histories, registry);
         self.accounts.end_group(result.is_ok());
         self.items.end_group(result.is_ok());
         self.collections.end_group(result.is_ok());
         self.draws.end_group(result.is_ok());
         if result.is_err() {
             self.state_bytes = state_bytes;
+            self.key_histories.extend(old_histories.into_iter().rev());
             self.ticket_lists.retain(|id, purchases| {
                 let draw = self.draws.get_record(id.to_index());
                 draw.inspect(|draw| purchases.truncate(draw.purchase_count as usize)).is_some()
@@ -50,17 +54,19 @@ impl Model {
         result
     }
 
+    /// `old_histories` gets each key history before an operation that may change it.
     fn apply_group(
         &mut self,
         body: &TransactionBody,
         created: &mut Vec<Created>,
+        old_histories: &mut Vec<(AccountId, KeyHistory)>,
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
         let operation = body.operation.clone();
         let mut entries = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
         entries.extend_from_slice(body.get_group_operations());
         let signers: Vec<_> = body.iter_signers().collect();
-        let (mut accounts_by_key, mut sellers, mut payees) = (HashMap::new(), vec![], vec![]);
+        let (mut accounts_by_key, mut trades) = (HashMap::new(), Vec::new());
         for GroupOperation { signer_index, mut operation, reference_mask } in entries {
             replace_references(&mut operation, reference_mask, created);
             let signer = match signers[usize::from(signer_index)] {
@@ -81,19 +87,18 @@ impl Model {
                 Operation::RecoverAccount { account, public_key } => {
                     _ = accounts_by_key.insert(public_key, account)
                 }
-                Operation::Transfer { recipient, amount } if amount.0 > 0 => payees.push(recipient),
-                Operation::TransferItem { item, .. } | Operation::BuyItem { item, .. } => {
-                    let item = self.items.get_record(item.to_index());
-                    let item = item.filter(|item| self.find_royalty_collection(item).is_some());
-                    sellers.extend(item.and_then(|item| item.owner.get_account()));
-                }
                 _ => {}
             }
+            let key_holder = match operation {
+                Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. } => Some(signer),
+                Operation::RecoverAccount { account, .. } => Some(account),
+                _ => None,
+            };
+            let copy_history = |id| (id, self.key_histories.get(&id).cloned().unwrap_or_default());
+            old_histories.extend(key_holder.map(copy_history));
+            self.record_trades(&mut trades, signer, &operation);
             let result = self.apply_operation(body, signer, &operation, registry)?;
-            require(
-                sellers.iter().all(|seller| !payees.contains(seller)),
-                Failure::RoyaltyBypassed,
-            )?;
+            require(!is_royalty_bypassed(&trades, self.version), Failure::RoyaltyBypassed)?;
             created.push(result);
         }
         Ok(())

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::*;
 
 use super::sizes::{count_prizes, measure_draw, measure_item, measure_reservation};
@@ -13,6 +13,8 @@ use super::winners::compute_winners;
 /// What execution needs from a block besides its transactions.
 #[derive(Debug, Clone, Copy)]
 pub struct BlockInput {
+    /// Protocol version of the block.
+    pub version: u32,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
     /// Randomness of the block's height.
@@ -44,6 +46,12 @@ pub struct Model {
     /// The finished draws that are still in the state, by the height at which they finished.
     finished_draws: BTreeSet<(Height, DrawId)>,
     finished_draw_bytes: u64,
+    /// The histories that protocol version 3 keeps of the accounts' keys.
+    pub(super) key_histories: HashMap<AccountId, KeyHistory>,
+    /// The items and accounts whose order the current transaction has already checked.
+    pub(super) ordered_records: Vec<RecordId>,
+    /// Protocol version of the current block.
+    pub(super) version: u32,
     pub(super) totals: BlockTotals,
     pub(super) burned: u64,
     /// Size of the live state.
@@ -58,6 +66,13 @@ pub struct Model {
     timestamps_ms: Vec<u64>,
     chain_id: ChainId,
     pub(super) parameters: Parameters,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct KeyHistory {
+    pub recovery_height: u64,
+    /// Every replaced key, with the height of its replacement.
+    pub replaced_keys: Vec<(Ed25519PublicKey, u64)>,
 }
 
 /// What the current block has used of its limits, and its proposer's reward.
@@ -85,6 +100,9 @@ impl Model {
             ticket_lists: BTreeMap::new(),
             finished_draws: BTreeSet::new(),
             finished_draw_bytes: 0,
+            key_histories: HashMap::new(),
+            ordered_records: Vec::new(),
+            version: header.version,
             totals: BlockTotals::default(),
             burned: 0,
             congestion: 0,
@@ -151,7 +169,7 @@ impl Model {
         self.draws.begin_block();
         let height = self.get_height();
 
-        self.totals = BlockTotals::default();
+        (self.version, self.totals) = (input.version, BlockTotals::default());
         self.remove_finished_draws();
         self.settle_closed_draws(&input.randomness);
         self.close_sold_out_draws();

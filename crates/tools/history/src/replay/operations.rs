@@ -2,8 +2,8 @@
 //!
 //! The model omits `CapacityExceeded`, since it cannot hold 2^32 - 1 records in memory.
 
+use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::is_weak_key;
-use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::Failure::*;
 use dervanta_types::*;
 
@@ -86,16 +86,12 @@ impl Model {
                 self.credit_account(seller, price.0 - royalty);
                 self.move_item(item, seller, sender);
             }
-            Operation::ChangeKey { public_key } => self.set_key(sender, public_key),
+            Operation::ChangeKey { public_key } => self.set_key(sender, public_key)?,
             Operation::SetRecoveryKey { recovery_key } => {
-                let key = self.get_recovery_key(sender)?;
-                require(key.is_none_or(|key| body.has_cosigning_key(key)), RecoveryKeyRequired)?;
-                self.edit_key_change(sender).recovery_key = recovery_key;
+                self.set_recovery_key(body, sender, recovery_key)?;
             }
             Operation::RecoverAccount { account, public_key } => {
-                let key = self.get_recovery_key(account)?;
-                require(key.is_some_and(|key| body.has_cosigning_key(key)), RecoveryKeyRequired)?;
-                self.set_key(account, public_key);
+                self.recover_account(body, account, public_key)?;
             }
             Operation::CreateCollection(ref terms) => {
                 let collection =
@@ -175,23 +171,6 @@ impl Model {
         Ok(Created::Items { first_item })
     }
 
-    fn get_recovery_key(&self, id: AccountId) -> Result<Option<Ed25519PublicKey>, Failure> {
-        let account = self.accounts.get_record(id.to_index()).ok_or(UnknownAccount)?;
-        Ok(account.key_change.and_then(|change| change.recovery_key))
-    }
-
-    fn edit_key_change(&mut self, id: AccountId) -> &mut AccountKeyChange {
-        self.accounts.edit_record(id.to_index()).key_change.get_or_insert_with(|| {
-            self.state_bytes += KEY_STATE_BYTES;
-            AccountKeyChange::default()
-        })
-    }
-
-    fn set_key(&mut self, id: AccountId, public_key: Ed25519PublicKey) {
-        self.edit_key_change(id).height = self.get_height();
-        self.accounts.edit_record(id.to_index()).public_key = public_key;
-    }
-
     fn get_owned_item(&self, sender: AccountId, id: ItemId) -> Result<&Item, Failure> {
         let item = self.items.get_record(id.to_index()).ok_or(UnknownItem)?;
         require(item.owner != Owner::Burned, UnknownItem)?;
@@ -205,15 +184,21 @@ impl Model {
         id: ItemId,
         price: Option<Amount>,
     ) -> Result<(), Failure> {
-        let sequence = match body.extensions[..] {
-            [TransactionExtension::ListingSequence(sequence), ..] => sequence,
-            _ => body.expiry.0 << 20,
+        let (mut sequence, is_explicit) = match body.extensions[..] {
+            [TransactionExtension::ListingSequence(sequence), ..] => (sequence, true),
+            _ => (body.expiry.0 << 20, false),
         };
-        require(
-            sequence >= self.items.get_records()[id.to_index()].listing_sequence,
-            StaleListing,
-        )?;
         let max_sequence = (self.get_height().0 + 61) << 20;
+        let item = &self.items.get_records()[id.to_index()];
+        let is_repeated = self.version >= 3 && self.ordered_records.contains(&RecordId::Item(id));
+        require(is_repeated || sequence >= item.listing_sequence, StaleListing)?;
+        if self.version >= 3 && price.is_some() {
+            let is_tie = is_explicit && item.price.is_some() && sequence == item.listing_sequence;
+            require(sequence < max_sequence && (is_repeated || !is_tie), StaleListing)?;
+        } else if self.version >= 3 {
+            sequence += 1;
+        }
+        self.ordered_records.push(RecordId::Item(id));
         let item = self.items.edit_record(id.to_index());
         (item.price, item.listing_sequence) = (price, sequence.min(max_sequence));
         Ok(())

@@ -58,13 +58,19 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
         };
         let mut model_state = state.clone();
         let mut execution = model_state.begin_block(&context);
-        let input = BlockInput { timestamp_ms: 0, randomness, fee_recipient: owner };
+        let input = BlockInput {
+            version: PROTOCOL_VERSION,
+            timestamp_ms: 0,
+            randomness,
+            fee_recipient: owner,
+        };
         let replayed_block =
             model.apply_block(&input, bodies.iter().map(|body| (Height(0), body)), &mut execution);
         model.forfeit_bonds(sum_penalties(&execution.finish_block([].iter())));
 
         let mut execution = state.begin_block(&context);
         let context = BlockContext {
+            version: PROTOCOL_VERSION,
             chain_id,
             height,
             timestamp_ms: 0,

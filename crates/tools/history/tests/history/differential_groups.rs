@@ -145,6 +145,87 @@ fn check_items(ledger: &Ledger, expected_count: usize) {
     }
 }
 
+/// Returns a group of key operations or trades, with a sequence number of about the current height.
+fn sample_ordered_body(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> TransactionBody {
+    let (height, has_keys) = (model.get_height().0, rng.random_bool(0.3));
+    let mut steps = Vec::from_iter((0..rng.random_range(1..5)).map(|_| {
+        let (item, account) =
+            (ItemId(rng.random_range(0..6)), AccountId(rng.random_range(0..ACCOUNT_COUNT)));
+        let owner = model.items.get_records()[item.to_index()].owner.get_account();
+        let (owner, price) = (owner.unwrap_or(account), Amount(rng.random_range(0..2)));
+        let public_key = *KEYS.choose(rng).unwrap();
+        let draw_count = model.draws.get_records().len() as u64;
+        match rng.random_range(if has_keys { 0..5 } else { 5..40 }) {
+            0 => (account, Operation::ChangeKey { public_key }),
+            1..3 => (account, Operation::RecoverAccount { account, public_key }),
+            3..5 => (account, Operation::SetRecoveryKey { recovery_key: Some(public_key) }),
+            5..17 => (owner, Operation::ListItem { item, price }),
+            17..20 => (owner, Operation::CancelListing { item }),
+            20..30 => (account, Operation::BuyItem { item, price }),
+            30..34 => (owner, Operation::TransferItem { item, recipient: account }),
+            34 => {
+                let (name, prizes) = (String::new(), vec![Prize::Item(item)]);
+                let close_time_ms = now_ms + 1;
+                let terms =
+                    DrawTerms { name, ticket_price: price, ticket_cap: 9, close_time_ms, prizes };
+                (owner, Operation::CreateDraw(terms.into()))
+            }
+            _ => {
+                let draw = DrawId(draw_count.saturating_sub(rng.random_range(0..2)));
+                (account, Operation::BuyTickets { draw, ticket_count: 1 })
+            }
+        }
+    }));
+    let (sender, operation) = steps.remove(0);
+    let expiry = Height(height + rng.random_range(9..16));
+    let mut body = TransactionBody::new(sender, expiry, 0, Amount(u64::MAX), operation);
+    let signing_height = Height((height + 1).saturating_sub(rng.random_range(0..4)));
+    let sequence = get_first_listing_sequence(signing_height) + rng.random_range(0..2);
+    body.extensions
+        .extend(rng.random_bool(0.7).then_some(TransactionExtension::ListingSequence(sequence)));
+    let accounts = (1..ACCOUNT_COUNT).map(|offset| AccountId((sender.0 + offset) % ACCOUNT_COUNT));
+    let cosigners = accounts.map(Cosigner::Account).chain(KEYS.map(Cosigner::Key)).collect();
+    let operations = Vec::from_iter(steps.into_iter().map(|(signer, operation)| GroupOperation {
+        signer_index: ((ACCOUNT_COUNT + signer.0 - sender.0) % ACCOUNT_COUNT) as u8,
+        operation,
+        reference_mask: 0,
+    }));
+    body.with_group(AtomicGroup { cosigners, payer_index: 0, operations })
+}
+
+#[test]
+fn agrees_with_ledger_on_order_and_royalties_across_the_upgrade_to_version_3() {
+    let (mut rng, mut failures) = (ChaCha8Rng::seed_from_u64(0), HashSet::new());
+    // A day has 100 rounds, so replaced keys expire.
+    let parameters =
+        Parameters { round_interval_ms: 864_000, network_delay_ms: 0, ..Parameters::default() };
+    let mut chain = TestChain::with_parameters(ACCOUNT_COUNT, 2, 1 << 40, parameters);
+    let setup = [0, 1].map(|index| {
+        let (name, metadata) = (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
+        let terms = CollectionTerms { name, supply_cap: 2, metadata, royalty_ppm: 1 };
+        let (collection, recipient) = (CollectionId(index), AccountId(1));
+        let mint = Operation::MintEditions { collection, count: 2, recipient };
+        [Operation::CreateCollection(terms.into()), mint].map(|operation| {
+            TransactionBody::new(AccountId(0), Height(1), index, Amount(u64::MAX), operation)
+        })
+    });
+    chain.version = 2;
+    chain.execute_block(GENESIS_TIME_MS + 1, setup.as_flattened());
+    for height in 2..3_000 {
+        chain.version = if height < 500 { 2 } else { 3 };
+        let now_ms = GENESIS_TIME_MS + height;
+        let bodies = [(); 4].map(|()| sample_ordered_body(&mut rng, &chain.model, now_ms));
+        for (_, receipt) in chain.execute_block(now_ms, &bodies).executions {
+            if let Outcome::Failed(failure) = receipt.outcome {
+                failures.insert((chain.version, failure));
+            }
+        }
+    }
+    for failure in [Failure::WeakPublicKey, Failure::RoyaltyBypassed] {
+        assert!(failures.contains(&(3, failure)) && !failures.contains(&(2, failure)), "{failure}");
+    }
+}
+
 #[test]
 fn agrees_with_ledger_and_conserves_coins_and_items() {
     let (mut failures, mut applied_kinds) = (HashSet::new(), HashSet::new());

@@ -58,7 +58,7 @@ impl Workload {
         let Some((account, record)) = self.players.take_player(&mut self.rng) else {
             return self.create_player(None);
         };
-        let public_key = self.players.sample_key(&mut self.rng);
+        let public_key = self.players.get_next_key(record.public_key);
         let recovery_key = record.key_change.and_then(|keys| keys.recovery_key);
         match recovery_key.filter(|&key| key != public_key && self.rng.random_bool(0.3)) {
             Some(recovery_key) => (self

@@ -37,6 +37,13 @@ impl PlayerPool {
         *self.keys.choose(rng).expect("KEY_COUNT is positive")
     }
 
+    /// Returns the key that replaces `key`. The ledger remembers fewer than [`KEY_COUNT`] replaced
+    /// keys of an account, so a player that takes them in order may use each one.
+    pub fn get_next_key(&self, key: Ed25519PublicKey) -> Ed25519PublicKey {
+        let index = self.keys.iter().position(|&other| other == key).expect("key is a player's");
+        self.keys[(index + 1) % KEY_COUNT]
+    }
+
     /// Returns the seed of a result of [`Self::sample_key`].
     pub fn get_seed(&self, key: &Ed25519PublicKey) -> [u8; 32] {
         self.seeds[key]
