@@ -3,7 +3,7 @@
 ## Problem
 
 A model testing the ledger delayed a recovery to one key until a recovery to another was final. The first then reinstated its key, which spent. A model reviewing
-the code did the same with `SetRecoveryKey`. Nothing in the ledger orders these operations, and a rule that does needs a new protocol version. **That bug is still open.**
+the code did the same with `SetRecoveryKey`. Nothing in the ledger orders these operations, and a rule that does needs a new protocol version. [Version 3](delayed-key-operations.md) has that rule.
 
 ## What the command line does
 

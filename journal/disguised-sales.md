@@ -1,0 +1,24 @@
+# Sales that a group disguises
+
+## Problem
+
+A model auditing the promises [sold an item without its royalty](promise-audit.md) in one group: the seller gave it away, and the buyer bought a worthless item of that seller. The guard counted only `Transfer` as a payment,
+and the promise was narrowed instead of the rule being fixed.
+
+## Rule of version 3
+
+A group fails if an account sells an item with a royalty on the group's own terms, and receives a payment that pays no royalty to that collection. [The specification](../docs/spec/ledger.md#royalties) lists both kinds of operations.
+
+The simpler rule, that no seller of such an item receives any other payment, would fail a buyer who takes two public listings of one seller. A listing from before the group is therefore exempt: anybody could have bought it at that price.
+
+The cost is that a private bundle of several collections, or of a collection's item and a plain one, needs separate groups. Its price could be split at will.
+
+## What no rule can close
+
+The ledger sees neither that two accounts have one owner, nor that two transactions are one deal. A payment to the seller's second account looks like a marketplace's commission, a separate payment like any transfer, and an existing draw with one ticket like any small
+draw. Closing those would mean forbidding gifts, swaps and prizes.
+
+## Evidence
+
+`group_cannot_pay_the_seller_through_another_item_or_a_ticket` has five disguises, which version 2 applies, and four groups that must still apply. The ledger and the Rust precheck share `RoyaltyGuard`.
+No state proves the protocol version, so a precheck asks a node for it, only if the two versions give different results. A lying node can then cause the refusal of such a group, and of no other.
