@@ -147,7 +147,7 @@ impl Node {
         let batch = Batch::from_entries(entries);
         let height = tip.height.get_next();
         let header = Header {
-            version: dervanta_types::PROTOCOL_VERSION,
+            version: self.chain.read_state().get_next_version(),
             lanes: Vec::new(),
             height,
             parent_id: tip.block_id,
