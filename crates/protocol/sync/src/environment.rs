@@ -24,6 +24,8 @@ pub enum Effect {
     RequestBlock(ValidatorId, BlockRequest),
     /// Disconnects a faulty peer.
     BanPeer(ValidatorId, BanCause),
+    /// Tells consensus that a block of this height is proven to be final.
+    ReportFinalHeight(Height),
     /// Stages an empty snapshot, and discards the one that was staged.
     StartDownload(Offer),
     /// Stores a chunk that matches the manifest.

@@ -8,7 +8,7 @@ use dervanta_transfer::FinalityVerdict;
 use dervanta_types::{BlockId, Height, ValidatorId};
 
 use crate::PinnedBlock;
-use crate::environment::Environment;
+use crate::environment::{Effect, Environment};
 use crate::message::{MAX_OFFER_COUNT, Offer, Offers, SyncRequest};
 use crate::trust::FinalityVerifier;
 
@@ -125,6 +125,7 @@ impl Survey {
                     }
                 }
                 None => {
+                    env.effects.push(Effect::ReportFinalHeight(offer.anchor.height));
                     let (supporters, skipped_sizes) = ([peer].into(), vec![offer.skipped_bytes]);
                     self.candidates.push(Candidate { offer, supporters, skipped_sizes });
                 }

@@ -320,6 +320,7 @@ impl Simulation {
                 assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause:?}");
                 self.banned_peers.insert(peer);
             }
+            Effect::ReportFinalHeight(_) => {}
             Effect::StartDownload(offer) => {
                 assert!(offer.height > self.height);
                 assert_eq!(offer.certificate.signature, VALID_SIGNATURE);

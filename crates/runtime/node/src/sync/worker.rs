@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use dervanta_chain::{Chain, ChainError};
-use dervanta_consensus::Message;
+use dervanta_consensus::{Input, Message};
 use dervanta_context::find_local_id;
 use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
@@ -173,6 +173,9 @@ impl Worker {
                 let download = self.download.as_mut().context("no snapshot is staged")?;
                 download.write_chunk(index, &chunk)?;
                 diagnosis.record_snapshot_chunk(chunk.len());
+            }
+            Effect::ReportFinalHeight(height) => {
+                self.executor.lock().mailbox.post_input(Input::HeightProven(height));
             }
             Effect::DiscardDownload => {
                 info!("discarding the snapshot download");

@@ -229,6 +229,9 @@ impl Simulation {
             Effect::BanPeer(peer, cause) => {
                 self.checker.check_ban(self.nodes[index].id, peer, &cause)?
             }
+            Effect::ReportFinalHeight(height) => {
+                self.deliver_input(index, dervanta_consensus::Input::HeightProven(height));
+            }
             Effect::StartDownload(_) | Effect::DiscardDownload => services.chunks.clear(),
             Effect::WriteChunk(chunk_index, chunk) => {
                 _ = services.chunks.insert(chunk_index, chunk)

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use dervanta_consensus::{Message, SafetyRecord};
 use dervanta_simulator::{Fault, MessageClass, Payload, Simulation, SimulationConfig};
+use dervanta_sync::SyncMessage;
 use dervanta_types::Height;
+use dervanta_types::api::Participation;
 
 use crate::support::*;
 
@@ -151,6 +153,32 @@ fn old_log_beside_a_current_data_directory_is_marked_at_start() -> TestResult {
     simulation.apply_fault(Fault::RollBackSafetyLog(0));
     simulation.apply_fault(Fault::Start(0));
     assert!(simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
+    Ok(())
+}
+
+/// Nodes 1 and 2 are rolled back to the height at which node 3 crashed, so the three are a quorum
+/// there. Node 0 has pruned that height, and its snapshot never arrives.
+#[test]
+fn restored_quorum_does_not_fall_back_beside_a_peer_that_proves_a_later_height() -> TestResult {
+    let config = SimulationConfig { has_real_keys: true, ..SimulationConfig::new(0, 4) };
+    let (mut simulation, height) = start_network(&config)?;
+    let restored_height = height.get_previous().unwrap();
+    simulation.apply_fault(Fault::Crash(3));
+    (1..3).for_each(|index| simulation.apply_fault(Fault::BackUpSafetyLog(index)));
+    run_to_height(&mut simulation, Height(height.0 + 15))?;
+    for index in 1..3 {
+        simulation.apply_fault(Fault::RollBackSafetyLog(index));
+        simulation.apply_fault(Fault::RestoreDataDirectory(index, restored_height));
+    }
+    simulation
+        .set_filter(|envelope| !matches!(envelope.payload, Payload::Sync(SyncMessage::Chunk(..))));
+    (1..4).for_each(|index| simulation.apply_fault(Fault::Start(index)));
+    simulation.run_for(TIMEOUT)?;
+    for index in 1..4 {
+        let progress = simulation.get_replica(index).unwrap().get_progress();
+        assert!(progress.height <= height, "{progress:?}");
+        assert_eq!(progress.participation, Participation::AwaitingFence);
+    }
     Ok(())
 }
 
