@@ -100,6 +100,22 @@ test('the wallets and the outbox of the previous release move out of localStorag
   await visitor.expectContent(`account ${otherWallet.account} (you)`);
 });
 
+test('a wallet of the chain before a relaunch is used if it has its account’s key', async () => {
+  const [visitor, wallet] = await Promise.all([Visitor.create(site), createWallet()]);
+  const foreignWallet = Object.assign(Wallet.generate(), { account: 0 });
+  const entries = {
+    [`dervanta/wallet/${'11'.repeat(32)}`]: await foreignWallet.exportFile(),
+    [`dervanta/wallet/${'22'.repeat(32)}`]: await wallet.exportFile(),
+  };
+  await visitor.page.goto('/');
+  await visitor.page.evaluate((entries) => void Object.assign(localStorage, entries), entries);
+  await visitor.page.goto('/wallet');
+  await visitor.expectContent(`account ${wallet.account} (you)`, '1,000 coins');
+  await visitor.page.goto('/keys');
+  await visitor.expectContent('Export the wallet');
+  expect(await visitor.page.getByText('Switch to account').count()).toBe(0);
+});
+
 test('the account of an interrupted faucet request is found without the faucet', async () => {
   const visitor = await Visitor.create(site);
   visitor.allowsFailedRequests = true;

@@ -41,6 +41,7 @@ export class Player {
     await player.#loadWallet();
     store.addChangeListener(() => void player.#loadWallet());
     void player.#linkStoredKeys();
+    void player.#adoptRelaunchedWallets();
     return player;
   }
 
@@ -156,6 +157,27 @@ export class Player {
   /** Finds the accounts of the keys whose faucet request was interrupted. */
   async #linkStoredKeys(): Promise<void> {
     for (const wallet of await this.store.loadUnlinkedWallets()) await this.#linkAccounts(wallet);
+  }
+
+  /**
+   * A relaunch keeps accounts and keys under a new chain ID, so this stores each wallet of another
+   * chain that has its account's key on this one. The next visit repeats a failed attempt.
+   */
+  async #adoptRelaunchedWallets(): Promise<void> {
+    const { client } = this.monitor;
+    for (const chainId of await WalletStore.listChainIds()) {
+      if (chainId === client.chainId) continue;
+      const wallets = await WalletStore.open(chainId)
+        .then((store) => store.loadWallets())
+        .catch(() => []);
+      for (const wallet of wallets) {
+        const { account, publicKey } = wallet;
+        if (account === null || (await this.store.loadWallet(account, publicKey))) continue;
+        const record = await client.getAccount(account).catch(() => undefined);
+        if (record?.value.publicKey === publicKey && !(await this.store.storeFirstWallet(wallet)))
+          await this.store.storeWallet(wallet, { isActive: false });
+      }
+    }
   }
 
   /** Stores `wallet` for each account with its key. Returns their number, or `undefined` if no node tells. */

@@ -2,6 +2,7 @@ import { type Hex, Wallet } from '@dervanta/sdk';
 
 import { DurableStore, listLocalEntries } from './durable-store.js';
 
+const NAME_PREFIX = 'dervanta/wallet/';
 /** Its value is the key of the active wallet's entry. */
 const ACTIVE_KEY = 'active';
 /** Replaces the account in the key of a wallet whose account is not known. */
@@ -16,7 +17,7 @@ export class WalletStore {
 
   /** Moves the wallets of earlier releases out of `localStorage`. It fails if the active one is unreadable. */
   static async open(chainId: Hex): Promise<WalletStore> {
-    const name = `dervanta/wallet/${chainId}`;
+    const name = NAME_PREFIX + chainId;
     const [store, oldEntries] = [await DurableStore.open(name), listLocalEntries(name)];
     const activeFile = new Map(oldEntries).get(name);
     const activeKey = activeFile && getEntryKey(await Wallet.importFile(activeFile));
@@ -29,6 +30,23 @@ export class WalletStore {
     });
     for (const [oldKey] of oldEntries) localStorage.removeItem(oldKey);
     return new WalletStore(store);
+  }
+
+  /** Returns the IDs of the chains for which this browser has stored wallets. */
+  static async listChainIds(): Promise<Hex[]> {
+    const names = [
+      ...(await indexedDB.databases()).map(({ name }) => name ?? ''),
+      ...Object.keys(localStorage),
+    ].filter((name) => name.startsWith(NAME_PREFIX));
+    return [...new Set(names.map((name) => name.slice(NAME_PREFIX.length).replace(/\/.*/, '')))];
+  }
+
+  /** Returns every wallet, the active one first. */
+  loadWallets(): Promise<Wallet[]> {
+    const entries = this.store.entries.peek();
+    const keys = new Set([entries.get(ACTIVE_KEY) ?? ACTIVE_KEY, ...entries.keys()]);
+    keys.delete(ACTIVE_KEY);
+    return Promise.all([...keys].map((key) => Wallet.importFile(entries.get(key) ?? '')));
   }
 
   /** Calls `listener` now, and whenever any tab changes a wallet. */
