@@ -57,12 +57,13 @@ impl AddressBook {
         (self.find_id(&key) == Some(id)).then_some(key)
     }
 
-    /// Returns what to dial after `failure_count` failed dials. A registered seed has two
-    /// addresses, either of which can be obsolete, so they alternate.
+    /// Returns what to dial after `failure_count` failed dials. A key can have an address in the
+    /// registry and in several seeds, any of which can be obsolete, so they alternate.
     pub fn get_dial_target(&self, id: PeerId, failure_count: usize) -> Option<&Peer> {
         let key = self.get_key(id)?;
-        let seed = self.seeds.iter().find(|seed| seed.key == key);
-        seed.filter(|_| failure_count.is_multiple_of(2)).or(self.get_peer(id))
+        let seeds = self.seeds.iter().filter(|seed| seed.key == key);
+        let targets = Vec::from_iter(seeds.chain(self.peers.get(&id)));
+        targets.get(failure_count.checked_rem(targets.len())?).copied()
     }
 
     pub fn list_seed_ids(&self) -> Vec<PeerId> {
@@ -74,5 +75,22 @@ impl AddressBook {
             Some(seed_index) => self.seeds.get(seed_index as usize),
             None => self.peers.get(&id),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dials_every_address_of_a_key_in_turn() {
+        let create_peer = |address: &str| Peer { key: PeerKey([1; 32]), address: address.into() };
+        let list_addresses = |book: &AddressBook, id| {
+            [0, 1, 2].map(|count| book.get_dial_target(id, count).unwrap().address.clone())
+        };
+        let mut book = AddressBook::new(["old:1", "new:1"].map(create_peer).into());
+        assert_eq!(list_addresses(&book, PeerId::FIRST_SEED), ["old:1", "new:1", "old:1"]);
+        book.set_peers([(PeerId(3), create_peer("registered:1"))].into());
+        assert_eq!(list_addresses(&book, PeerId(3)), ["old:1", "new:1", "registered:1"]);
     }
 }

@@ -131,15 +131,18 @@ impl NodeOptions {
         }
     }
 
-    /// Returns the root of trust of `--checkpoint`, or else of a `--checkpoint-file` that names no
-    /// other chain than `chain_id`.
+    /// Returns the newer root of trust of `--checkpoint` and `--checkpoint-file`. The file must name
+    /// no other chain than `chain_id`.
     pub fn load_checkpoint(&self, chain_id: ChainId) -> Result<Option<Checkpoint>> {
-        if let Some(CheckpointOption::Root(checkpoint)) = self.checkpoint {
-            return Ok(Some(checkpoint));
-        }
+        let inline = match self.checkpoint {
+            Some(CheckpointOption::Root(checkpoint)) => Some(checkpoint),
+            Some(CheckpointOption::Block(_)) | None => None,
+        };
         let read_file =
             |path| check_checkpoint_file(path, chain_id).and_then(|()| read_checkpoint_file(path));
-        self.checkpoint_file.as_deref().map(read_file).transpose().context("--checkpoint-file")
+        let stored = self.checkpoint_file.as_deref().map(read_file).transpose();
+        let stored = stored.context("--checkpoint-file")?;
+        Ok(stored.into_iter().chain(inline).max_by_key(|checkpoint| checkpoint.height))
     }
 
     pub(crate) fn get_snapshot_interval(&self, parameters: &Parameters) -> u64 {

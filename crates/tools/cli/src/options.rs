@@ -107,12 +107,18 @@ impl GlobalOptions {
         !self.endpoint.is_empty() || self.devnet.is_some()
     }
 
-    /// Returns the checkpoint of --checkpoint, or else of --checkpoint-file.
+    /// Returns the checkpoint of --checkpoint, or else of --checkpoint-file. A newer file outranks
+    /// a checkpoint that comes from the environment.
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        let read_file = || self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose();
+        let variable = std::env::var("DERVANTA_CHECKPOINT").ok().and_then(|text| text.parse().ok());
         match self.checkpoint {
+            Some(CheckpointOption::Root(checkpoint)) if variable == Some(checkpoint) => {
+                Ok(read_file()?.filter(|file| file.height > checkpoint.height).or(variable))
+            }
             Some(CheckpointOption::Root(checkpoint)) => Ok(Some(checkpoint)),
             Some(CheckpointOption::Block(_)) => Err(ParseCheckpointError).context("--checkpoint"),
-            None => self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose(),
+            None => read_file(),
         }
     }
 

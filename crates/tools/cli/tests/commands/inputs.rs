@@ -157,3 +157,19 @@ fn signs_the_target_of_a_symbolic_link() {
     fixture.run_command("transaction sign link.json --wallet 3.json", 0);
     fixture.run_command("transaction send payment.json", 0);
 }
+
+#[test]
+fn newer_checkpoint_file_outranks_the_checkpoint_in_the_environment() {
+    let fixture = Fixture::new();
+    fixture.run_command("transfer 2 1", 0);
+    fixture.write_file("checkpoint.json", &fixture.run_json("checkpoint", 0).to_string());
+    let mut command = fixture.create_command(
+        "confirm-checkpoint --checkpoint-file checkpoint.json --key-directory keys --chain-is-paused --json",
+    );
+    fixture.run_command("init --key-directory keys", 0);
+    command.env("DERVANTA_CHECKPOINT", format!("0:1000:{0}:{0}", "11".repeat(32)));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let confirmation = fixture.read_file("keys/confirmed-checkpoint.json");
+    assert!(!confirmation.contains(&"11".repeat(32)), "{confirmation}");
+}
