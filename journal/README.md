@@ -154,3 +154,108 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [key-log](key-log.md): Following group keys, before key paths.
 - [draw-proofs](draw-proofs.md): The first format of draw proofs.
 - [client-failover](client-failover.md): The first rules for changing node.
+
+## Bugs
+
+Each entry says how a bug showed, its cause, its fix and its test.
+
+### Sends, keys and wallets
+
+- [refused-sends](refused-sends.md): No answer of a node ends a Rust send as refused, because payers who believed one paid twice.
+- [listings-with-one-id](listings-with-one-id.md): Concurrent listings shared an ID, because they had no salt.
+- [unknown-group-fields](unknown-group-fields.md): The CLI dropped unknown fields of a group, and signed something else.
+- [delayed-listings-in-the-cli](delayed-listings-in-the-cli.md): A cancellation takes the highest sequence number, and a cosigner refuses one from the future.
+- [overwritten-files](overwritten-files.md): Commands overwrote wallets, proofs and signatures.
+- [net-effects-in-inspect](net-effects-in-inspect.md): `inspect` computes what a signer gains and loses, without simulating the current state.
+- [interrupted-key-changes](interrupted-key-changes.md): A key change is stored beside its wallets, so that a crash leaves no doubt about the current key.
+- [offline-key-change](offline-key-change.md): `change-key --from` failed, because the new wallet also signed for the account.
+- [delayed-key-changes-in-the-cli](delayed-key-changes-in-the-cli.md): What the CLI can do about delayed recoveries on a version 2 chain.
+- [lost-results](lost-results.md): An applied payment exited 1 if stdout was full.
+- [height-between-commands](height-between-commands.md): The CLI keeps its verified height for as long as that state is current.
+- [held-retry-permits](held-retry-permits.md): A node that holds a retry permit without a proof is avoided.
+- [typescript-refused-sends](typescript-refused-sends.md): No answer of a node ends a TypeScript send as refused.
+- [explorer-durable-keys](explorer-durable-keys.md): A browser crash lost a new key, so wallets and the outbox moved to IndexedDB.
+- [explorer-net-result](explorer-net-result.md): `/sign` shows the simulated result of all steps, after royalties.
+- [typescript-offline-options](typescript-offline-options.md): Offline signing ignored unknown keys.
+- [typescript-listing-order](typescript-listing-order.md): A cached state let a delayed listing replace a cancellation.
+- [typescript-delayed-recoveries](typescript-delayed-recoveries.md): The web clients replace the recovery key in each recovery.
+- [explorer-key-changes](explorer-key-changes.md): Lagging nodes, exports, theft and the faucet each lost track of a key.
+- [explorer-request-status](explorer-request-status.md): `/sign` called an executed swap expired, and lacked the repeat warning.
+- [example-backend-restarts](example-backend-restarts.md): The example backend was stuck once a draw closed while it was down.
+- [explorer-verified-height](explorer-verified-height.md): The explorer keeps its verified height across reloads.
+- [typescript-retry-limit](typescript-retry-limit.md): The TypeScript SDK limits its concurrent retries.
+- [explorer-odds](explorer-odds.md): Prizes of 0 coins counted as wins, and the average win was rounded up.
+- [explorer-false-statements](explorer-false-statements.md): Thirteen false statements of the explorer, and which of their fixes have tests.
+- [refusals-without-knowledge](refusals-without-knowledge.md): Nodes and proxies that denied executed transactions.
+- [resend-after-relaunch](resend-after-relaunch.md): Binding printed transaction bytes to their chain.
+- [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
+- [explorer-after-relaunch](explorer-after-relaunch.md): Finding the previous chain's wallets.
+
+### Restarts, pauses and checkpoints
+
+- [stored-state-certificates](stored-state-certificates.md): A paused chain cannot sign a certificate again, so nodes store the newest.
+- [proofs-in-a-pause](proofs-in-a-pause.md): Reads and sync with an uncertified tip, or with a group outside the key log.
+- [checkpoint-url-in-a-pause](checkpoint-url-in-a-pause.md): The documented URL answered 503 in every pause, and the devnet hid it.
+- [checkpoints-at-pruned-heights](checkpoints-at-pruned-heights.md): A pruning node skipped a checkpoint that contradicted its chain.
+- [stale-pinned-block](stale-pinned-block.md): A pin that was confirmed long ago blocked snapshot sync.
+- [foreign-checkpoints](foreign-checkpoints.md): Another chain's checkpoint stopped a node at every start.
+- [expired-tip](expired-tip.md): A node with an expired tip needs outside information before it follows its old validators.
+- [key-log-with-short-rounds](key-log-with-short-rounds.md): Proposers wait for the state signature while a change of keys needs it.
+- [restored-validators-fork](restored-validators-fork.md): Keeping restored validators from forking the chain, and what no node can detect.
+- [restored-validator-proposes-twice](restored-validator-proposes-twice.md): Own signatures at the paused height as evidence of a rollback.
+- [backdated-block-after-pause](backdated-block-after-pause.md): Why no group signs a proposal that is older than a view.
+- [recovery-was-undone](recovery-was-undone.md): Making an operator's recovery last until the fence.
+
+### Peers and lanes
+
+- [slow-name-lookups](slow-name-lookups.md): Two names that timed out blocked every dial, so each lookup has its own thread.
+- [captured-observer](captured-observer.md): Faulty sources dropped an observer's transactions, so it retries through random validators.
+- [silent-lanes-with-short-rounds](silent-lanes-with-short-rounds.md): Proposers wait for entries while most lanes are silent.
+- [skipped-groups](skipped-groups.md): Groups beyond a block's budget are routed again as new entries.
+- [slashed-members](slashed-members.md): A slashed validator stays a peer for as long as it has duties.
+- [private-chain-sample](private-chain-sample.md): Only the validator set decides whether internal addresses are dialed.
+- [departed-guests](departed-guests.md): A subscription that followed its guest's disconnection was never removed.
+
+### Archives and the index
+
+- [archive-gaps](archive-gaps.md): Logs hold lost records, so recovery deletes nothing intact.
+- [archive-catch-up](archive-catch-up.md): An archive takes a snapshot, fetches the skipped blocks and executes them.
+- [archive-option](archive-option.md): An archive's directory stays one without the option.
+- [long-gap-repair](long-gap-repair.md): Damaged heights are ranges, gaps take turns, and the scrub stores its position.
+- [unreadable-snapshot](unreadable-snapshot.md): Recovery skips a snapshot that fails with EIO, and keeps its file.
+- [relaunch-reads-only](relaunch-reads-only.md): A relaunch no longer runs recovery on the old chain's directory.
+- [dealings-after-fallback](dealings-after-fallback.md): Only the dealings of ended groups are deleted.
+- [pruning-boundaries](pruning-boundaries.md): Results and history records are pruned where the block log really starts.
+- [lane-signatures-in-blocks](lane-signatures-in-blocks.md): Final blocks hold zeros in place of signatures that no node can verify.
+- [index-avoidable-snapshot](index-avoidable-snapshot.md): A node with an index prefers blocks to a snapshot at any cost.
+- [slow-blocks-after-a-snapshot](slow-blocks-after-a-snapshot.md): Blocks from a minority must arrive at a minimum rate.
+- [index-errors-and-damage](index-errors-and-damage.md): Only confirmed damage removes a partition of the index, and gaps delete nothing.
+- [index-journal-abort](index-journal-abort.md): The node verifies fjall's journals, and a panic disables the history for one run.
+- [index-own-file-system](index-own-file-system.md): `index/` can be a mount point or a link, and can hold stray files.
+- [index-version-1-prizes](index-version-1-prizes.md): The prizes of version 1 come from the replay's own state.
+- [index-batch-size](index-batch-size.md): The index writes a large block in bounded batches.
+- [indexed-heights-without-proofs](indexed-heights-without-proofs.md): A pruning node keeps the headers and history records of its indexed heights.
+- [statement-of-a-later-account](statement-of-a-later-account.md): A statement checks its height before its account.
+- [expiry-proofs-after-a-failed-read](expiry-proofs-after-a-failed-read.md): A failed read is no longer cached.
+- [results-cache-size](results-cache-size.md): Cached block results are weighed by their heap size.
+- [retired-id-copies](retired-id-copies.md): Results are stored and compared without a copy of their retired IDs.
+
+### Reads and proofs
+
+- [omitted-ticket-leaves](omitted-ticket-leaves.md): Only the whole ticket list proves that a node omitted no ticket.
+- [unchecked-fields-of-draw-proofs](unchecked-fields-of-draw-proofs.md): A false closing time verified online, and the two SDKs accepted different files.
+- [true-proofs-called-forged](true-proofs-called-forged.md): Lagging nodes, short key steps and the choice of a root made true proofs fail.
+- [receipt-reads-missed-the-archive](receipt-reads-missed-the-archive.md): A pruning node's `unknown` no longer counts as a denial.
+- [history-ended-at-a-shorter-index](history-ended-at-a-shorter-index.md): The last page of a history comes from the longest index.
+- [one-endpoint-blocked-a-read](one-endpoint-blocked-a-read.md): Statements, account searches and waits survive a lying or dead endpoint.
+- [draw-closed-at-a-relaunch](draw-closed-at-a-relaunch.md): The beacon of height 1 needs no history entry in a draw proof.
+- [old-draws-over-a-long-link](old-draws-over-a-long-link.md): A download of version 1 headers has no total timeout.
+- [quotes-from-genesis-parameters](quotes-from-genesis-parameters.md): No version changes a parameter that a quote uses, so the code stays.
+
+### Operation
+
+- [proxies-during-a-pause](proxies-during-a-pause.md): Serving a pause when the first node is down.
+- [devnet-resume](devnet-resume.md): Resuming a devnet after an exit or a failed start.
+- [genesis-checks](genesis-checks.md): Checks that passed a damaged genesis.
+- [launch-procedure-errors](launch-procedure-errors.md): Six errors in launching, relaunching and moving a node.
+- [ignored-options](ignored-options.md): An expired checkpoint and an old seed address each hid a current one.
