@@ -11,13 +11,15 @@ A model reviewed every test whose limits had changed. These are the ones that it
 | Three 410 statuses | Never compared with the OpenAPI document | The chain's tests compare them. No chain test had provoked the key path's. |
 | The audit | Passed although a behaviour never acted, and CI did not run it | It waits for each enabled behaviour, and is `INCOMPLETE` otherwise. CI runs `split-view`. |
 
-The schedules that CI runs pass with the stricter rule. Those with Byzantine nodes, except `marketplace`, were not run with it.
+The schedules that CI runs pass with the stricter rule, and so did one run each of `liars`, `partition-liars`, `censors` and `faulty-producers`.
+In `restart-all` with 10 nodes and 300 transactions a second, 1,632 of 13,487 expired, all as `draw_closed`.
 
 ## What the stricter audit found
 
 - `dkg-padded-report` did not act, because it was enabled together with `dkg-silent-report`. It has its own step now.
 - `dkg-bad-shares` did not act in `byzantine`, where it was enabled only during the last partition. It now acts before that.
 - `late-shares` did not act in one run of `split-view`, which waited only for the behaviour beside it.
+  Beside `late-body` it counted no action in 166 proposals, because the view ended before the withheld share was due. Withholding now counts.
 - One run reported 30 decreasing heights. During a partition, a node had served `allow_stale` proofs of its newest certified state, one below its tip.
   That is the documented answer since certificates are stored; before, it was 503. The check now bounds such a proof by all earlier proofs, and every other
   read by all earlier reads. The same record then passed, with 89 of 89 planted violations detected.
