@@ -11,7 +11,7 @@ A model reviewed every test whose limits had changed. These are the ones that it
 | Three 410 statuses | Never compared with the OpenAPI document | The chain's tests compare them. No chain test had provoked the key path's. |
 | The audit | Passed although a behaviour never acted, and CI did not run it | It waits for each enabled behaviour, and is `INCOMPLETE` otherwise. CI runs `split-view`. |
 
-The schedules that CI runs pass with the stricter rule, and so did one run each of `liars`, `partition-liars`, `censors` and `faulty-producers`.
+The schedules that CI runs pass with the stricter rule, and so did one run each of `liars`, `partition-liars`, `censors`, `faulty-producers`, `faulty-relays` and `late-purchases`.
 In `restart-all` with 10 nodes and 300 transactions a second, 1,632 of 13,487 expired, all as `draw_closed`.
 
 ## What the stricter audit found
