@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
+use crate::draw_proof::create_relaunched_chain;
 use crate::mock::*;
 
 const DRAW_ID: DrawId = DrawId(0);
@@ -170,6 +171,13 @@ fn describe_draw_case(chain: &MockChain) -> Value {
         "missing steps": {"/proof/anchor/certification/key_path/steps": []},
         "truncated ticket list": {"/proof/purchases": [[2, 1], [3, 3]]},
         "omitted winners": {"/proof/winners": []},
+        "omitted proof of the beacon": {"/proof/anchor/beacon": null},
+        "missing steps beside a checkpoint of the root": {
+            "/proof/anchor/certification/key_path/steps": [], "/checkpoint": checkpoint,
+        },
+        "closed at a relaunch": describe_relaunched_draw(&proof, None),
+        "closing block before a relaunch":
+            describe_relaunched_draw(&proof, proof.anchor.clone().unwrap().beacon),
         "no anchor": {"/proof/anchor": null},
         "no certification": {"/proof/anchor/certification": null},
         "last millisecond of genesis": {"/now_ms": expiry_ms},
@@ -245,4 +253,23 @@ fn get_error_code(error: &VerificationError) -> String {
     let code: String =
         name.flat_map(|c| c.is_uppercase().then_some('_').into_iter().chain([c])).collect();
     code[1..].to_lowercase()
+}
+
+/// Returns the patch that replaces `proof` by that of a draw whose beacon has height 1.
+fn describe_relaunched_draw(proof: &DrawProof, beacon_proof: Option<BeaconProof>) -> Value {
+    let chain = create_relaunched_chain(TIME_MS);
+    let chain = chain.lock();
+    let (beacon, purchases) = (chain.beacons[0].clone(), chain.get_purchases(DRAW_ID));
+    let anchor = DrawAnchor {
+        history_root: chain.get_state().summary.history,
+        draw: chain.prove_finished_draw(DRAW_ID, None).unwrap(),
+        beacon: beacon_proof,
+        certification: None,
+    };
+    let winners = select_winners(&beacon.randomness, DRAW_ID, &purchases, 3);
+    assert_eq!(proof.chain_id, chain.chain_id);
+    json!({
+        "/proof": DrawProof { anchor: Some(anchor), beacon, purchases, winners, ..proof.clone() },
+        "/checkpoint": chain.get_checkpoint(),
+    })
 }
