@@ -23,6 +23,8 @@ CI upgrades a devnet that `d33159a` wrote. A model also ran four real processes 
 - It then killed all nodes, and deleted one archive's snapshots, so that it replayed both versions.
 - All 1,589 transfers were applied once, the nodes agreed, and none banned a peer. The released CLI recovered an account and listed an item, and its delayed recovery and its change back failed.
 
+The same run passed from `5491069`, with a validator that lagged at both upgrades. Such a chain has a notice period of 51,840 heights, so that run used a build whose migration set 30. The 504 transfers added 504 coins; 12 of them had ended as `unknown`.
+
 The audit's `slashing` scenario passed on version 3, with 7,445 executed transactions. Its other scenarios were not run.
 
 The scripts that reproduce delayed key operations now stop where the CLI refuses the second change, or the proposal from the future. In copies that skip those checks, the ledger failed each delayed transaction.
