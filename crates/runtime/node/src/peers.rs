@@ -109,6 +109,11 @@ impl Peers {
         }
     }
 
+    /// Returns the size of the `Bulk` messages that are queued for `peer`.
+    pub fn get_unsent_bulk_bytes(&self, peer: ValidatorId) -> usize {
+        self.network.get_queued_bytes(PeerId(peer.0), Priority::Bulk)
+    }
+
     /// Names the current validator set to the transport.
     pub fn set_validators(&self, validators: &[ValidatorId]) {
         self.network.set_validators(to_peer_ids(validators));

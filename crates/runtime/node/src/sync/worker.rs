@@ -137,6 +137,7 @@ impl Worker {
     fn serve_request(&mut self) {
         let now = self.origin.elapsed();
         self.server.release_unused_data(now);
+        self.requests.defer_slow_peers(now, |peer| self.peers.get_unsent_bulk_bytes(peer));
         let Some((peer, request)) = self.requests.pop_request(now) else { return };
         let (response, cost_bytes) = self.server.answer_request(now, request);
         self.requests.charge_response(now, peer, cost_bytes);

@@ -1,0 +1,46 @@
+# Slow readers filled the shared send queues
+
+A model testing faulty peers found it. 17 registered peers requested snapshot chunks and read 2 KiB a second. Each server grew from 35 to 547 MiB, and a
+restarted validator got no block for 120 s. Ten guests did the same to a new observer.
+
+## Cause
+
+When the 512 MiB for all `Bulk` queues were used, the transport dropped the *new* message, so the peers that caused the shortage kept their bytes and all others lost theirs.
+The sync server also went on answering a peer that had not read its earlier responses. The `Control` and `Normal` pools had the same rule, softened by small guarantees that guests lack.
+
+## Fix
+
+| Option | Assessment |
+| --- | --- |
+| Give responses a lifetime of 20 s | A message that has started never expires, and a slow reader always has one. 512 peers would still fill the pool. |
+| Guarantee each peer one response | 3,000 faulty validators would hold 3 GiB. |
+| Drop from the longest queue | With many attackers, a correct peer with several open requests has the longest. |
+| **Reset the link with the oldest queued message** | Chosen, for all three priorities. |
+| **Answer no request of a peer with 4 MiB of unsent responses** | Chosen too. It keeps the pool small unless over 100 registered peers stall. |
+
+The server produces 5 MiB a second, so a response is the oldest in a full pool only after about 100 s, or 25 s among guests (computed). The link is reset, and not only its queue,
+because the wire format cannot abandon a message that has started.
+
+## Cost
+
+A full pool costs one scan of the links for each reset. A correct peer that has the slowest link during such a shortage loses its connection, and dials again.
+Over 100 slow registered peers can still hold the documented 512 MiB.
+
+## Evidence
+
+With the tester's script, the restarted validator caught up in 1 s, and the servers had 103 MiB (one run). With 10 guests, a new observer synced in 1 s, and the servers had 76 MiB (one run).
+`delivers_to_a_reading_peer_after_stalled_peers_fill_the_total` fails without the reset. `serves_a_peer_only_while_it_reads_its_responses` tests the server's rule.
+
+## Not fixed: a flood by idle validators
+
+The same tester confirmed that 250 pending validators, which each request a chunk every 10 s from all 4 servers, keep a further one from syncing for over 180 s. In one run after this fix it synced in 159 s, which is no evidence of a change, because those peers read their responses. That is a shortage of rate and not of memory.
+The server divides 5 MiB a second fairly, so each of 251 peers gets a chunk every 50 s, while a request lasts 20 s. Nothing at the server distinguishes the correct requester from the others. These designs were considered, and none was built:
+
+| Design | Assessment |
+| --- | --- |
+| Charge more for a repeated chunk | It would pass the tester's script, whose peers all request chunk 0, and stop no attacker. |
+| Serve one download to its end | The expected wait is the same. |
+| Let the requester use its grid neighbours | A pending validator has none. Each would serve one chunk in 24 to 32 s, and the download's window shrinks to 2 at that latency. |
+| Each server prefers the peers with the lowest hash of both keys, and a requester asks the servers that rank it best | It should work in a large set, where a correct peer is first at a few servers. It needs changes to the survey, whose majorities assume a random sample, and does not help with 4 servers. |
+
+`known_issue_flood_by_idle_validators_starves_a_distant_requester` records it.
