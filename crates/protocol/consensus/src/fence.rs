@@ -70,11 +70,15 @@ impl Fence {
             let is_stalled = self.is_falling_back
                 || height == Height(1)
                 || clock.has_reached(self.last_progress_time + stall_timeout);
+            // A liar that reached one node after another would otherwise add up their waits.
+            let last_claim_time = self.last_progress_time + claim_timeout;
+            let claim_deadline =
+                self.claim_time.map(|time| time.min(last_claim_time) + claim_timeout);
             // A proof for `height` itself must not stop the votes: a faulty peer may withhold its
             // block. A quorum that has voted at a later height will never vote at this one.
             self.is_falling_back = is_stalled
                 && self.proven_height <= height
-                && self.claim_time.is_none_or(|time| clock.has_reached(time + claim_timeout));
+                && claim_deadline.is_none_or(|deadline| clock.has_reached(deadline));
         }
         (self.is_final || self.is_falling_back)
             && !safety.is_incomplete()

@@ -14,8 +14,9 @@ use tracing::warn;
 use crate::keys::KeyDirectory;
 
 /// The log is rewritten once it exceeds both this size and [`COMPACTION_FACTOR`] times its size
-/// after the last rewrite.
-const MIN_COMPACTION_BYTES: u64 = 8 * 1024 * 1024;
+/// after the last rewrite. A backup that is written over the log is recognized only if a rewrite has
+/// followed it, so this is the size of a few dozen empty blocks.
+const MIN_COMPACTION_BYTES: u64 = 128 * 1024;
 const COMPACTION_FACTOR: u64 = 5;
 const MAX_QUEUED_COMMAND_COUNT: usize = 1024;
 
@@ -169,6 +170,7 @@ pub fn is_safety_log_copy(key_directory: &Path) -> Result<bool> {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::os::unix::fs::MetadataExt;
     use std::path::PathBuf;
     use std::sync::Arc;
 
@@ -250,6 +252,18 @@ mod tests {
         fs::copy(&log_path, directory.path().join("copy")).unwrap();
         fs::rename(directory.path().join("copy"), &log_path).unwrap();
         assert!(!load_state(&key_directory).is_incomplete());
+    }
+
+    /// Only root can give the directory to another user, so any other user's stays its own.
+    #[test]
+    fn recovery_leaves_the_log_to_the_owner_of_its_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let (key_directory, log_path, _) = create_used_log(directory.path());
+        _ = std::os::unix::fs::chown(&key_directory, Some(12_345), None);
+        recover_safety_log(&key_directory).unwrap();
+        let [directory_owner, log_owner] =
+            [key_directory, log_path].map(|path| path.metadata().unwrap().uid());
+        assert_eq!(log_owner, directory_owner);
     }
 
     /// A hard link keeps the inode of the first run, as a snapshot of the same volume does.

@@ -8,6 +8,7 @@
 
 mod file_identity;
 
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
 use self::file_identity::FileIdentity;
@@ -135,6 +136,11 @@ impl LogFile {
 
     fn create(path: &Path, records: &[Vec<u8>], binding: Binding) -> Result<Self> {
         let staged = StagedFile::create(path, FILE_MODE)?;
+        // If root repairs a service's log, the service must still be able to open it. No other
+        // user can give a file away, or needs to.
+        if let Ok(directory) = path.with_file_name(".").metadata() {
+            _ = lchown(staged.file.get_path(), Some(directory.uid()), None);
+        }
         let mut log_file = Self::new_empty(staged.file.clone());
         records.iter().try_for_each(|record| log_file.append(record))?;
         HEADER_FORMAT.initialize_header(&staged.file, [log_file.size_bytes])?;

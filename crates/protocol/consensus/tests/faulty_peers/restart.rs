@@ -54,6 +54,17 @@ fn late_claim_suspends_a_fallback_that_has_finalized_nothing() {
     assert_eq!(measure_fallback_delay(&mut host, |_| {}), Some(15));
 }
 
+/// Otherwise a liar could suspend one validator of a quorum after another.
+#[test]
+fn no_claim_suspends_the_fallback_beyond_two_claim_timeouts_after_the_start() {
+    for (claim_seconds, expected_delay) in [(25, 5), (40, 0)] {
+        let mut host = start_in_confirmed_stall();
+        host.poll_after(Duration::from_secs(claim_seconds));
+        deliver_status(&mut host, ValidatorId(1000), Height(50));
+        assert_eq!(measure_fallback_delay(&mut host, |_| {}), Some(expected_delay));
+    }
+}
+
 /// A faulty peer can prove the height in progress and withhold its block.
 #[test]
 fn only_a_proof_above_the_height_in_progress_prevents_the_fallback() {
