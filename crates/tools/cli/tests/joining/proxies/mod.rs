@@ -91,6 +91,7 @@ async fn check_failover(kind: ProxyKind, network: &mut TestNetwork, unsynced_add
         reqwest::Result::Ok(())
     };
     wait_for_value(send_requests, |()| true).await;
+    check_transfer(&proxy, network).await;
 }
 
 /// Clients get the node's own answers, although its health check fails.
@@ -106,7 +107,7 @@ async fn check_stopped_first_node(kind: ProxyKind, network: &mut TestNetwork, ad
     let stopped_address = network.allocate_address();
     let proxy = Proxy::start(kind, network, &[&stopped_address, address]).await;
     let client = proxy.create_client(2);
-    // HAProxy needs its first health checks. Round robin reaches each node first in turn.
+    // HAProxy needs its first health checks, and nginx tries either node first.
     let count_node_answers = async || {
         let mut answer_count = 0;
         for _ in 0..10 {
