@@ -17,7 +17,7 @@ A synced node may still lag by 15 s, so a refusal remains no proof.
 
 ## Cost
 
-A resubmission looks up its decided entries twice. nginx no longer hides a 503 to a POST, so the client repeats it. During a pause a late purchase gets 503 instead of 400; the fault schedules' check now accepts that, if the message names the close time.
+A resubmission looks up its decided entries twice. nginx no longer hides a 503 to a POST, so the client repeats it. During a pause a late purchase gets 503 instead of 400; the fault schedules' check now accepts that, if the message names the close time. A model that checked this change found that it also excused a synced node, so it reads the status too.
 
 ## Tests
 

@@ -78,13 +78,18 @@ impl Runner {
             self.probe.sign_operation(&self.probe.signer, self.known_height, purchase.clone());
         let request = SubmitRequest { transactions: vec![(&transaction).into()] };
         let nodes = [self.cluster.list_serving_nodes(), self.cluster.liars.clone()].concat();
-        let query =
-            self.cluster.query_nodes(&nodes, async |node| node.submit_transactions(&request).await);
-        for (index, response) in query.await {
+        let query = self.cluster.query_nodes(&nodes, async |node| {
+            let is_synced = async || node.get_status().await.is_ok_and(|status| status.synced);
+            let was_synced = is_synced().await;
+            let response = node.submit_transactions(&request).await;
+            (response, was_synced && is_synced().await)
+        });
+        for (index, (response, is_synced)) in query.await {
             match response {
                 Err(NodeError::Api { error, .. }) if error.code == ErrorCode::DrawClosed => {}
                 Err(NodeError::Api { error, .. })
-                    if error.code == ErrorCode::NotSynced
+                    if !is_synced
+                        && error.code == ErrorCode::NotSynced
                         && error.message.contains("close_time_ms") => {}
                 _ => bail!("node {index} answered a late purchase with {response:?}"),
             }

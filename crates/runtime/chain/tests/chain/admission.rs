@@ -37,12 +37,14 @@ async fn returns_the_current_status_for_a_resubmission() {
     );
     node.commit_empty_blocks(9);
     node.stop_node().await;
-    let node = fixture.start_node().await;
+    let mut node = fixture.start_node().await;
     assert_eq!(
         node.api.submit_transactions(&transactions).await,
         Ok(vec![Applied, Failed, Expired])
     );
     assert_eq!(node.api.submit_transactions(&forged_copy).await, Err((503, NotSynced)));
+    node.commit_empty_blocks(1);
+    assert_eq!(node.api.submit_transactions(&forged_copy).await, Err((400, InvalidSignature)));
     assert!(node.submitted_ids.lock().is_empty());
 }
 
