@@ -50,6 +50,8 @@ await client.sendTransactions(
     ),
   ),
 );
+// The last leaf has 2 purchases, so their order decides whether the player has one in each leaf.
+const LEAF_COUNT = 3;
 const { height: settledHeight } = await client.waitForDraw(tieredDraw);
 
 describe.concurrent('with correct nodes', () => {
@@ -141,7 +143,7 @@ describe.concurrent('with correct nodes', () => {
       verifyPlayerProof(JSON.stringify({ ...proof, ...changes }), { chainId: client.chainId });
     expect(await verifyProof({})).toEqual({
       ...(await client.verifyTickets(tieredDraw, player.id)),
-      isComplete: false,
+      isComplete: leaves.length === LEAF_COUNT,
     });
     await expect(verifyProof({ leaves: [] })).rejects.toThrow('omits a winning ticket');
     await expect(
@@ -154,7 +156,7 @@ describe.concurrent('with correct nodes', () => {
     // The file lacks the leaves without a purchase of the player.
     const expectedTickets = {
       ...(await client.verifyTickets(tieredDraw, player.id)),
-      isComplete: false,
+      isComplete: (JSON.parse(text) as { leaves: object[] }).leaves.length === LEAF_COUNT,
     };
     expect(await verifyPlayerProof(text, { chainId: client.chainId })).toEqual(expectedTickets);
     type ProofFile = { genesis: object; beacon: object; anchor: object };
