@@ -191,6 +191,14 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
 - [explorer-after-relaunch](explorer-after-relaunch.md): Finding the previous chain's wallets.
 
+### Ledger rules
+
+- [delayed-key-operations](delayed-key-operations.md): Version 3 orders recoveries by a signing height, and a replaced key cannot return for a day.
+- [listing-ties](listing-ties.md): A cancellation wins a tie, and a listing from the future fails.
+- [disguised-sales](disguised-sales.md): One group can no longer hide a sale behind another item or a ticket; why the rest cannot be closed.
+- [unsold-reservations](unsold-reservations.md): Unsold tickets still fill the state, because both simple rules are unsound.
+- [version-3-rollout](version-3-rollout.md): New chains start with version 3 behind a genesis header of version 2, and no node signals by default.
+
 ### Restarts, pauses and checkpoints
 
 - [stored-state-certificates](stored-state-certificates.md): A paused chain cannot sign a certificate again, so nodes store the newest.
@@ -209,6 +217,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 ### Peers and lanes
 
 - [slow-name-lookups](slow-name-lookups.md): Two names that timed out blocked every dial, so each lookup has its own thread.
+- [slow-readers](slow-readers.md): Slow readers filled the shared send queues; the flood by idle validators remains.
 - [captured-observer](captured-observer.md): Faulty sources dropped an observer's transactions, so it retries through random validators.
 - [silent-lanes-with-short-rounds](silent-lanes-with-short-rounds.md): Proposers wait for entries while most lanes are silent.
 - [skipped-groups](skipped-groups.md): Groups beyond a block's budget are routed again as new entries.
@@ -242,6 +251,15 @@ Each entry says how a bug showed, its cause, its fix and its test.
 
 ### Reads and proofs
 
+- [receipt-search](receipt-search.md): An archive answered `unknown` for applied transactions, and now states why a search is incomplete.
+- [height-of-an-answer](height-of-an-answer.md): Errors and receipt responses stated a newer height than the state that produced them.
+- [poll-and-header-certificates](poll-and-header-certificates.md): A long poll missed a certificate that a header carried.
+- [lagging-node-answers](lagging-node-answers.md): A lagging node denied draws and groups, and dropped transactions during its catch-up.
+- [reads-after-a-restart](reads-after-a-restart.md): Current reads went backwards after a data loss, with short rounds and a slow clock.
+- [fee-recipient-of-old-blocks](fee-recipient-of-old-blocks.md): An immutable block lost its fee recipient once its proposer had left the state.
+- [version-1-beacons](version-1-beacons.md): Beacons of version 1 got 404 or 410 around the upgrade.
+- [stopped-signers](stopped-signers.md): The diagnosis counted validators that had stopped after signing.
+- [loosened-tests](loosened-tests.md): Weakened tests are strict again, and the audit requires its faults to act.
 - [omitted-ticket-leaves](omitted-ticket-leaves.md): Only the whole ticket list proves that a node omitted no ticket.
 - [unchecked-fields-of-draw-proofs](unchecked-fields-of-draw-proofs.md): A false closing time verified online, and the two SDKs accepted different files.
 - [true-proofs-called-forged](true-proofs-called-forged.md): Lagging nodes, short key steps and the choice of a root made true proofs fail.
@@ -259,3 +277,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [genesis-checks](genesis-checks.md): Checks that passed a damaged genesis.
 - [launch-procedure-errors](launch-procedure-errors.md): Six errors in launching, relaunching and moving a node.
 - [ignored-options](ignored-options.md): An expired checkpoint and an old seed address each hid a current one.
+- [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead, and on draws that a relaunch repeats.

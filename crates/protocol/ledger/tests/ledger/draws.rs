@@ -239,3 +239,25 @@ fn successor_chain_settles_a_closed_draw_and_keeps_draw_ids() {
     assert_eq!(fixture.get_item(0).owner, Owner::Account(AccountId(1)));
     assert_eq!(fixture.ledger.compute_total_coins(), total_coins);
 }
+
+/// Nodes serve a closed draw's winners as soon as the next beacon exists, before its block.
+#[test]
+#[should_panic(expected = "known issue: a relaunch draws a closed draw again")]
+fn known_issue_relaunch_changes_the_winners_of_a_published_beacon() {
+    let mut fixture = Fixture::new();
+    fixture.execute_operations(&[
+        (0, build_draw(0, 1_000, 9, &[ITEM_PRIZE, COIN_PRIZE])),
+        (1, build_ticket_purchase(0, 1_000)),
+    ]);
+    assert!(matches!(fixture.get_status(0), DrawStatus::Closed { .. }));
+    let successor = fixture.ledger.create_successor([], &build_parameters()).unwrap();
+    let [published, relaunched] = [fixture.ledger.clone(), successor].map(|ledger| {
+        fixture.ledger = ledger;
+        fixture.execute_block(&[]);
+        let DrawStatus::Settled { winners, .. } = fixture.get_status(0) else {
+            panic!("draw 0 is not settled");
+        };
+        winners
+    });
+    assert_eq!(relaunched, published, "known issue: a relaunch draws a closed draw again");
+}

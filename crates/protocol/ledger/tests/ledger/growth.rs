@@ -138,3 +138,17 @@ fn snapshot_size_is_independent_of_the_number_of_past_draws_and_items() {
     assert!(late.1 < early.1 * 11 / 10, "the snapshot grew from {} to {} bytes", early.1, late.1);
     assert_eq!(fixture.get_item(1_000), Item::BURNED);
 }
+
+/// A node holds a block's results beside the state. Retired IDs are the largest part of them.
+#[test]
+#[should_panic(expected = "known issue: one block's results exceed the memory target")]
+fn known_issue_largest_results_do_not_fit_beside_the_reference_state() {
+    const TARGET_MIB: u64 = 700;
+    const REFERENCE_STATE_MIB: u64 = 477;
+    let max_block_bytes = Parameters::default().max_block_bytes.into();
+    let results_mib = dervanta_ledger::compute_max_results_bytes(max_block_bytes) >> 20;
+    assert!(
+        REFERENCE_STATE_MIB + results_mib <= TARGET_MIB,
+        "known issue: one block's results exceed the memory target: {results_mib} MiB"
+    );
+}
