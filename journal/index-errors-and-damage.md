@@ -17,7 +17,7 @@ There were two causes. Every error outside a list of ten errnos counted as damag
 ## What was not obvious
 
 - On a quiet chain the memtable never filled, so the journal held the whole history, and one bad byte in it cost everything after that byte. The follower now flushes at the height of each snapshot. A journal then holds only blocks that the node can execute again.
-- fjall replays the `clear` of a reused keyspace at every start, which deletes its tables and relies on the rest of the journal. A damaged journal with a clear is therefore emptied, and not truncated.
+- fjall replays the `clear` of a reused keyspace at every start, which deletes its tables and relies on the rest of the journal. A damaged journal with a clear is therefore emptied, and not truncated. That first missed [a journal that had lost its end](index-journal-behind-its-tables.md).
 - fjall resolves a journal's keyspace by its name, so a new partition never gets the name of a quarantined one.
 - fjall's write stalls do not end after a failed flush. They are off, and the index's own wait checks for that failure.
 - My first test of a failed read passed without the fix: it hid `current`, whose check was already classed as harmless. It now hides the manifest.

@@ -48,7 +48,7 @@ pub(super) fn prepare_directory(directory: &Path, is_suspect: bool) -> HistoryRe
             verify_keyspace(path)?;
         }
     }
-    repair_journals(&list_journals(directory)?)?;
+    repair_journals(&list_journals(directory)?, &directory.join(KEYSPACES_NAME))?;
     restore_constant_file(&directory.join(VERSION_NAME), MAGIC_BYTES)?;
     restore_constant_file(&directory.join(LOCK_NAME), &[])?;
     Ok(true)

@@ -114,14 +114,19 @@ impl HistoryFollower {
             self.verification_time = Some(Instant::now());
         }
         let Some(mut store) = store else { return self.create_store(index) };
-        if self.has_lost_partition
-            && chain
-                .find_replay_height(Height(0))
-                .is_some_and(|height| height < store.get_base_height())
+        // A node that became an archive downloads blocks below the first partition.
+        let has_complete_chain = || {
+            self.retention.is_none()
+                && chain.find_replay_height(Height(0)) == Some(Height(0))
+                && chain.has_blocks(Height(1)..=store.get_base_height())
+        };
+        if (chain.find_replay_height(Height(0)))
+            .is_some_and(|height| height < store.get_base_height())
+            && (self.has_lost_partition || has_complete_chain())
             && let Some(replay) = chain.clone().start_replay(Height(0))
             && replay.get_state().height < store.get_base_height()
         {
-            // The lost partition may have been the oldest. The next open starts at its replacement.
+            // A lost partition may have been the oldest. The next open starts at the new one.
             store.create_first_partition(chain.get_chain_id(), &replay.load_ledger())?;
             (self.replay, self.has_lost_partition) = (Some(replay), false);
             return Ok(true);

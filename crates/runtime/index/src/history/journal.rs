@@ -4,13 +4,16 @@
 //! aborts at some sequence numbers, which no checksum covers. The tables lack only the newest blocks
 //! of a journal, and the follower executes those again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::error::HistoryResult;
+use super::keyspace_files::read_flushed_sequence_number;
 
 /// The content of the file `version`, and the end of each batch.
 pub(super) const MAGIC_BYTES: &[u8; 4] = b"FJL\x03";
@@ -22,7 +25,7 @@ const CLEAR_TAG: u8 = 4;
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 48;
 
 /// Truncates the journals at `paths`, which are in the order of their creation, to valid batches.
-pub(super) fn repair_journals(paths: &[PathBuf]) -> io::Result<()> {
+pub(super) fn repair_journals(paths: &[PathBuf], keyspaces_directory: &Path) -> HistoryResult<()> {
     let mut scanner = Scanner::default();
     for (index, path) in paths.iter().enumerate() {
         let bytes = fs::read(path)?;
@@ -37,12 +40,22 @@ pub(super) fn repair_journals(paths: &[PathBuf]) -> io::Result<()> {
         if !is_torn_tail {
             warn!(?path, valid_length, "truncating a damaged journal of the history");
         }
-        if scanner.has_clear && !is_torn_tail {
+        if !scanner.cleared_keyspace_ids.is_empty() && !is_torn_tail {
             // A replayed clear deletes the keyspace's tables, which only an intact journal restores.
             paths[..=index].iter().try_for_each(|path| truncate_file(path, 0))?;
             scanner = Scanner::default();
         } else {
             truncate_file(path, valid_length)?;
+        }
+    }
+    // A journal that lost its end looks like a torn one, but a keyspace's tables are ahead of it.
+    for id in &scanner.cleared_keyspace_ids {
+        let directory = keyspaces_directory.join(id.to_string());
+        if directory.join("current").try_exists()?
+            && read_flushed_sequence_number(&directory)? > scanner.sequence_numbers.get(id).copied()
+        {
+            warn!(?paths, "emptying the history's journals, which end before its tables");
+            return Ok(paths.iter().try_for_each(|path| truncate_file(path, 0))?);
         }
     }
     Ok(())
@@ -58,7 +71,7 @@ fn truncate_file(path: &Path, length: usize) -> io::Result<()> {
 struct Scanner {
     /// The sequence number of each keyspace's last batch.
     sequence_numbers: BTreeMap<u64, u64>,
-    has_clear: bool,
+    cleared_keyspace_ids: BTreeSet<u64>,
 }
 
 impl Scanner {
@@ -73,7 +86,7 @@ impl Scanner {
                 self.sequence_numbers.clear();
                 return previous_offset;
             }
-            self.has_clear |= batch.has_clear;
+            self.cleared_keyspace_ids.extend(batch.has_clear.then_some(batch.keyspace_id));
             (previous_offset, offset) = (offset, bytes.len() - remainder.len());
         }
         offset

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-use lsm_tree::{AbstractTree, Config, SequenceNumberCounter};
+use lsm_tree::{AbstractTree, AnyTree, Config, SequenceNumberCounter};
 use tracing::warn;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
@@ -29,11 +29,20 @@ pub(super) fn verify_manifest(directory: &Path) -> HistoryResult<()> {
     Err(HistoryError::create_damage(directory, "its manifest does not match its checksum".into()))
 }
 
+/// Returns the highest sequence number in the tables.
+pub(super) fn read_flushed_sequence_number(directory: &Path) -> HistoryResult<Option<u64>> {
+    Ok(open_tree(directory)?.get_highest_persisted_seqno())
+}
+
+fn open_tree(directory: &Path) -> HistoryResult<AnyTree> {
+    let create_counter = SequenceNumberCounter::default;
+    (Config::new(directory, create_counter(), create_counter()).open())
+        .map_err(|error| HistoryError::Store(error.into()).attribute_to(directory))
+}
+
 /// Reads every table, and compares it with its checksum in the manifest.
 pub(super) fn verify_tables(directory: &Path) -> HistoryResult<()> {
-    let create_counter = SequenceNumberCounter::default;
-    let tree = (Config::new(directory, create_counter(), create_counter()).open())
-        .map_err(|error| HistoryError::Store(error.into()).attribute_to(directory))?;
+    let tree = open_tree(directory)?;
     for table in tree.current_version().iter_tables() {
         match hash_file(&table.path) {
             Ok(hash) if hash == table.checksum().into_u128() => {}

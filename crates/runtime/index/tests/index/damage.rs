@@ -266,8 +266,28 @@ fn damaged_journal_keeps_the_tables_of_reused_partitions() {
     let bytes = fs::read(&journal).unwrap();
     let is_clear = |&offset: &usize| bytes[offset + 13] == 4;
     let clear_offset = list_batch_offsets(&bytes).into_iter().find(is_clear).unwrap();
+    let mut batch_offsets = list_batch_offsets(&bytes).into_iter();
+    let next_offset = batch_offsets.find(|&offset| offset > clear_offset).unwrap();
+    for size in [next_offset, next_offset + 20] {
+        let copy = scenario.create_damaged_copy(&journal, |path| truncate_file(path, size));
+        copy.check_restart(Height(9));
+    }
     flip_bit(&journal, clear_offset + 60, 0);
     scenario.check_restart(Height(9));
+}
+
+#[test]
+fn extends_the_history_to_genesis_once_the_chain_has_every_block() {
+    let scenario = Scenario { chain: TestChain::new(5), directory: TempDir::new().unwrap() };
+    scenario.chain.execute_random_blocks(16);
+    for (base_height, damaged_height, first_height) in
+        [(10, None, 11), (0, Some(Height(4)), 11), (0, None, 1), (0, None, 1)]
+    {
+        let base_height = Height(base_height);
+        *scenario.chain.availability.lock() =
+            Availability { base_height, damaged_height, ..Availability::default() };
+        scenario.check_restart(Height(first_height));
+    }
 }
 
 #[test]
@@ -309,7 +329,13 @@ fn retention_deletes_the_heights_before_a_gap() {
     node.check_history(Height(23));
     drop(node);
     scenario.chain.availability.lock().base_height = Height(0);
-    scenario.check_restart(Height(23));
+    let node = Node::start_with_retention(
+        &scenario.chain,
+        scenario.directory.path(),
+        NonZeroU64::new(1000),
+    );
+    node.check_records();
+    node.check_history(Height(23));
 }
 
 /// A link to itself fails each read with ELOOP, as a disk does with EIO.

@@ -28,7 +28,7 @@ fn deletes_old_heights_and_keeps_the_sellers_of_their_listings() {
         node.execute_random_blocks(block_count);
         node.check_history(Height(expected_first_height));
     }
-    let node = Node::start(&chain, directory.path());
+    let node = Node::start_with_retention(&chain, directory.path(), NonZeroU64::new(1000));
     node.check_history(Height(41));
     let request = node.create_request(None);
     let result = node.read_when_ready(|index| index.read_block_transactions(Height(40), request));
