@@ -11,7 +11,8 @@ A checkpoint stays pending until one of these verifies it:
 
 1. The local history root of its height matches. Before pruning, the node copies each root and block ID to `pruned-roots`, a ring of one evidence period.
 2. It is listed in `verified-checkpoints`, which an earlier run wrote.
-3. A higher trusted checkpoint has matched in this run, or has proven an installed snapshot. All trusted checkpoints are on one chain.
+3. A higher trusted checkpoint has matched in this run, or has proven an installed snapshot, which on an archive [needs more](forged-blocks-below-a-snapshot.md). All trusted checkpoints are on one chain.
+4. It has not expired, and its groups or their successors [certified a local state](checkpoint-option-after-an-upgrade.md).
 
 While one is pending, the node is not synced and serves no checkpoint. If its height is below the tip, the node also leaves consensus and asks its URLs for a higher one. Without a URL
 nothing could ever verify it, so the node refuses to start and names the option.
@@ -27,7 +28,7 @@ The entry in `verified-checkpoints` is written before a snapshot is installed. T
 
 ## Cost
 
-8.7 MB of disk by default, and two fsyncs for each snapshot. The previous release stored neither file, so a node without a URL must drop or renew an old checkpoint option once.
+8.7 MB of disk by default, and two fsyncs for each snapshot. The previous release stored neither file, which [affects the upgrade](checkpoint-option-after-an-upgrade.md).
 
 ## Evidence
 

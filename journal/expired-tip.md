@@ -26,7 +26,7 @@ To consensus this is a partition, which it already tolerates, so no voting rule 
 ## Cost and limits
 
 - After a pause of over 7 days, a validator without a URL waits for its operator. It used to resume unaided.
-- A URL whose node was itself cut off for 7 days reports a pause wrongly. The manual says to use one that does not share the node's outages.
+- A URL whose node was itself cut off for 7 days reports a pause wrongly. The manual says to use one that does not share the node's outages. At first [a restart made that error permanent](restart-after-a-reported-pause.md).
 - Below an unexpired checkpoint, old validators can still supply blocks that the node executes before it detects the fork and exits. It is not synced meanwhile, but `/v1/blocks` serves them: `known_issue_serves_a_block_below_an_unreached_checkpoint`.
 
 ## Evidence

@@ -21,3 +21,9 @@ An indexed node that was down for a month executes that month if an archive serv
 ## Tests
 
 `indexed_node_takes_blocks_that_most_peers_retain_however_slow_they_are`, `indexed_node_does_not_count_a_partition_as_a_stall` and `indexed_node_downloads_snapshot_when_blocks_are_pruned_or_it_is_new`, in virtual time. On four real nodes, the original outage left `first_height` at 1 (one run).
+
+## A start without the option
+
+A model testing storage repeated the outage, and then started the node once without `--index`. The node deferred its pruning, but took the snapshot, which cleared the logs that the deferral protects.
+The fetcher and the deferral had different conditions. Both now use `has_index_history`, which also counts an `index/` directory from height 33. Until `index/` is deleted, such a node catches up as slowly as an indexed one.
+Its test is `protects_an_index_history_without_the_option`.

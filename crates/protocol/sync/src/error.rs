@@ -44,7 +44,9 @@ pub enum CheckpointError {
     HistoryMismatch { height: Height, origin: CheckpointSource },
     #[error(
         "cannot compare the checkpoint from {origin} with the local chain, which has no record of \
-         height {height}; replace it with a current checkpoint, or add a --checkpoint-url"
+         height {height}; restart with a current checkpoint in its place, or without it if an earlier \
+         release has verified it. A --checkpoint-url also verifies it, unless that URL's node \
+         reports this error too"
     )]
     Incomparable { height: Height, origin: CheckpointSource },
     #[error(

@@ -41,8 +41,9 @@ impl RequiredCheckpoints {
         }
     }
 
-    /// Records that a trusted checkpoint has proven the snapshot of `height`, which replaces the chain.
-    pub fn record_snapshot(&self, height: Height) {
+    /// Records that a trusted checkpoint has proven the chain up to `height`, or the snapshot of
+    /// `height` that is about to replace it.
+    pub fn record_proven_height(&self, height: Height) {
         let mut requirements = self.0.lock();
         requirements.verified_height = requirements.verified_height.max(height);
     }

@@ -13,6 +13,14 @@ use crate::NodeOptions;
 
 /// A disabled index of fewer heights, as from a devnet's first start, does not defer pruning.
 const MIN_PROTECTED_HEIGHT: Height = Height(33);
+const DIRECTORY_NAME: &str = "index";
+
+/// Returns whether a node that starts at `height` has an index history to protect, even if `options`
+/// omit the index.
+pub(crate) fn has_index_history(height: Height, options: &NodeOptions) -> bool {
+    options.index
+        || (height >= MIN_PROTECTED_HEIGHT && options.data_directory.join(DIRECTORY_NAME).exists())
+}
 
 /// Follows `chain` until `runtime` shuts down, if `options` enable the index.
 pub(crate) fn start_index(
@@ -21,9 +29,9 @@ pub(crate) fn start_index(
     runtime: &Runtime,
 ) -> std::io::Result<Option<Arc<dyn IndexBackend>>> {
     let mut progress = chain.subscribe_progress();
-    let directory = options.data_directory.join("index");
+    let directory = options.data_directory.join(DIRECTORY_NAME);
     if !options.index {
-        if !chain.is_archive() && chain.get_height() >= MIN_PROTECTED_HEIGHT && directory.exists() {
+        if !chain.is_archive() && has_index_history(chain.get_height(), options) {
             defer_pruning(chain.clone(), runtime);
         }
         return Ok(None);
@@ -57,4 +65,26 @@ fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
         chain.retain_blocks_after(Height(u64::MAX));
         chain.retain_proofs_from(Height(u64::MAX));
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn protects_an_index_history_without_the_option() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().to_str().unwrap();
+        let arguments =
+            ["node", "--genesis", path, "--key-directory", path, "--data-directory", path];
+        let matches =
+            NodeOptions::augment_args(Command::new("node")).try_get_matches_from(arguments);
+        let options = NodeOptions::from_arg_matches(&matches.unwrap()).unwrap();
+        assert!(!has_index_history(MIN_PROTECTED_HEIGHT, &options));
+        std::fs::create_dir(directory.path().join(DIRECTORY_NAME)).unwrap();
+        assert!(has_index_history(MIN_PROTECTED_HEIGHT, &options));
+        assert!(!has_index_history(Height(1), &options));
+    }
 }

@@ -14,6 +14,7 @@ use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
 use super::confirmation::load_confirmed_checkpoint;
+use super::local_proof::prove_local_chain;
 use super::verified_checkpoints::VerifiedCheckpoints;
 use crate::checkpoint_option::CheckpointOption;
 
@@ -35,6 +36,8 @@ pub(super) struct CheckpointSources {
     confirmed_checkpoint: Option<Checkpoint>,
     /// The pinned block, until the chain is known to contain it.
     pending_block: Option<PinnedBlock>,
+    /// The checkpoint and the tip's height of the last call of [`prove_local_chain`].
+    attempted_proof: Option<(Checkpoint, Height)>,
     key_directory: PathBuf,
     has_reported_expiry: bool,
     was_following: bool,
@@ -67,6 +70,7 @@ impl CheckpointSources {
             configured_checkpoint: checkpoint,
             confirmed_checkpoint: None,
             pending_block: pinned_block,
+            attempted_proof: None,
             key_directory,
             has_reported_expiry: false,
             was_following: true,
@@ -102,11 +106,13 @@ impl CheckpointSources {
                 self.trust_root.add_checkpoint(checkpoint);
             }
             Some(checkpoint) if checkpoint.height >= tip_height => {
+                self.urls.write_pause_marker()?;
                 self.required.insert_checkpoint(checkpoint, CheckpointSource::Url);
             }
             _ => {}
         }
         self.trust_root.check_chain()?;
+        self.prove_passed_checkpoint(tip_height, now_ms)?;
         self.check_pinned_block(tip_height)?;
         let pending = self.required.list_pending();
         self.store_verified(|checkpoint| pending.iter().all(|(other, _)| other != checkpoint))?;
@@ -131,7 +137,7 @@ impl CheckpointSources {
     /// pending, only a trusted checkpoint can have proven it.
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
         if !self.trust_root.has_reached_checkpoints() {
-            self.required.record_snapshot(height);
+            self.required.record_proven_height(height);
             self.store_verified(|checkpoint| checkpoint.height <= height)?;
         }
         // The fetcher jumps over a pinned block only once a peer has proven it.
@@ -145,6 +151,23 @@ impl CheckpointSources {
             self.required.restore_verified_checkpoint(checkpoint);
             self.verified.insert_entry(CheckpointOption::Root(checkpoint))
         })
+    }
+
+    /// Verifies the highest unexpired checkpoint below the tip that no history root has verified.
+    fn prove_passed_checkpoint(&mut self, tip_height: Height, now_ms: u64) -> Result<()> {
+        let genesis = &self.chain.get_genesis().header;
+        let attempt = (self.required.list_pending().into_iter())
+            .map(|(checkpoint, _)| (checkpoint, tip_height))
+            .filter(|(start, _)| start.height < tip_height && !start.is_expired(genesis, now_ms))
+            .max_by_key(|(start, _)| start.height);
+        if std::mem::replace(&mut self.attempted_proof, attempt) != attempt
+            && let Some(height) =
+                attempt.and_then(|(start, _)| prove_local_chain(&self.chain, start))
+        {
+            self.required.record_proven_height(height);
+            self.trust_root.check_chain()?;
+        }
+        Ok(())
     }
 
     fn check_pinned_block(&mut self, tip_height: Height) -> Result<()> {

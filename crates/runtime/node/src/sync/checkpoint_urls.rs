@@ -1,18 +1,21 @@
 //! Downloads a checkpoint from the operator's trusted URLs.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use dervanta_http_client::fetch_newest_checkpoint;
-use dervanta_storage::write_file_atomically;
 use dervanta_types::{Checkpoint, GenesisHeader, Height, TrustError};
+
+use super::marker_file::MarkerFile;
 
 /// This file is in the data directory from the download of a checkpoint until the chain has
 /// reached it. Without it, a restart would trust a forged tip with a recent timestamp.
 const MARKER_FILE_NAME: &str = "checkpoint-required";
+/// This file is in the data directory from a URL's report of a pause until a URL supplies an
+/// unexpired checkpoint. The URL's node may merely have been behind, so a restart keeps asking.
+const PAUSE_MARKER_FILE_NAME: &str = "checkpoint-expected";
 
 /// The interval between two requests doubles from the minimum to the maximum.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,8 +26,8 @@ const WARNING_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 
 pub(super) struct CheckpointUrls {
     urls: Vec<String>,
-    marker_path: PathBuf,
-    has_marker: bool,
+    marker: MarkerFile,
+    pause_marker: MarkerFile,
     is_download_required: bool,
     /// Whether the chain seems to have advanced beyond the expired tip.
     is_checkpoint_expected: bool,
@@ -38,13 +41,13 @@ pub(super) struct CheckpointUrls {
 
 impl CheckpointUrls {
     pub fn new(urls: Vec<String>, data_directory: &Path) -> Self {
-        let marker_path = data_directory.join(MARKER_FILE_NAME);
-        let has_marker = !urls.is_empty() && marker_path.exists();
+        let [marker, pause_marker] = [MARKER_FILE_NAME, PAUSE_MARKER_FILE_NAME]
+            .map(|name| MarkerFile::load(data_directory.join(name), !urls.is_empty()));
         Self {
             urls,
-            marker_path,
-            has_marker,
-            is_download_required: has_marker,
+            is_download_required: marker.is_set() || pause_marker.is_set(),
+            marker,
+            pause_marker,
             is_checkpoint_expected: false,
             paused_height: None,
             next_request_time: Instant::now(),
@@ -62,7 +65,7 @@ impl CheckpointUrls {
     }
 
     pub fn has_marker(&self) -> bool {
-        self.has_marker
+        self.marker.is_set()
     }
 
     /// Returns the height at which the chain is paused according to the URLs, whose checkpoints have
@@ -83,19 +86,18 @@ impl CheckpointUrls {
 
     /// Requires another download after a restart.
     pub fn write_marker(&mut self) -> Result<()> {
-        if !std::mem::replace(&mut self.has_marker, true) {
-            write_file_atomically(&self.marker_path, &[], 0o644)?;
-        }
-        Ok(())
+        self.marker.set_flag(true)?;
+        self.pause_marker.set_flag(false)
     }
 
     /// Records that the chain has reached the downloaded checkpoint.
     pub fn remove_marker(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.has_marker) {
-            fs::remove_file(&self.marker_path)
-                .with_context(|| format!("cannot remove {:?}", self.marker_path))?;
-        }
-        Ok(())
+        self.marker.set_flag(false)
+    }
+
+    /// Continues the requests after a restart, without suspending the node.
+    pub fn write_pause_marker(&mut self) -> Result<()> {
+        self.pause_marker.set_flag(true)
     }
 
     /// Records that a recent block has arrived, or that a peer claims to be ahead. Until then no

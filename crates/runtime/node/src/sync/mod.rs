@@ -7,6 +7,8 @@ mod checkpoint_sources;
 mod checkpoint_urls;
 mod confirmation;
 mod gaps;
+mod local_proof;
+mod marker_file;
 mod results_cache;
 mod scrub;
 mod server;
@@ -33,6 +35,7 @@ use self::server::Server;
 use self::worker::Worker;
 use crate::NodeOptions;
 use crate::executor::Executor;
+use crate::index::has_index_history;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 
@@ -54,7 +57,7 @@ pub(crate) fn start_sync(
     let config = FetcherConfig {
         height: chain.get_height(),
         is_archive: chain.is_archive(),
-        has_index: options.index,
+        has_index: has_index_history(chain.get_height(), options),
         round_interval: Duration::from_millis(genesis.header.parameters.round_interval_ms),
         pinned_block: options.get_pinned_block(),
         // No snapshot jumps over a block below the tip, which the checkpoint sources verify.

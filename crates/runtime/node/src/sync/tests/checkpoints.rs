@@ -37,7 +37,7 @@ fn serve_and_count_requests(checkpoint: Checkpoint, request_count: Arc<AtomicUsi
 }
 
 /// Polls until `sources` trusts the tip, or returns its error.
-fn wait_for_verdict(sources: &mut CheckpointSources) -> Result<(), CheckpointError> {
+pub fn wait_for_verdict(sources: &mut CheckpointSources) -> Result<(), CheckpointError> {
     let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
     while !sources.trust_root.has_bonded_validators() {
         assert!(Instant::now() < deadline, "no verdict within {DOWNLOAD_TIMEOUT:?}");

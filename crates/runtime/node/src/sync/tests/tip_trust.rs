@@ -11,7 +11,7 @@ use dervanta_types::api::CheckpointResponse;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
-use super::checkpoints::{DOWNLOAD_TIMEOUT, serve_checkpoint};
+use super::checkpoints::{DOWNLOAD_TIMEOUT, serve_checkpoint, wait_for_verdict};
 use super::trust::{Fixture, YEAR_MS};
 use crate::checkpoint_option::check_checkpoint_file;
 use crate::keys::{KeyDirectory, SigningHistory};
@@ -105,6 +105,44 @@ fn refuses_to_start_with_a_checkpoint_that_nothing_can_verify() {
 }
 
 #[test]
+fn verifies_an_unexpired_checkpoint_without_its_history_root_by_a_state_certificate() {
+    for genesis_age_ms in [0, YEAR_MS] {
+        let (mut fixture, checkpoint, _) = create_node(genesis_age_ms);
+        forget_first_height(&mut fixture);
+        for is_local_state in [false, true] {
+            assert!(start_sources(&fixture, configure_checkpoint(checkpoint)).is_err());
+            let mut statement = fixture.chain.read_state().get_statement();
+            statement.block_id.0[0] ^= u8::from(!is_local_state);
+            let signature = fixture.sign_statement(statement).signature;
+            fixture.apply_signed_block(statement.timestamp_ms + 1, Some(signature));
+        }
+        let other_keys_checkpoint = Checkpoint { digest: Hash::ZERO, ..checkpoint };
+        assert!(start_sources(&fixture, configure_checkpoint(other_keys_checkpoint)).is_err());
+        let result = start_sources(&fixture, configure_checkpoint(checkpoint));
+        assert_eq!(result.is_ok(), genesis_age_ms == 0);
+        assert_eq!(fixture.chain.may_follow_chain(), genesis_age_ms == 0);
+    }
+}
+
+#[test]
+fn compares_its_chain_with_a_url_that_reported_a_pause_before_a_restart() {
+    let (mut fixture, paused_checkpoint, _) = create_node(YEAR_MS);
+    let configure_url = |checkpoint| CheckpointConfig {
+        urls: vec![serve_checkpoint(checkpoint)],
+        ..CheckpointConfig::default()
+    };
+    let mut sources = start_sources(&fixture, configure_url(paused_checkpoint)).unwrap();
+    poll_until(&mut sources, |_| fixture.chain.may_follow_chain());
+    let true_checkpoint = fixture.create_current_checkpoint();
+    fixture.apply_block(true_checkpoint.timestamp_ms + 1);
+
+    let mut sources = start_sources(&fixture, configure_url(true_checkpoint)).unwrap();
+    assert!(fixture.chain.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
+    let result = wait_for_verdict(&mut sources);
+    assert!(matches!(result, Err(CheckpointError::HistoryMismatch { .. })), "{result:?}");
+}
+
+#[test]
 fn stays_out_of_consensus_until_a_url_verifies_a_higher_checkpoint() {
     let (mut fixture, checkpoint, block) = create_node(0);
     forget_first_height(&mut fixture);
@@ -195,6 +233,20 @@ fn known_issue_serves_a_block_below_an_unreached_checkpoint() {
         fixture.chain.read_block(Height(2), Access::Disk).is_err(),
         "known issue: serves a block below an unreached checkpoint"
     );
+}
+
+/// The URL's node has the same expired tip, but the chain has advanced without both.
+#[test]
+#[should_panic(expected = "known issue: lagging URL counts as a pause")]
+fn known_issue_lagging_url_counts_as_a_pause() {
+    let (mut fixture, checkpoint, _) = create_node(YEAR_MS);
+    let config =
+        CheckpointConfig { urls: vec![serve_checkpoint(checkpoint)], ..Default::default() };
+    let mut sources = start_sources(&fixture, config).unwrap();
+    poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
+    fixture.apply_block(get_unix_time_ms());
+    sources.poll_checkpoints().unwrap();
+    assert!(fixture.chain.read_checkpoint().is_err(), "known issue: lagging URL counts as a pause");
 }
 
 #[test]

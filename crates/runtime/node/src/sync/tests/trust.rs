@@ -10,9 +10,9 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
 use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
-use dervanta_crypto::Hash;
 use dervanta_crypto::bls::aggregate_signatures;
 use dervanta_crypto::threshold::recover_signature;
+use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
@@ -107,11 +107,21 @@ impl Fixture {
 
     /// Applies a block with `timestamp_ms`, as catch-up does with any that the genesis validators sign.
     pub fn apply_block(&mut self, timestamp_ms: u64) {
+        self.apply_signed_block(timestamp_ms, None);
+    }
+
+    /// Applies a block whose header carries `parent_state_signature`.
+    pub fn apply_signed_block(
+        &mut self,
+        timestamp_ms: u64,
+        parent_state_signature: Option<BlsSignature>,
+    ) {
         let tip = self.chain.read_state().tip.clone();
         let mut block = create_block(tip.height.get_next());
         let header = Arc::make_mut(&mut block.block.header);
         (header.parent_id, header.parent_state_root) = (tip.block_id, tip.state_root);
-        header.timestamp_ms = timestamp_ms;
+        (header.timestamp_ms, header.parent_state_signature) =
+            (timestamp_ms, parent_state_signature);
         self.writer.apply_block(&block).unwrap();
     }
 
@@ -138,6 +148,17 @@ impl Fixture {
             ids.iter().position(|id| id.to_index() == index).unwrap()
         };
         Certificate { vote, signers: (0..signer_count).map(get_position).collect(), signature }
+    }
+
+    /// Returns the certificate of the tip's group on `statement`.
+    pub fn sign_statement(&self, statement: StateStatement) -> StateCertificate {
+        let group = self.chain.read_state().tip.group.clone();
+        let message = statement.compute_message(&self.genesis.chain_id);
+        let sign_share =
+            |(index, identity)| (index, group.recover_share(index, identity).sign(&message.0));
+        let shares: Vec<_> = (0..3).zip(&self.identities).map(sign_share).collect();
+        let signature = recover_signature(&shares, 3).unwrap();
+        StateCertificate { statement, group_id: group.id, signature }
     }
 
     /// Returns the offer of a snapshot with an anchor at `height`, which the genesis validators commit
@@ -168,17 +189,9 @@ impl Fixture {
         let summary = StateSummary { history: history.get_root(), ..state.summary.unwrap() };
         let statement =
             StateStatement { height, block_id, timestamp_ms, state_root: summary.compute_root() };
-        let message = statement.compute_message(&self.genesis.chain_id);
-        let sign_share =
-            |(index, identity)| (index, group.recover_share(index, identity).sign(&message.0));
-        let shares: Vec<_> = (0..3).zip(&self.identities).map(sign_share).collect();
-        let signature = recover_signature(&shares, 3).unwrap();
         let certification = Certification {
             key_path: self.chain.find_key_path(Height(0), group.id).unwrap(),
-            state: CertifiedState {
-                certificate: StateCertificate { statement, group_id: group.id, signature },
-                summary,
-            },
+            state: CertifiedState { certificate: self.sign_statement(statement), summary },
         };
         let entry =
             prove_history_entry(height, height, |height| history.get_record(height).cloned())
