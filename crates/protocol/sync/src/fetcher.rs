@@ -12,7 +12,7 @@ use std::time::Duration;
 use dervanta_crypto::Hash;
 use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockPiece;
-use dervanta_types::{Header, Height, ValidatorId};
+use dervanta_types::{BlockId, Header, Height, ValidatorId};
 
 use crate::block_progress::BlockProgress;
 use crate::block_repair::BlockRepair;
@@ -84,6 +84,9 @@ pub struct Fetcher {
     block_progress: BlockProgress,
     pinned_block: Option<PinnedBlock>,
     unconfirmed_block: Option<PinnedBlock>,
+    /// The tip of [`Self::set_unverified_tip`], unless it is `proven_tip`.
+    unverified_tip: Option<PinnedBlock>,
+    proven_tip: Option<PinnedBlock>,
     height: Height,
     progress_time: Duration,
     has_claim: bool,
@@ -117,6 +120,8 @@ impl Fetcher {
             block_progress: BlockProgress::default(),
             pinned_block: config.pinned_block,
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
+            unverified_tip: None,
+            proven_tip: None,
             height: config.height,
             progress_time: Duration::ZERO,
             has_claim: false,
@@ -134,6 +139,17 @@ impl Fetcher {
     /// Records that some peer claims to be ahead.
     pub fn record_claim(&mut self) {
         self.has_claim = true;
+    }
+
+    /// Requires a peer's proof of `tip` before any snapshot. An archive keeps its blocks, so it
+    /// would otherwise keep forged ones below a true snapshot.
+    pub fn set_unverified_tip(&mut self, tip: Option<PinnedBlock>) {
+        self.unverified_tip = tip.filter(|&tip| self.proven_tip != Some(tip));
+    }
+
+    /// Returns whether the tip of [`Self::set_unverified_tip`] still lacks its proof.
+    pub fn has_unverified_tip(&self) -> bool {
+        self.unverified_tip.is_some()
     }
 
     /// Handles a response, and ignores an unsolicited one.
@@ -242,8 +258,8 @@ impl Fetcher {
         {
             self.next_survey_time = now + SURVEY_INTERVAL;
             let trusted_height = verifier.select_root();
-            self.survey =
-                Some(Survey::start(&mut self.env, self.pinned_block, self.height, trusted_height));
+            let block = self.unconfirmed_block.or(self.unverified_tip).or(self.pinned_block);
+            self.survey = Some(Survey::start(&mut self.env, block, self.height, trusted_height));
         }
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_block.map(|pinned_block| pinned_block.height));
@@ -264,6 +280,23 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Compares the `block` that a survey asked for with the proven ID at its height.
+    fn apply_block_proof(
+        &mut self,
+        block: PinnedBlock,
+        proven_id: BlockId,
+    ) -> Result<(), CheckpointError> {
+        if self.pinned_block == Some(block) {
+            block.check_block(block.height, proven_id)?;
+            self.unconfirmed_block = None;
+        } else if block.block_id != proven_id {
+            return Err(CheckpointError::ForgedTip { height: block.height });
+        }
+        self.proven_tip = Some(block);
+        self.set_unverified_tip(self.unverified_tip);
+        Ok(())
+    }
+
     /// Starts a download, gives the current one more sources, or replaces it.
     fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
         let now = self.env.now;
@@ -277,10 +310,17 @@ impl Fetcher {
         if survey.has_more_keys {
             (self.has_claim, self.next_survey_time) = (true, self.env.now);
         }
-        if let Some(block_id) = survey.pinned_block_id
-            && let Some(pinned_block) = self.unconfirmed_block.take()
+        if let Some((block, block_id)) = survey.pinned_block.zip(survey.pinned_block_id) {
+            self.apply_block_proof(block, block_id)?;
+        }
+        if let Some(tip) = self.unverified_tip
+            && !std::mem::take(&mut survey.candidates).is_empty()
         {
-            pinned_block.check_block(pinned_block.height, block_id)?;
+            tracing::info!(
+                event = "snapshot_unverifiable",
+                tip_height = tip.height.0,
+                "ignoring snapshots until a peer proves the archive's tip, which extends an expired one"
+            );
         }
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;

@@ -42,7 +42,7 @@ pub(crate) struct Survey {
     pub respondents: BTreeSet<ValidatorId>,
     sample_size: usize,
     pub start_time: Duration,
-    pinned_block: Option<PinnedBlock>,
+    pub pinned_block: Option<PinnedBlock>,
     has_reported_offer: bool,
 }
 

@@ -152,7 +152,8 @@ impl<C: LocalChain> TrustRoot<C> {
         self.verified_certificate.take()
     }
 
-    fn is_tip_expired(&self) -> bool {
+    /// Returns whether the bonds of the tip's validators may have been unlocked.
+    pub fn is_tip_expired(&self) -> bool {
         let tip = &self.chain.read_state().tip;
         self.get_time_ms().saturating_sub(tip.timestamp_ms) > self.genesis.get_max_key_age_ms()
     }

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use anyhow::Result;
 use dervanta_chain::Chain;
 use dervanta_sync::{
-    CheckpointError, CheckpointSource, PinnedBlock, RequiredCheckpoints, TipTrust, TrustRoot,
+    CheckpointError, CheckpointSource, FinalityVerifier, PinnedBlock, RequiredCheckpoints,
+    TipTrust, TrustRoot,
 };
 use dervanta_types::{Checkpoint, Height, ValidatorId};
 use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
 use super::confirmation::load_confirmed_checkpoint;
+use super::expired_height::ExpiredHeight;
 use super::local_proof::prove_local_chain;
 use super::verified_checkpoints::VerifiedCheckpoints;
 use crate::checkpoint_option::CheckpointOption;
@@ -32,6 +34,7 @@ pub(super) struct CheckpointSources {
     pub urls: CheckpointUrls,
     required: Arc<RequiredCheckpoints>,
     verified: VerifiedCheckpoints,
+    expired_height: ExpiredHeight,
     configured_checkpoint: Option<Checkpoint>,
     confirmed_checkpoint: Option<Checkpoint>,
     /// The pinned block, until the chain is known to contain it.
@@ -67,6 +70,7 @@ impl CheckpointSources {
             urls,
             required,
             verified,
+            expired_height: ExpiredHeight::load(data_directory),
             configured_checkpoint: checkpoint,
             confirmed_checkpoint: None,
             pending_block: pinned_block,
@@ -120,6 +124,11 @@ impl CheckpointSources {
         let incomparable_error = self.find_incomparable_checkpoint(tip_height);
         let needs_checkpoint = self.trust_root.needs_checkpoint();
         self.schedule_download(needs_checkpoint, incomparable_error.is_some())?;
+        if self.trust_root.has_bonded_validators() {
+            self.expired_height.clear_height()?;
+        } else if chain.is_archive() && self.trust_root.is_tip_expired() {
+            self.expired_height.record_height(tip_height)?;
+        }
         let awaits_url = self.urls.has_marker() && self.urls.is_download_required();
         let is_paused = self.confirmed_checkpoint.is_some()
             || self.urls.get_paused_height().is_some_and(|height| height >= tip_height);
@@ -133,9 +142,17 @@ impl CheckpointSources {
         Ok(())
     }
 
+    /// Returns an archive's tip if it extends an expired one, and no checkpoint has verified it.
+    pub fn find_unverified_tip(&self) -> Option<PinnedBlock> {
+        let tip = &self.chain.read_state().tip;
+        (self.chain.is_archive() && self.expired_height.is_below(tip.height))
+            .then_some(PinnedBlock { height: tip.height, block_id: tip.block_id })
+    }
+
     /// Records that the snapshot of `height` is about to replace the chain. While any checkpoint is
     /// pending, only a trusted checkpoint can have proven it.
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
+        self.expired_height.clear_height()?;
         if !self.trust_root.has_reached_checkpoints() {
             self.required.record_proven_height(height);
             self.store_verified(|checkpoint| checkpoint.height <= height)?;

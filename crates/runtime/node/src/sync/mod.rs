@@ -6,6 +6,7 @@ mod block_cache;
 mod checkpoint_sources;
 mod checkpoint_urls;
 mod confirmation;
+mod expired_height;
 mod gaps;
 mod local_proof;
 mod marker_file;

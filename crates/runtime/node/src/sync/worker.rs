@@ -54,6 +54,7 @@ impl Worker {
                 self.chain.publish_state_certificate(certificate)?;
             }
             self.chain.store_certified_states()?;
+            self.fetcher.set_unverified_tip(self.checkpoints.find_unverified_tip());
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
             self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());
@@ -207,6 +208,10 @@ impl Worker {
             Ok(snapshot) => {
                 // With the lock held, no block can overtake the snapshot after this check.
                 let mut executor = self.executor.lock();
+                self.fetcher.set_unverified_tip(self.checkpoints.find_unverified_tip());
+                if self.fetcher.has_unverified_tip() {
+                    return Ok(());
+                }
                 if offer.height > self.chain.get_height() {
                     self.checkpoints.record_snapshot(offer.height)?;
                 }

@@ -220,6 +220,22 @@ fn extends_an_expired_tip_only_if_its_url_has_stopped_there_too() {
     }
 }
 
+#[test]
+fn archive_distrusts_the_blocks_above_its_expired_tip_until_it_reaches_a_checkpoint() {
+    let mut fixture = Fixture::with_options(YEAR_MS, true);
+    let checkpoint = fixture.create_current_checkpoint();
+    let find_height = |fixture: &Fixture, checkpoint| {
+        let sources = start_sources(fixture, configure_checkpoint(checkpoint)).unwrap();
+        sources.find_unverified_tip().map(|tip| tip.height)
+    };
+    assert_eq!(find_height(&fixture, checkpoint), None);
+    for timestamp_ms in [fixture.genesis.header.timestamp_ms + 1, checkpoint.timestamp_ms] {
+        fixture.apply_block(timestamp_ms);
+        assert_eq!(find_height(&fixture, checkpoint), Some(fixture.chain.get_height()));
+    }
+    assert_eq!(find_height(&fixture, fixture.chain.read_state().create_checkpoint()), None);
+}
+
 /// Validators without a bond may have signed the block, which only the checkpoint's height reveals.
 #[test]
 #[should_panic(expected = "known issue: serves a block below an unreached checkpoint")]

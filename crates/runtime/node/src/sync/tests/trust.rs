@@ -42,6 +42,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(genesis_age_ms: u64) -> Self {
+        Self::with_options(genesis_age_ms, false)
+    }
+
+    pub fn with_options(genesis_age_ms: u64, is_archive: bool) -> Self {
         let identities: Vec<_> = (0..4).map(|index| Identity::from_seed(&[index; 32])).collect();
         let registrations = (identities.iter())
             .map(|identity| identity.create_registration("127.0.0.1:1".into(), AccountId(0)));
@@ -61,7 +65,8 @@ impl Fixture {
             get_unix_time_ms() - genesis_age_ms,
         );
         let genesis = Arc::new(genesis.unwrap());
-        let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"));
+        let (chain, writer) =
+            open_data_directory(&genesis, &directory.path().join("data"), is_archive);
         Self { identities, genesis, chain, writer, directory }
     }
 
@@ -213,12 +218,16 @@ impl Fixture {
     }
 }
 
-fn open_data_directory(genesis: &Arc<Genesis>, path: &Path) -> (Arc<Chain>, ChainWriter) {
+fn open_data_directory(
+    genesis: &Arc<Genesis>,
+    path: &Path,
+    is_archive: bool,
+) -> (Arc<Chain>, ChainWriter) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let options = ChainOptions {
         rules: Default::default(),
         data_directory: path.into(),
-        is_archive: false,
+        is_archive,
         snapshot_interval: 10,
         retained_block_count: 10,
         verification_pool: Arc::new(pool),
@@ -228,6 +237,14 @@ fn open_data_directory(genesis: &Arc<Genesis>, path: &Path) -> (Arc<Chain>, Chai
 
 /// Returns whether a fetcher downloads the snapshot in `offers`.
 pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
+    survey_offers(sources, offers, None).unwrap()
+}
+
+fn survey_offers(
+    sources: &mut CheckpointSources,
+    offers: Offers,
+    unverified_tip: Option<PinnedBlock>,
+) -> Result<bool, CheckpointError> {
     let (peer, height, now) = (ValidatorId(1), Height(0), Duration::ZERO);
     let mut fetcher = Fetcher::new(FetcherConfig {
         height,
@@ -246,11 +263,29 @@ pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
         validators: [peer].into(),
         seeds: Vec::new(),
     };
+    fetcher.set_unverified_tip(unverified_tip);
     fetcher.record_claim();
     fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
     fetcher.handle_response(now, &mut sources.trust_root, peer, SyncMessage::Offers(offers));
-    let effects = fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
-    effects.iter().any(|effect| matches!(effect, Effect::StartDownload(_)))
+    let effects = fetcher.poll_effects(now, &mut sources.trust_root, create_state())?;
+    Ok(effects.iter().any(|effect| matches!(effect, Effect::StartDownload(_))))
+}
+
+#[test]
+fn downloads_a_snapshot_above_an_unverified_tip_only_with_a_proof_of_that_tip() {
+    let (fixture, height) = (Fixture::new(0), DISTANT_HEIGHT);
+    let offers = fixture.sign_offers(height);
+    let offer = &offers.snapshots[0];
+    let (true_id, proof) = (offer.anchor.compute_id(), offer.anchor_proof.clone());
+    for (block_id, pinned_proof, expected) in [
+        (true_id, None, Ok(false)),
+        (true_id, proof.clone(), Ok(true)),
+        (BlockId([1; 32]), proof, Err(CheckpointError::ForgedTip { height })),
+    ] {
+        let (offers, tip) =
+            (Offers { pinned_proof, ..offers.clone() }, PinnedBlock { height, block_id });
+        assert_eq!(survey_offers(&mut fixture.create_sources(None), offers, Some(tip)), expected);
+    }
 }
 
 #[test]
@@ -366,8 +401,8 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
     assert!(status.unwrap().success());
     let genesis = Arc::new(Genesis::open(&directory.path().join("devnet/genesis")).unwrap());
     let (peer_chain, _) =
-        open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"));
-    let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"));
+        open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"), false);
+    let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"), false);
     let fixture = Fixture { identities: Vec::new(), genesis, chain, writer, directory };
     for (height, expected) in [(1, FinalityVerdict::Proven), (2, FinalityVerdict::Unverifiable)] {
         let FinalBlock { block, certificate } =
