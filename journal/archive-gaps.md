@@ -40,3 +40,12 @@ the deletion put back. The tester's three scripts no longer show the bugs on rea
 
 Three tests asserted the old choice of a base, and now assert the new one: a snapshot above a shortened log is kept, a crash during an
 installation recovers the snapshot as soon as that is durable, and a node that lost its log has it from height 20 only if it prunes.
+
+## A crash during an installation
+
+This change caused a regression, which a model testing storage found by killing a pruning node between the publication of a downloaded snapshot and the removal of its logs. Recovery recorded the skipped heights as lost.
+No peer had them, so the index waited for their repair, and pruning waited for the index, for up to 8,192 heights.
+
+Recovery now finishes the installation if all three logs of a pruning node end below its newest snapshot. A node syncs them before a snapshot of its own, so damage to one or two logs still deletes nothing.
+Letting a pruning node's index skip a gap after 60 s, as an archive's does, was rejected: a partition of that length would cost it its history for good.
+`crash_during_installation_recovers_the_old_tip_or_the_snapshot` now also requires that no gap remains.

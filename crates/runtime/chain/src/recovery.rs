@@ -32,6 +32,9 @@ pub(super) fn recover_state(
             None => load_base_state(genesis, store)?,
         };
     let base_height = base_state.tip.height;
+    if skipped_snapshots.is_empty() && is_installation_unfinished(store, base_height) {
+        store.remove_replaced_chain()?;
+    }
     let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
     replay_blocks(rules, store, &mut state, Some(certificates), |block| {
@@ -61,6 +64,14 @@ pub(super) fn recover_state(
     }
     tracing::info!(base_height = base_height.0, height = height.0, "recovered the chain");
     Ok(state)
+}
+
+/// Returns whether a pruning node's newest snapshot, of `height`, is above all of its logs. They are
+/// durable before a snapshot of its own, so that one is a peer's.
+fn is_installation_unfinished(store: &Store, height: Height) -> bool {
+    let logs = [&store.blocks, &store.results, &store.history.log];
+    let last_height = logs.into_iter().filter_map(|log| Some(*log.get_range()?.end())).max();
+    !store.is_archive() && last_height.is_some_and(|last_height| last_height < height.0)
 }
 
 /// Returns the state after the newest stored block or snapshot, and writes nothing.

@@ -248,8 +248,9 @@ impl Store {
         oldest_height.saturating_sub(1).min(self.min_provable_height.load(Ordering::Relaxed))
     }
 
-    /// Removes every block, result and history record.
-    pub fn clear_logs(&self) -> Result<(), ChainError> {
+    /// Removes every block, result and history record, and all snapshots but the installed one.
+    pub fn remove_replaced_chain(&self) -> Result<(), ChainError> {
+        self.snapshots.retain_newest(1)?;
         let _guard = self.pruning_lock.lock();
         self.blocks.clear()?;
         self.results.clear()?;

@@ -99,8 +99,7 @@ impl Chain {
         {
             store.extend_logs(height, &snapshot.state.history)?;
         } else {
-            store.snapshots.retain_newest(1)?;
-            store.clear_logs()?;
+            store.remove_replaced_chain()?;
             store.history.write_window(&snapshot.state.history)?;
         }
 

@@ -150,6 +150,10 @@ async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
 
         let mut node = fixture.start_node().await;
         assert_eq!(node.chain.get_height(), Height(expected_height), "write_count {write_count}");
+        // Lost records below the snapshot would stop the index, and with it the pruning.
+        let mut gaps = node.chain.list_block_gaps();
+        gaps.retain(|gap| *gap.start() < SNAPSHOT_HEIGHT.0);
+        assert_eq!(gaps, [], "write_count {write_count}");
         node.apply_block(&blocks[expected_height as usize]);
     }
 }
