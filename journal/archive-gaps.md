@@ -49,3 +49,4 @@ No peer had them, so the index waited for their repair, and pruning waited for t
 Recovery now finishes the installation if all three logs of a pruning node end below its newest snapshot. A node syncs them before a snapshot of its own, so damage to one or two logs still deletes nothing.
 Letting a pruning node's index skip a gap after 60 s, as an archive's does, was rejected: a partition of that length would cost it its history for good.
 `crash_during_installation_recovers_the_old_tip_or_the_snapshot` now also requires that no gap remains.
+In the tester's script the index continued after the restart (one run).

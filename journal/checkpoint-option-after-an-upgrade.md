@@ -10,7 +10,7 @@ so [the new rule](checkpoints-at-pruned-heights.md) could not compare it. A node
 An unexpired checkpoint needs no history root. The node follows its own key log from the checkpoint's groups to the state signature in one of its newest headers, and verifies each signature as a client does.
 The signed statement names a local block, whose ID commits to the earlier ones. The same proof admits a snapshot, so it adds no assumption. The rejected comparison of group keys checked no signature: a forged chain can hold the true keys, but bonded groups do not sign its states.
 
-My first version used the node's newest certified state, and passed its unit test but not the tester's script. A start finds such a state in an old directory only by replaying blocks, and I assume that the script stopped the node at a snapshot's height.
+My first version used the node's newest certified state, and passed its unit test but not the tester's script. A start finds such a state in an old directory only by replaying blocks, and the script had stopped all four nodes at a snapshot's height.
 
 For an expired checkpoint or a pinned block no local proof exists: the key log covers one evidence period, and old groups can sign anything.
 
@@ -27,3 +27,4 @@ and the error now names that remedy and the mutual wait. `node --check` does not
 ## Evidence
 
 `verifies_an_unexpired_checkpoint_without_its_history_root_by_a_state_certificate`.
+In the tester's script the upgraded validator voted again, without URLs and with mutual ones (one run each). No run had a key path of several parts.

@@ -27,3 +27,4 @@ An indexed node that was down for a month executes that month if an archive serv
 A model testing storage repeated the outage, and then started the node once without `--index`. The node deferred its pruning, but took the snapshot, which cleared the logs that the deferral protects.
 The fetcher and the deferral had different conditions. Both now use `has_index_history`, which also counts an `index/` directory from height 33. Until `index/` is deleted, such a node catches up as slowly as an indexed one.
 Its test is `protects_an_index_history_without_the_option`.
+In the tester's script `first_height` stayed 1 (one run).

@@ -16,3 +16,4 @@ Each start opens the trees of the cleared keyspaces once more. I did not time it
 ## Evidence
 
 `damaged_journal_keeps_the_tables_of_reused_partitions` truncates at the end of a batch and inside one.
+In the tester's script the history kept every height that its retention covers (one run).

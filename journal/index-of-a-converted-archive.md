@@ -17,3 +17,4 @@ The store does not record why it starts late, so an archive that drops `index_re
 ## Evidence
 
 `extends_the_history_to_genesis_once_the_chain_has_every_block`.
+In the tester's script `first_height` fell to 1 (one run).

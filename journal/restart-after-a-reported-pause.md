@@ -18,3 +18,4 @@ Until its URL has caught up, the node still follows the forged chain and is sync
 ## Evidence
 
 `compares_its_chain_with_a_url_that_reported_a_pause_before_a_restart`.
+The tester's script needs forgers of the previous release, which cannot run a new chain of version 3, so I ran a copy that creates the devnet with that release. After its restart the validator exited with the history mismatch (one run).
