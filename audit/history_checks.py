@@ -53,10 +53,14 @@ def is_proven_read(read: Exchange) -> bool:
     return read.route == "state" or "proof" in read.response
 
 
+def is_bounded_stale_proof(read: Exchange) -> bool:
+    return is_proven_read(read) and not is_current_read(read) and "min_height" in read.query
+
+
 def check_read_order(record: Record, _: Chain) -> Iterator[str]:
     """No height decreases while a node keeps its data, and no current read's ever does.
 
-    With allow_stale, a proof is of the newest certified state, so only earlier proofs bound it.
+    A proof with allow_stale and min_height has the client's own bound, and that of earlier proofs.
     """
     reads_by_process = group_by_process(select_answers(record, "status", *STATE_ROUTES))
     for node in range(record.node_count):
@@ -70,10 +74,8 @@ def check_read_order(record: Record, _: Chain) -> Iterator[str]:
         for reads in (*sequences, current_reads):
             bounds = [(read, read.response["height"]) for read in reads]
             proof_bounds = [bound for bound in bounds if is_proven_read(bound[0])]
-            stale_proofs = [read for read, _ in proof_bounds if not is_current_read(read)]
-            tip_reads = [
-                each for each in reads if is_current_read(each) or not is_proven_read(each)
-            ]
+            stale_proofs = [read for read in reads if is_bounded_stale_proof(read)]
+            tip_reads = [read for read in reads if not is_bounded_stale_proof(read)]
             yield from find_regressions(bounds, tip_reads)
             yield from find_regressions(proof_bounds, stale_proofs)
 

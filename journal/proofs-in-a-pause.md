@@ -9,7 +9,9 @@ Models testing consensus, storage and client histories found two more ways to lo
 
 ## Fix
 
-A node serves only a certificate whose signer it can prove, and keeps the ledger of the newest one. With `allow_stale`, reads fall back on that state.
+A node serves only a certificate whose signer it can prove, and keeps the ledger of the newest one. With `allow_stale` and an explicit `min_height`, reads fall back on that state.
+
+At first `allow_stale` alone did that. The audit then reported 30 decreasing heights, and its check was relaxed. A model that judged that change showed a synced node answering height 9 and then 8, which the previous release never did. A client that passes its highest height cannot be taken back, and both SDKs always pass one, also the released ones. Every other request gets 503 again, and the audit excuses only that one kind.
 
 The first design ignored every certificate of an unlogged group. That would have hidden the tip's receipts from clients that already know the key. But a step of a key path is any state that a proven group certified,
 and need not come from the key log. The state that activates a group is signed by an older group, and gossip delivers that certificate even if the next header omits it. So the node also stores the newest certificate of a logged group,
@@ -29,5 +31,5 @@ because any client could then have doubled a node's memory.
 `proves_stale_reads_from_the_parent_of_an_uncertified_tip`, `proves_stale_reads_after_a_restart_at_an_uncertified_snapshot_height`, `proves_an_unlogged_key_with_a_certificate_that_no_header_carried` and
 `keeps_proving_from_an_older_state_while_the_newest_signer_has_no_key_path`.
 
-The script for the uncertified tip showed no bug. The two scripts for the new group failed in their set-up, because they wait for a served certificate without a key path. Copies that recognize the same moment from the headers
+The script for the uncertified tip sends a plain request without `min_height`, so it gets 503 by design; a copy that adds `min_height=0` gets its proofs. The two scripts for the new group failed in their set-up, because they wait for a served certificate without a key path. Copies that recognize the same moment from the headers
 and history entries each paused there once, and the chain resumed.

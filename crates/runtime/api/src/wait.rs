@@ -56,14 +56,16 @@ impl Context {
 
     /// Like [`Self::read_current_state`], for a `read` that is cheaper than a thread switch.
     ///
-    /// The backend proves from its newest certified state. Only `allow_stale` accepts one below the
-    /// tip, whose certificate may never arrive during a pause.
+    /// The backend proves from its newest certified state. The tip's certificate may never arrive
+    /// during a pause, but the client may have seen the tip. An earlier state therefore needs
+    /// `allow_stale`, and the client's own `min_height`.
     pub async fn read_current_record<T: StateAnswer + Send + 'static>(
         &self,
         options: ReadOptions,
+        has_min_height: bool,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        let min_height = match options.allow_stale {
+        let min_height = match options.allow_stale && has_min_height {
             true => options.min_height,
             false => options.min_height.max(self.get_progress().height),
         };
@@ -72,7 +74,10 @@ impl Context {
             if answer.get_height() >= min_height {
                 return Ok(answer);
             }
-            let message = format!("the state certificate of height {min_height} has not arrived");
+            let message = format!(
+                "the state certificate of height {min_height} has not arrived; allow_stale=true \
+                 with a lower min_height reads the newest certified state"
+            );
             Err(self.create_error(ErrorCode::Unavailable, message))
         };
         if options.proof

@@ -76,15 +76,17 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
 #[into_params(parameter_in = Query)]
 pub(crate) struct FreshnessOptions {
     /// Waits briefly for this height, then fails. Pass the highest height seen, so that a change of
-    /// node never goes backwards.
-    pub min_height: Height,
+    /// node never goes backwards. With `allow_stale`, it also admits a proof of an earlier state than
+    /// the node's newest, if that has no certificate.
+    #[param(nullable = false)]
+    pub min_height: Option<Height>,
     /// Answers even if the node is not synced.
     pub allow_stale: bool,
 }
 
 impl From<FreshnessOptions> for ReadOptions {
     fn from(FreshnessOptions { min_height, allow_stale }: FreshnessOptions) -> Self {
-        Self { min_height, allow_stale, proof: false }
+        Self { min_height: min_height.unwrap_or_default(), allow_stale, proof: false }
     }
 }
 

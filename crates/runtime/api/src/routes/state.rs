@@ -10,8 +10,10 @@ use utoipa_axum::routes;
 
 use super::openapi::errors::{DrawErrors, RecordErrors, StateErrors, WinnerErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
-use crate::Backend;
+use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
+use crate::wait::StateAnswer;
+use crate::{Access, Backend, ReadResult};
 
 pub(super) fn build_state_router() -> ApiRouter {
     ApiRouter::new()
@@ -37,11 +39,17 @@ async fn get_state(
     State(context): ContextState,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<StateResponse> {
-    let options = ReadOptions { proof: true, ..options.into() };
-    context
-        .read_current_record(options, |backend, _| backend.read_certified_state())
-        .await
-        .map(Json)
+    read_record(&context, options, true, |backend, _| backend.read_certified_state()).await
+}
+
+async fn read_record<T: StateAnswer + Send + 'static>(
+    context: &Context,
+    options: FreshnessOptions,
+    proof: bool,
+    read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+) -> JsonResult<T> {
+    let read_options = ReadOptions { proof, ..options.into() };
+    context.read_current_record(read_options, options.min_height.is_some(), read).await.map(Json)
 }
 
 /// Returns the prices of the next block. The summary of `/v1/state` proves them.
@@ -84,7 +92,7 @@ async fn get_account(
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Account>> {
     let read = move |backend: &dyn Backend, access| backend.read_account(id, proof, access);
-    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+    read_record(&context, options, proof, read).await
 }
 
 /// Returns an item.
@@ -102,7 +110,7 @@ async fn get_item(
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Item>> {
     let read = move |backend: &dyn Backend, access| backend.read_item(id, proof, access);
-    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+    read_record(&context, options, proof, read).await
 }
 
 /// Returns a collection.
@@ -120,7 +128,7 @@ async fn get_collection(
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Collection>> {
     let read = move |backend: &dyn Backend, access| backend.read_collection(id, proof, access);
-    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+    read_record(&context, options, proof, read).await
 }
 
 /// Returns a draw.
@@ -140,7 +148,7 @@ async fn get_draw(
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Draw>> {
     let read = move |backend: &dyn Backend, access| backend.read_draw(id, proof, access);
-    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+    read_record(&context, options, proof, read).await
 }
 
 #[derive(Deserialize, IntoParams)]

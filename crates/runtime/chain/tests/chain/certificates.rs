@@ -10,7 +10,7 @@ use dervanta_types::*;
 
 use crate::support::*;
 
-const STALE_ACCOUNT_PATH: &str = "/v1/accounts/1?proof=true&allow_stale=true";
+const STALE_ACCOUNT_PATH: &str = "/v1/accounts/1?proof=true&allow_stale=true&min_height=0";
 
 fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new();
@@ -63,9 +63,13 @@ async fn proves_stale_reads_from_the_parent_of_an_uncertified_tip() {
     }
     for _ in 0..2 {
         assert_eq!(node.api.get_json::<RecordResponse<_>>(STALE_ACCOUNT_PATH).await, expected);
-        let state: StateResponse = node.api.get_json("/v1/state?allow_stale=true").await;
+        // A client without a bound of its own may have read height 4.
+        let unbounded_path = STALE_ACCOUNT_PATH.replace("&min_height=0", "");
+        assert_eq!(node.api.get_refusal(&unbounded_path).await, (503, ErrorCode::Unavailable));
+        let state: StateResponse =
+            node.api.get_json("/v1/state?allow_stale=true&min_height=3").await;
         assert_eq!((state.height, state.state.get_height()), (Height(3), Height(3)));
-        let refusal = node.api.get_refusal(&format!("{STALE_ACCOUNT_PATH}&min_height=4")).await;
+        let refusal = node.api.get_refusal(&format!("{unbounded_path}&min_height=4")).await;
         assert_eq!(refusal, (503, ErrorCode::Unavailable));
         node = restart_node(&fixture, node).await;
     }

@@ -126,7 +126,8 @@ async fn keeps_proving_from_an_older_state_while_the_newest_signer_has_no_key_pa
     advance_to_new_group(&mut node);
     node.certify_state();
     assert_eq!(node.chain.certify_state(Height(0)).unwrap().state.get_height(), Height(1));
-    let response: StateResponse = node.api.get_json("/v1/state?allow_stale=true").await;
+    let response: StateResponse =
+        node.api.get_json("/v1/state?allow_stale=true&min_height=0").await;
     assert_eq!(response.height, Height(1));
 }
 
