@@ -30,6 +30,8 @@ The histories therefore have their own tree, which `replay_set_hash` covers once
 ## Limits and cost
 
 - A released client's operation with a long validity still counts as signed later. One with a short validity can fail for up to a minute after another.
+- Two operations that a released client signs from one cached state have one expiry, and either can undo the other. A model testing version 3 showed that with the TypeScript SDK and recoveries 2 s apart.
+  Failing the tie would also fail that client's recovery right after its own `SetRecoveryKey`. `known_issue_recoveries_without_a_sequence_tie` records it.
 - An account remembers 16 keys. After more changes in one day, its owner can return to an earlier key.
 - A pending recovery to a new key overrides a later `ChangeKey`. The ledger cannot tell that change from a thief's.
 - Of two such operations that were signed before either was final, the second fails.

@@ -7,7 +7,7 @@ and the promise was narrowed instead of the rule being fixed.
 
 ## Rule of version 3
 
-A group fails if an account sells an item with a royalty on the group's own terms, and receives a payment that pays no royalty to that collection. [The specification](../docs/spec/ledger.md#royalties) lists both kinds of operations.
+A group fails if an account sells an item with a royalty on the group's own terms, and receives a transfer, a price or ticket revenue that pays no royalty to that collection. [The specification](../docs/spec/ledger.md#royalties) lists both kinds of operations.
 
 The simpler rule, that no seller of such an item receives any other payment, would fail a buyer who takes two public listings of one seller. A listing from before the group is therefore exempt: anybody could have bought it at that price.
 
@@ -17,6 +17,11 @@ The cost is that a private bundle of several collections, or of a collection's i
 
 The ledger sees neither that two accounts have one owner, nor that two transactions are one deal. A payment to the seller's second account looks like a marketplace's commission, a separate payment like any transfer, and an existing draw with one ticket like any small
 draw. Closing those would mean forbidding gifts, swaps and prizes.
+
+## What the rule misses
+
+A model testing version 3 paid the seller's own account in one group in two more ways: by the coin prize of a new draw whose only ticket the seller buys, and by the royalty of the buyer's purchase from itself in a collection that the seller issued.
+The guard tracks neither coin prizes nor issuers. `known_issue_coin_prize_pays_a_seller_without_the_royalty` and `known_issue_other_royalty_pays_a_seller_without_the_royalty` record both.
 
 ## Evidence
 

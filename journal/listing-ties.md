@@ -23,3 +23,8 @@ A listing from the future fails. A cancellation stores its number plus 1. Of two
 ## Evidence
 
 `listing_from_the_future_fails_and_a_cancellation_may_have_the_largest_sequence` and `cancellation_wins_a_tie_and_a_delayed_listing_loses_it` run each block under both versions, and version 2 applies the listings that version 3 fails.
+
+## A delayed cancellation
+
+A model testing version 3 delayed a cancellation, which then removed a later final listing. A cancellation has the highest number so that it revokes listings that its signer has not seen, and that number states no signing height.
+Ordering it by a height would let such a listing survive, which loses an item instead of a listing. `known_issue_delayed_cancellation_removes_a_later_listing` records it.

@@ -147,3 +147,40 @@ fn group_cannot_pay_the_seller_through_another_item_or_a_ticket() {
         }
     }
 }
+
+/// Executes a group in which account 1 gives its edition to account 2, followed by `payment`.
+fn execute_gift_with_payment(fixture: &mut Fixture, payment: [(u32, Operation); 2]) -> Outcome {
+    let group = GroupBuilder::new(1, build_item_transfer(EDITION, 2));
+    let group =
+        payment.into_iter().fold(group, |group, (signer, step)| group.add_operation(signer, step));
+    let outcome = fixture.execute_group(group).outcome;
+    assert!([APPLIED, Outcome::Failed(RoyaltyBypassed)].contains(&outcome), "{outcome:?}");
+    outcome
+}
+
+#[test]
+#[should_panic(expected = "known issue: a coin prize pays a seller without the royalty")]
+fn known_issue_coin_prize_pays_a_seller_without_the_royalty() {
+    let draw = build_draw(1, 1, 99, &[Prize::Coins(Amount(500))]);
+    let payment = [(2, draw), (1, build_ticket_purchase(0, 1))];
+    assert_eq!(
+        execute_gift_with_payment(&mut create_fixture(), payment),
+        Outcome::Failed(RoyaltyBypassed),
+        "known issue: a coin prize pays a seller without the royalty"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: another royalty pays a seller without the royalty")]
+fn known_issue_other_royalty_pays_a_seller_without_the_royalty() {
+    let mut fixture = create_fixture();
+    let (collection, item) = (CollectionId(1), EDITION + 1);
+    let mint = Operation::MintEditions { collection, count: 1, recipient: AccountId(2) };
+    fixture.execute_operations(&[(1, build_collection(1)), (1, mint)]);
+    let purchase = Operation::BuyItem { item: ItemId(item), price: Amount(400) };
+    assert_eq!(
+        execute_gift_with_payment(&mut fixture, [(2, build_listing(item, 400)), (2, purchase)]),
+        Outcome::Failed(RoyaltyBypassed),
+        "known issue: another royalty pays a seller without the royalty"
+    );
+}

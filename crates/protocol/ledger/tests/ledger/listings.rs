@@ -133,3 +133,20 @@ fn operations_of_one_group_do_not_revoke_each_other() {
     assert_eq!(fixture.execute_transactions(&block), [APPLIED, STALE]);
     assert_eq!(fixture.get_item(0).price, Some(Amount(2)));
 }
+
+/// The SDKs give each cancellation the highest number, which states no signing height.
+#[test]
+#[should_panic(expected = "known issue: a delayed cancellation removes a later listing")]
+fn known_issue_delayed_cancellation_removes_a_later_listing() {
+    let mut fixture = Fixture::new();
+    let cancellation = add_sequence(0, (1 << SALT_BIT_COUNT) - 1, CANCELLATION);
+    fixture.execute_block(&[]);
+    let listing = add_sequence(0, get_first_listing_sequence(Height(1)), build_listing(0, 5_000));
+    assert_eq!(fixture.execute_transactions(&[listing]), [APPLIED]);
+    fixture.execute_block(&[cancellation]);
+    assert_eq!(
+        fixture.get_item(0).price,
+        Some(Amount(5_000)),
+        "known issue: a delayed cancellation removes a later listing"
+    );
+}
