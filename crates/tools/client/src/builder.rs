@@ -17,7 +17,7 @@ pub struct TransactionBuilder {
     group: AtomicGroup,
     memo: Option<String>,
     max_fee: Option<Amount>,
-    validity: Option<Duration>,
+    pub(crate) validity: Option<Duration>,
     close_time_ms: Option<u64>,
 }
 

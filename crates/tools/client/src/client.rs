@@ -14,11 +14,13 @@ use crate::height_store::HeightStore;
 use crate::pacing::Pacing;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
-    VerificationError, VerifiedState, Verifier,
+    TransactionBuilder, VerificationError, VerifiedState, Verifier,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
 const CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// A transaction is built on a known state only if its validity is this multiple of the state's age.
+const MIN_VALIDITY_TO_AGE_RATIO: u32 = 4;
 
 /// A value that is proven against the state at `height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -124,7 +126,30 @@ impl Client {
 
     /// Returns certified prices for new transactions. It reads the state if no recent one is known.
     pub async fn get_quote(&self) -> Result<Quote, ClientError> {
-        let max_age = self.get_max_tip_age();
+        self.get_quote_for_validity(None).await
+    }
+
+    /// Performs [`Self::select_quote`] for the operations and the validity of `builder`.
+    pub async fn select_builder_quote(
+        &self,
+        builder: &TransactionBuilder,
+    ) -> Result<Quote, ClientError> {
+        if builder.needs_signing_height() {
+            return self.select_quote(true).await;
+        }
+        self.get_quote_for_validity(builder.validity).await
+    }
+
+    /// An expiry counts from the quote's height, so the age of a known state shortens `validity`.
+    async fn get_quote_for_validity(
+        &self,
+        validity: Option<Duration>,
+    ) -> Result<Quote, ClientError> {
+        let parameters = &self.get_genesis().parameters;
+        let validity = validity.unwrap_or(Duration::from_millis(
+            parameters.round_interval_ms.saturating_mul(parameters.get_default_expiry_distance()),
+        ));
+        let max_age = self.get_max_tip_age().min(validity / MIN_VALIDITY_TO_AGE_RATIO);
         let known_state = *self.highest_state.lock();
         let state = match known_state.filter(|state| compute_age(state.get_statement()) <= max_age)
         {

@@ -46,7 +46,7 @@ impl Client {
         &self,
         builder: TransactionBuilder,
     ) -> Result<Transaction, ClientError> {
-        let quote = self.select_quote(builder.needs_signing_height()).await?;
+        let quote = self.select_builder_quote(&builder).await?;
         builder.build_transaction(&quote)
     }
 

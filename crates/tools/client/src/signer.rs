@@ -239,7 +239,8 @@ impl Signer {
 
     /// Signs `operation` without a [`Quote`]. Each call creates a distinct transaction, whose
     /// maximum fee suits the default base prices. Listings are ordered by `expiry`, which for them
-    /// may be at most [`MAX_EXPIRY_DISTANCE`] above the next height.
+    /// may be at most [`MAX_EXPIRY_DISTANCE`] above the next height. Only that greatest expiry
+    /// orders a listing after a cancellation in the last final block.
     pub fn sign_operation(
         &self,
         chain_id: &ChainId,

@@ -188,6 +188,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         let (mut attempt, now) = (self.attempts.remove(attempt_index), Instant::now());
         let is_decided = matches!(reply, Reply::Submission(Submission { is_decided: true, .. }));
         let has_held_permit = attempt.retry_permit.take_if(|_| !is_decided).is_some();
+        let mut is_long_poll = true;
         let poll_time = match reply {
             Reply::Submission(submission) => {
                 let is_refused = self.apply_submission(&mut attempt, submission);
@@ -197,10 +198,15 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
                     }
                     return;
                 }
-                if is_refused {
+                let is_confirmed = |&index: &usize| {
+                    self.entries[index].has_enough_refusals(endpoints.get_confirmation_count())
+                };
+                if is_refused && attempt.entry_indices.iter().all(is_confirmed) {
                     attempt.retry_permit = None;
                     now + pacing.get_refusal_delay()
                 } else {
+                    // Another node may still accept the entries, so a refusing one must answer at once.
+                    is_long_poll = !is_refused;
                     now
                 }
             }
@@ -232,6 +238,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             let queries = indices.map(|&index| self.entries[index].create_query()).collect();
             let wait_time = (self.timeout_time.checked_duration_since(poll_time))
                 .unwrap_or(pacing.get_pending_timeout(0));
+            let wait_time = if is_long_poll { wait_time } else { Duration::ZERO };
             attempt.start_poll(self.client, queries, poll_time, wait_time);
             self.attempts.insert(attempt_index, attempt);
         }
@@ -252,7 +259,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         self.redundancy_budget = self.redundancy_budget.max(RENEWED_REDUNDANCY_BUDGET);
     }
 
-    /// Leaves the accepted entries in `attempt`. If instead enough nodes have refused all of them,
+    /// Leaves the accepted entries in `attempt`. If instead the node has refused all of them,
     /// it leaves those and returns `true`: a node that refuses the bytes may still prove the outcome
     /// of their ID.
     fn apply_submission(&mut self, attempt: &mut Attempt<'a>, submission: Submission) -> bool {
@@ -265,8 +272,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         for (&index, admission) in entry_indices.iter().zip(submission.admissions) {
             let entry = &mut self.entries[index];
             entry.record_admission(attempt.endpoint_index, &admission);
-            is_refused &= matches!(admission, Admission::Refused(_))
-                && entry.has_enough_refusals(endpoints.get_confirmation_count());
+            is_refused &= matches!(admission, Admission::Refused(_));
             match admission {
                 Admission::Accepted => attempt.entry_indices.push(index),
                 Admission::Refused(_) => {}

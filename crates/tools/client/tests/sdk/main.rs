@@ -4,6 +4,7 @@ mod builder;
 mod checkpoints;
 mod draw_proof;
 mod marketplace;
+mod payouts;
 mod precheck;
 mod quote;
 mod read;

@@ -1,6 +1,9 @@
 //! The maximum fee, the expiry and the sequence number of new transactions.
 
-use dervanta_client::Quote;
+use std::time::Duration;
+
+use dervanta_client::{Quote, TransactionBuilder};
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
 use crate::mock::*;
@@ -82,5 +85,40 @@ async fn signer_with_an_old_state_replaces_a_delayed_listing() {
         chain.lock().produce_block(&[later]);
         chain.lock().produce_block(&[delayed]);
         assert_eq!(client.get_item(item).await.unwrap().value.price, expected_price);
+    }
+}
+
+#[tokio::test]
+async fn offline_listing_with_the_greatest_expiry_follows_a_final_cancellation() {
+    let (chain, signer, item) = (create_chain(60_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    for operation in [
+        Operation::MintItem { name: String::new() },
+        Operation::CancelListing { item },
+        Operation::ListItem { item, price: Amount(7) },
+    ] {
+        let expiry = Height(chain.lock().get_height().0 + 1 + MAX_EXPIRY_DISTANCE);
+        let transaction = signer.sign_operation(&client.get_chain_id(), expiry, operation);
+        chain.lock().produce_block(&[transaction]);
+    }
+    assert_eq!(client.get_item(item).await.unwrap().value.price, Some(Amount(7)));
+}
+
+#[tokio::test]
+async fn known_state_is_not_used_if_its_age_consumes_the_validity() {
+    for (round_interval_ms, validity) in [(100, None), (1_000, Some(Duration::from_secs(5)))] {
+        let chain = create_chain(round_interval_ms);
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        chain.lock().produce_block(&[]);
+        let known_state = client.get_state().await.unwrap();
+        let min_time_ms = known_state.value.get_statement().timestamp_ms + 3_100;
+        while get_unix_time_ms() < min_time_ms {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        chain.lock().produce_block(&[]);
+        let builder = TransactionBuilder::new(AccountId(1), TRANSFER);
+        let builder = validity.into_iter().fold(builder, TransactionBuilder::with_validity);
+        client.prepare_transaction(builder).await.unwrap();
+        assert_eq!(client.get_highest_height(), known_state.height.get_next());
     }
 }

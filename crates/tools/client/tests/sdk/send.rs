@@ -175,8 +175,10 @@ async fn finds_the_receipt_of_a_copy_that_lacks_a_signature() {
     let incomplete_copy = transaction.clone();
     create_signer(3).sign_transaction(&chain_id, &mut transaction).unwrap();
     chain.lock().produce_block(&[transaction]);
-    let (outcome, _) = send_with_code(&client, &incomplete_copy, LONG_TIMEOUT).await;
-    assert!(is_applied(&outcome), "{outcome:?}");
+    for client in [client, connect_client(&chain, &[Honest, Dead]).await] {
+        let (outcome, _) = send_with_code(&client, &incomplete_copy, LONG_TIMEOUT).await;
+        assert!(is_applied(&outcome), "{outcome:?}");
+    }
 }
 
 /// Protocol version 1 accepted a draw with more prizes than tickets.
