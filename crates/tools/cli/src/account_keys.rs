@@ -108,9 +108,8 @@ fn prepare_new_key(
         "{new_wallet:?} is the wallet of account {linked_account}; create another with \
          `dervanta wallet new --wallet FILE`"
     );
-    file.write(new_wallet)?;
     transaction.new_wallet_path = Some(new_wallet.into());
-    Ok(file.get_public_key())
+    Ok(transaction.linked_new_wallet.insert(Box::new(file)).get_public_key())
 }
 
 async fn read_recovery_key(

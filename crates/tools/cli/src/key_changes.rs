@@ -74,24 +74,30 @@ pub async fn check_key_is_settled(wallet_path: &Path, client: &Client) -> Result
     Ok(())
 }
 
-/// Fails if a transaction that one of `wallet_paths` has signed could undo a key change in `body`.
+/// Fails if a transaction that one of `wallet_paths` has signed could undo a key change in `body`,
+/// or would become valid again. Without `client`, it fails if that holds in any state.
 pub async fn check_key_change_order(
     wallet_paths: &[&Path],
-    client: &Client,
+    chain_id: &ChainId,
+    client: Option<&Client>,
     body: &TransactionBody,
 ) -> Result<()> {
     for (account, operation) in iter_key_steps(body) {
         for path in wallet_paths {
-            for change in load_changes(path, &client.get_chain_id(), account)? {
-                let record = client.get_account(account).await?.value;
-                if revives_replaced_key(client, path, &record, &operation, &change)? {
-                    bail!(
-                        "account {account} has recently replaced the key of {path:?}, and a change back \
-                         would revive what that key has signed; create another with `dervanta wallet new`"
-                    );
-                }
-                if can_undo_step(&change, body, &operation, &record)
-                    && is_unresolved(client, &change.body).await
+            let (wallet, changes) =
+                (WalletFile::read(path)?, load_changes(path, chain_id, account)?);
+            if operation.get_assigned_key() == Some(wallet.get_public_key())
+                && may_be_replaced_key(client, account, &wallet, &changes).await?
+            {
+                bail!(
+                    "account {account} may have recently replaced the key of {path:?}, and a change back \
+                     would revive what that key has signed; create another with `dervanta wallet new`"
+                );
+            }
+            for change in changes.iter().filter(|change| change.body != *body) {
+                let record = read_account(client, account).await?;
+                if can_undo_step(change, body, &operation, record.as_ref())
+                    && may_execute(client, change, body).await
                 {
                     let alternative = match (&change.operation, &operation) {
                         (RecoverAccount { .. }, RecoverAccount { .. }) => {
@@ -111,44 +117,89 @@ pub async fn check_key_change_order(
     Ok(())
 }
 
+async fn read_account(client: Option<&Client>, account: AccountId) -> Result<Option<Account>> {
+    let Some(client) = client else { return Ok(None) };
+    Ok(Some(client.get_account(account).await?.value))
+}
+
+/// Returns whether `earlier` may be unresolved. Without `client`, only `body` states a final height.
+async fn may_execute(
+    client: Option<&Client>,
+    earlier: &StoredChange,
+    body: &TransactionBody,
+) -> bool {
+    match client {
+        Some(client) => is_unresolved(client, &earlier.body).await,
+        None => (body.get_explicit_sequence())
+            .is_none_or(|sequence| get_signing_height(sequence) < earlier.body.expiry),
+    }
+}
+
 /// Returns whether `earlier` would still apply after `body`, and override its `operation`.
 fn can_undo_step(
     earlier: &StoredChange,
     body: &TransactionBody,
     operation: &Operation,
-    record: &Account,
+    record: Option<&Account>,
 ) -> bool {
     match earlier.operation {
         // A change of the account's key revokes these two.
         ChangeKey { .. } => false,
         SetRecoveryKey { .. } => matches!(operation, SetRecoveryKey { .. }),
         _ => {
-            let current_key = record.key_change.and_then(|keys| keys.recovery_key);
-            let recovery_key =
-                body.iter_operations().fold(current_key, |key, operation| match *operation {
-                    SetRecoveryKey { recovery_key } => recovery_key,
-                    _ => key,
-                });
-            recovery_key.is_some_and(|key| earlier.body.has_cosigning_key(key))
+            let has_signed =
+                |key: Option<_>| key.is_some_and(|key| earlier.body.has_cosigning_key(key));
+            let is_authorized = record.is_none_or(|record| {
+                has_signed(record.key_change.and_then(|keys| keys.recovery_key))
+            });
+            body.iter_operations().fold(
+                is_authorized,
+                |is_authorized, operation| match *operation {
+                    SetRecoveryKey { recovery_key } => has_signed(recovery_key),
+                    _ => is_authorized,
+                },
+            )
         }
     }
 }
 
-/// Returns whether `operation` assigns the key of the wallet at `path`, which `earlier` has replaced
-/// so recently that a transaction of that key can still be valid.
-fn revives_replaced_key(
-    client: &Client,
-    path: &Path,
-    record: &Account,
-    operation: &Operation,
-    earlier: &StoredChange,
+/// Returns whether `account` may have had the key of `wallet` so recently that a transaction of that
+/// key can still be valid. `changes` are those beside `wallet`, which a recovery is not among.
+async fn may_be_replaced_key(
+    client: Option<&Client>,
+    account: AccountId,
+    wallet: &WalletFile,
+    changes: &[StoredChange],
 ) -> Result<bool> {
-    let key = WalletFile::read(path)?.get_public_key();
+    let key = wallet.get_public_key();
+    let has_signed_replacement = (changes.iter())
+        .any(|change| matches!(change.operation, ChangeKey { public_key } if public_key != key));
+    if wallet.account != Some(account) && !has_signed_replacement {
+        return Ok(false);
+    }
+    let Some((client, record)) = client.zip(read_account(client, account).await?) else {
+        return Ok(true);
+    };
+    let change_height = record.key_change.unwrap_or_default().height;
     let max_distance = client.get_genesis().parameters.get_max_expiry_distance();
-    Ok(operation.get_assigned_key() == Some(key)
-        && record.public_key != key
-        && matches!(earlier.operation, ChangeKey { public_key } if public_key != key)
-        && client.get_highest_height().0 < earlier.body.expiry.0.saturating_add(max_distance))
+    if record.public_key == key
+        || change_height == Height(0)
+        || client.get_highest_height().0 > change_height.0.saturating_add(max_distance)
+    {
+        return Ok(false);
+    }
+    // A new wallet also records the account after an attempt to assign its key that was not applied.
+    let mut is_new_wallet = false;
+    for StoredChange { body, operation, .. } in changes {
+        if operation.get_assigned_key() == Some(key) {
+            let id = body.compute_id(&client.get_chain_id());
+            match client.get_receipt(id, Some(body.expiry)).await.map(|receipt| receipt.value) {
+                Ok(Outcome::Applied(_)) => return Ok(true),
+                _ => is_new_wallet |= body.expiry >= change_height,
+            }
+        }
+    }
+    Ok(has_signed_replacement || !is_new_wallet)
 }
 
 /// Returns each step of `body` that changes the keys of an account that it names, with that account.

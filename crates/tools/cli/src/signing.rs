@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use dervanta_client::{
-    Client, ClientError, TransactionBuilder, list_missing_signers, save_transaction,
+    Client, ClientError, TransactionBuilder, WalletFile, list_missing_signers, save_transaction,
 };
 use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Operation, Transaction};
 
@@ -38,6 +38,9 @@ pub struct TransactionOptions {
     /// The wallet of a key that the transaction assigns. It signs as that key, and for no account.
     #[arg(skip)]
     pub new_wallet_path: Option<PathBuf>,
+    /// The content that the file at `new_wallet_path` gets once the checks have passed.
+    #[arg(skip)]
+    pub linked_new_wallet: Option<Box<WalletFile>>,
     /// Write the transaction to this file for `dervanta transaction`, and do not send it
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -128,9 +131,10 @@ impl TransactionOptions {
             report_precheck(options, result)?;
             let mut paths = self.list_signer_paths(options);
             paths.extend(self.new_wallet_path.as_deref());
-            check_key_change_order(&paths, client, &transaction.body).await?;
+            check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
         }
         if let Some(path) = &self.output {
+            self.link_new_wallet()?;
             // The file may exist, and a stored change that nobody can send would block later ones.
             save_transaction(path, &chain_id, &transaction)?;
             self.store_key_changes(options, &chain_id, &transaction)?;
@@ -142,6 +146,7 @@ impl TransactionOptions {
                  file for `dervanta transaction sign`"
             );
         }
+        self.link_new_wallet()?;
         self.store_key_changes(options, &chain_id, &transaction)?;
         self.wait.send_transaction(options, client, &transaction).await
     }
@@ -150,6 +155,13 @@ impl TransactionOptions {
     fn list_signer_paths<'a>(&'a self, options: &'a GlobalOptions) -> Vec<&'a Path> {
         let sender_path = self.from.is_none().then_some(&options.wallet);
         sender_path.into_iter().chain(&self.cosigner_paths).map(PathBuf::as_path).collect()
+    }
+
+    fn link_new_wallet(&self) -> Result<()> {
+        if let (Some(path), Some(file)) = (&self.new_wallet_path, &self.linked_new_wallet) {
+            file.write(path)?;
+        }
+        Ok(())
     }
 
     fn store_key_changes(
@@ -185,7 +197,7 @@ impl TransactionOptions {
         if let Some(validity) = self.valid_for {
             builder = builder.with_validity(validity);
         }
-        let quote = client.select_quote(builder.needs_signing_height()).await?;
+        let quote = client.select_builder_quote(&builder).await?;
         let mut transaction = match builder.build_transaction(&quote) {
             Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
                 bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")

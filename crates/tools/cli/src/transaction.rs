@@ -10,13 +10,15 @@ use dervanta_client::{
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::json_file::read_json_file;
 use dervanta_types::api::ErrorCode;
-use dervanta_types::{Amount, Cosigner, MAX_GROUP_LENGTH, Operation, Transaction};
+use dervanta_types::{
+    Amount, ChainId, Cosigner, Height, MAX_GROUP_LENGTH, Operation, Transaction, TransactionBody,
+};
 use serde_json::json;
 
 use crate::address::AccountArgument;
 use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::exact_json::Exact;
-use crate::key_changes::store_key_change_or_warn;
+use crate::key_changes::{check_key_change_order, store_key_change_or_warn};
 use crate::options::GlobalOptions;
 use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
@@ -40,7 +42,7 @@ pub enum TransactionCommand {
         /// The transaction file
         file: PathBuf,
     },
-    /// Add the wallet's signature to a transaction file; only some sales need a node
+    /// Add the wallet's signature to a transaction file; only some sales and key changes need a node
     Sign(SignArguments),
     /// Send a transaction file; it executes at most once, however often it is sent
     Send {
@@ -67,7 +69,11 @@ pub struct SignArguments {
     /// Sign as a new key, a recovery key or an admission key, and not for an account
     #[arg(long, conflicts_with_all = ["account", "sponsor_up_to"])]
     as_key: bool,
-    /// Sign even if the effect is unknown, or if a cancellation might not revoke a listing
+    /// The current final height, with which a listing is checked without a node
+    #[arg(long)]
+    height: Option<u64>,
+    /// Sign even if the effect is unknown, a cancellation might not revoke a listing, or an earlier
+    /// key change could undo this one
     #[arg(long)]
     no_precheck: bool,
 }
@@ -91,7 +97,8 @@ impl TransactionCommand {
             Self::Inspect { file } => {
                 let chain_id = options.require_chain_id()?;
                 let transaction = load_transaction(&file, &chain_id)?;
-                check_effects(options, &print_review(options, &chain_id, &transaction).await?, None)
+                let effects = print_review(options, &chain_id, &transaction, true).await?;
+                check_effects(options, &effects, None)
             }
             Self::Sign(arguments) => arguments.sign_file(options).await,
             Self::Send { file, no_precheck, wait } => {
@@ -115,12 +122,15 @@ impl SignArguments {
             Some(fee) => create_signer()?.sponsor_transaction(&chain_id, &mut transaction, fee),
             None => create_signer()?.sign_transaction(&chain_id, &mut transaction),
         }?;
-        let effects = print_review(options, &chain_id, &transaction).await?;
+        let effects = print_review(options, &chain_id, &transaction, !self.no_precheck).await?;
         let account = wallet.get_account().filter(|_| !self.as_key);
         let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
         if !self.no_precheck {
             check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
-            check_listing_height(options, &transaction.body, signer)
+            check_listing_height(options, &transaction.body, signer, self.height.map(Height))
+                .await
+                .context("nothing was signed")?;
+            check_wallet_key_changes(options, &chain_id, &transaction.body)
                 .await
                 .context("nothing was signed")?;
         }
@@ -145,6 +155,22 @@ impl SignArguments {
             }
             result => Ok(result?),
         }
+    }
+}
+
+/// Performs [`check_key_change_order`] for --wallet, with a node only if it fails without one.
+async fn check_wallet_key_changes(
+    options: &GlobalOptions,
+    chain_id: &ChainId,
+    body: &TransactionBody,
+) -> Result<()> {
+    let paths = [options.wallet.as_path()];
+    match check_key_change_order(&paths, chain_id, None, body).await {
+        Err(_) if options.has_endpoints() => {
+            let client = options.connect_client().await?;
+            check_key_change_order(&paths, chain_id, Some(&client), body).await
+        }
+        result => result.context("pass --endpoint or --devnet to check the account's keys"),
     }
 }
 

@@ -200,6 +200,11 @@ impl Effects {
             Some(change) => change.owner,
             None => self.records.owners.get(&item).copied(),
         };
+        // No signature binds the seller of an item that no earlier step names.
+        if let Some(owner) = seller.filter(|_| !self.items.contains_key(&item)) {
+            let cause = format!("whether account {owner} still owns item {item} at execution");
+            self.mark_unknown(owner, cause);
+        }
         self.update_item(item, seller, Some(buyer), None);
         let Some(seller) = seller else {
             self.add_coins(buyer, -i128::from(price.0));

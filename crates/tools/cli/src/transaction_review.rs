@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::is_listing;
-use dervanta_types::{ChainId, Cosigner, Transaction, TransactionBody};
+use dervanta_types::{ChainId, Cosigner, Height, Transaction, TransactionBody};
 use serde_json::json;
 
 use crate::known_records::KnownRecords;
@@ -12,17 +12,23 @@ use crate::transaction_description::{describe_transaction, get_listing_height, i
 use crate::transaction_effects::Effects;
 
 /// Prints `transaction` with its effects, and returns those. It contacts a node only if they depend
-/// on records.
+/// on records. Unless `is_read_required`, a failed read leaves them unknown.
 pub async fn print_review(
     options: &GlobalOptions,
     chain_id: &ChainId,
     transaction: &Transaction,
+    is_read_required: bool,
 ) -> Result<Effects> {
     let body = &transaction.body;
     let mut effects = Effects::compute_effects(body, KnownRecords::default());
     if effects.check_completeness(None).is_err() && options.has_endpoints() {
-        let records = KnownRecords::read_records(&options.connect_client().await?, body).await?;
-        effects = Effects::compute_effects(body, records);
+        let read_records =
+            async { KnownRecords::read_records(&options.connect_client().await?, body).await };
+        match read_records.await {
+            Ok(records) => effects = Effects::compute_effects(body, records),
+            Err(error) if is_read_required => return Err(error),
+            Err(error) => eprintln!("warning: cannot read the transaction's records: {error:#}"),
+        }
     }
     let fields = json!({ "effects": effects.describe_effects() });
     options.print_result(&merge_objects(describe_transaction(chain_id, transaction), fields))?;
@@ -36,17 +42,20 @@ pub fn check_effects(
     signer: Option<Cosigner>,
 ) -> Result<()> {
     effects.check_completeness(signer).context(if options.has_endpoints() {
-        "the transaction names a record that does not exist, or an item that no account owns"
+        "the transaction names a record that does not exist, or buys a signer's item without a \
+         list_item step"
     } else {
         "pass --endpoint or --devnet"
     })
 }
 
 /// Fails if `signer` lists an item in `body`, and its next cancellation might not revoke that.
+/// `final_height` replaces a node's height. The body bounds none, since its author chose the expiry too.
 pub async fn check_listing_height(
     options: &GlobalOptions,
     body: &TransactionBody,
     signer: Cosigner,
+    final_height: Option<Height>,
 ) -> Result<()> {
     let is_seller = iter_steps(body).any(|step| {
         is_listing(&step.operation) && body.get_signer(step.signer_index) == Some(signer)
@@ -54,21 +63,19 @@ pub async fn check_listing_height(
     let Some(listing_height) = get_listing_height(body).filter(|_| is_seller) else {
         return Ok(());
     };
-    let max_height = if options.has_endpoints() {
+    let max_height = if let Some(height) = final_height {
+        height
+    } else {
+        ensure!(
+            options.has_endpoints(),
+            "pass the current height as --height, or --endpoint or --devnet: no cancellation revokes \
+             the listing until its listing_height {listing_height} is final"
+        );
         let client = options.connect_client().await?;
         if client.get_state().await?.height < listing_height {
             client.wait_for_current_state().await?;
         }
         client.get_highest_height()
-    } else {
-        let has_other_account =
-            body.iter_signers().any(|other| other != signer && other.get_account().is_some());
-        ensure!(
-            !has_other_account,
-            "pass --endpoint or --devnet: another party may have chosen listing_height \
-             {listing_height}, and no cancellation revokes the listing until that height is final"
-        );
-        body.expiry
     };
     ensure!(
         listing_height <= max_height,

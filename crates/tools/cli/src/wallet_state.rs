@@ -7,9 +7,16 @@ use std::path::{Path, PathBuf};
 use dervanta_client::{Quote, is_listing, lock_file, write_public_file};
 use dervanta_types::*;
 
-/// Returns the directory for the wallet at `wallet_path` on the chain `chain_id`.
+/// Returns the directory for the wallet at `wallet_path` on the chain `chain_id`. It is beside the
+/// target of a symbolic link, so that all paths of one wallet share it.
 pub fn get_state_directory(wallet_path: &Path, chain_id: &ChainId) -> PathBuf {
-    wallet_path.with_added_extension("state").join(chain_id.to_string())
+    let target_path =
+        wallet_path.is_symlink().then(|| fs::canonicalize(wallet_path).ok()).flatten();
+    target_path
+        .as_deref()
+        .unwrap_or(wallet_path)
+        .with_added_extension("state")
+        .join(chain_id.to_string())
 }
 
 /// Creates the directory of [`get_state_directory`] durably.

@@ -81,3 +81,57 @@ fn changes_no_recovery_key_while_an_earlier_change_may_execute() {
     fixture.run_command(&resend, 0);
     fixture.run_command("account set-recovery-key --remove --cosigner recovery.json", 0);
 }
+
+#[test]
+fn signs_no_recovery_file_that_a_signed_one_would_undo() {
+    let fixture = Fixture::new();
+    fixture.save_wallet(2);
+    fixture.run_command(
+        &format!("account set-recovery-key {}", create_wallet(&fixture, "recovery")),
+        0,
+    );
+    std::os::unix::fs::symlink("recovery.json", fixture.directory.path().join("link.json"))
+        .unwrap();
+    for name in ["first", "second"] {
+        create_wallet(&fixture, name);
+        fixture.run_command(
+            &format!("account recover 1 {name}.json --from 2 --valid-for 1h --output {name}.tx"),
+            0,
+        );
+    }
+    let format_command =
+        |name, wallet| format!("transaction sign {name}.tx --as-key --wallet {wallet}.json");
+    for _ in 0..2 {
+        assert_eq!(fixture.run_offline(&format_command("first", "recovery")), Some(0));
+    }
+    for wallet in ["recovery", "link"] {
+        assert_eq!(fixture.run_offline(&format_command("second", wallet)), Some(1), "{wallet}");
+    }
+    let command = format_command("second", "recovery");
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    fixture.assert_error(&format!("{command} --endpoint {endpoint}"), 1, "would undo this one");
+    fixture.run_command("transaction sign first.tx --wallet 2.json", 0);
+    fixture.run_command("transaction send first.tx", 0);
+    fixture.run_command(&command, 0);
+}
+
+#[test]
+fn returns_to_no_key_that_a_recovery_has_replaced() {
+    let fixture = Fixture::new();
+    fixture.save_wallet(2);
+    let [recovery_key, ..] =
+        ["recovery", "first", "second"].map(|name| create_wallet(&fixture, name));
+    fixture.run_command(&format!("account set-recovery-key {recovery_key}"), 0);
+    let signers = "--wallet 2.json --cosigner recovery.json";
+    fixture.run_command(&format!("account recover 1 first.json {signers}"), 0);
+    fixture.assert_error("account change-key wallet.json --wallet first.json", 1, "would revive");
+
+    // An attempt that was refused or not applied leaves a new wallet usable.
+    fixture.run_command("account recover 1 second.json --wallet 2.json", 1);
+    delay_command(&fixture, "account change-key second.json --wallet first.json");
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    let recovery = format!("account recover 1 second.json {signers} --endpoint {endpoint}");
+    fixture.run_command(&format!("{recovery} --output recovery.tx"), 0);
+    fixture.run_command("transaction send recovery.tx", 0);
+    fixture.assert_error("account change-key first.json --wallet second.json", 1, "would revive");
+}

@@ -73,6 +73,12 @@ impl Fixture {
         assert!(message.as_ref().unwrap().contains(expected_text), "{arguments:?}: {message:?}");
     }
 
+    /// Runs `arguments` without an endpoint, and returns the exit code.
+    fn run_offline(&self, arguments: &str) -> Option<i32> {
+        let mut command = self.create_command(arguments);
+        command.env_remove("DERVANTA_ENDPOINT").output().unwrap().status.code()
+    }
+
     /// Saves the wallet of genesis account `index` as `INDEX.json`.
     fn save_wallet(&self, index: u8) {
         let wallet = Wallet::from_seed([index; 32], Some(AccountId(index.into())));

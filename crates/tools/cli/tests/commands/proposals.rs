@@ -44,16 +44,6 @@ fn list_buyback_steps(price: &str) -> [(u32, Value); 4] {
     ]
 }
 
-fn run_offline(fixture: &Fixture, arguments: &str) -> Option<i32> {
-    fixture
-        .create_command(arguments)
-        .env_remove("DERVANTA_ENDPOINT")
-        .output()
-        .unwrap()
-        .status
-        .code()
-}
-
 #[test]
 fn shows_the_net_effect_after_royalties_or_refuses() {
     let fixture = create_market();
@@ -78,7 +68,7 @@ fn shows_the_net_effect_after_royalties_or_refuses() {
     }
     let (content, balance) = (fixture.read_file("sale-500.json"), read_balance());
     for command in ["inspect", "sign"] {
-        assert_eq!(run_offline(&fixture, &format!("transaction {command} sale-500.json")), Some(1));
+        assert_eq!(fixture.run_offline(&format!("transaction {command} sale-500.json")), Some(1));
     }
     assert_eq!(fixture.read_file("sale-500.json"), content);
     assert_eq!(fixture.run_json("transaction sign sale-500.json", 0)["effects"][0]["coins"], "50");
@@ -117,7 +107,7 @@ fn signs_no_listing_that_a_cancellation_could_not_revoke() {
 
     assert_eq!(fixture.run_json("transaction inspect sale.json", 0)["listing_height"], height.0);
     fixture.assert_error("transaction sign sale.json", 1, "could not revoke");
-    assert_eq!(run_offline(&fixture, "transaction sign sale.json"), Some(1));
+    assert_eq!(fixture.run_offline("transaction sign sale.json"), Some(1));
     assert_eq!(parse_transaction(&chain_id, fixture.read_file("sale.json")).unwrap(), transaction);
 }
 
@@ -133,4 +123,47 @@ fn orders_the_listings_of_one_wallet_without_a_clock() {
         parse_transaction(&chain_id, fixture.read_file(name)).unwrap().body.get_listing_sequence()
     });
     assert!(sequences[0] < sequences[1], "{sequences:?}");
+}
+
+/// Account 1 can sell item 0 to a third account after it has signed, and the group still applies.
+#[test]
+fn promises_no_proceeds_from_a_public_listing() {
+    let fixture = create_market();
+    fixture.run_command("item list 0 --price 500", 0);
+    let purchase = json!({ "buy_item": { "item": 0, "price": "500" } });
+    let pay_account =
+        |recipient: u32| json!({ "transfer": { "recipient": recipient, "amount": "9" } });
+    write_proposal(&fixture, "sale.json", &[(2, purchase.clone()), (1, pay_account(2))]);
+    write_proposal(&fixture, "gift.json", &[(2, pay_account(1)), (1, purchase)]);
+    for name in ["sale.json", "gift.json"] {
+        let content = fixture.read_file(name);
+        fixture.assert_error(&format!("transaction sign {name}"), 1, "still owns item 0");
+        assert_eq!(fixture.read_file(name), content);
+    }
+    assert_eq!(fixture.run_json("transaction inspect sale.json", 1)["effects"][1]["coins"], "-491");
+}
+
+#[test]
+fn signs_a_listing_offline_only_up_to_a_stated_height() {
+    let fixture = create_market();
+    let file =
+        fixture.run_json("item list 0 --price 5 --from 1 --valid-for 1h --output offer.json", 0);
+    let height = file["listing_height"].as_u64().unwrap();
+    let sign_offline =
+        |option: &str| fixture.run_offline(&format!("transaction sign offer.json{option}"));
+    assert_eq!(sign_offline(""), Some(1));
+    assert_eq!(sign_offline(&format!(" --height {}", height - 1)), Some(1));
+    assert_eq!(sign_offline(&format!(" --height {height}")), Some(0));
+    fixture.run_command("transaction send offer.json", 0);
+}
+
+#[test]
+fn signs_without_a_precheck_although_no_node_answers() {
+    let fixture = create_market();
+    write_proposal(&fixture, "sale.json", &list_buyback_steps("500"));
+    let endpoint = fixture.start_node(dervanta_mock_node::Fault::Dead);
+    let review = fixture
+        .run_json(&format!("transaction sign sale.json --no-precheck --endpoint {endpoint}"), 0);
+    assert!(review["effects"][0]["unknown"].is_string(), "{review}");
+    fixture.run_command("transaction send sale.json", 0);
 }
