@@ -87,10 +87,10 @@ export class ChainView {
     return { min_height: this.highestHeight, allow_stale: isStaleAllowed };
   }
 
-  /** Returns the highest state or the prefetched one, if it is as recent as that of a synced node. */
-  async findRecentState(): Promise<Readonly<CertifiedState> | undefined> {
+  /** Returns the highest or the prefetched state, if its age is within `maxAgeMs` and that of a synced node's. */
+  async findRecentState(maxAgeMs: number): Promise<Readonly<CertifiedState> | undefined> {
     if (!this.#highestState) await (this.#prefetchVerification ??= this.#acceptPrefetchedState());
-    return this.#highestState && this.#isRecent(this.#highestState)
+    return this.#highestState && this.#isRecent(this.#highestState, maxAgeMs)
       ? this.#highestState
       : undefined;
   }
@@ -141,9 +141,11 @@ export class ChainView {
     }
   }
 
-  #isRecent({ certificate }: CertifiedState): boolean {
+  #isRecent({ certificate }: CertifiedState, maxAgeMs = Infinity): boolean {
     const { height, timestampMs } = certificate.statement;
-    return height >= this.#minHeight && this.nowMs - timestampMs <= this.syncedAgeMs;
+    return (
+      height >= this.#minHeight && this.nowMs - timestampMs <= Math.min(this.syncedAgeMs, maxAgeMs)
+    );
   }
 
   /** A false state is ignored, and the caller then reads one with failover. */

@@ -140,6 +140,12 @@ export class Client {
     return this.#view.highestHeight;
   }
 
+  /** The highest block that this client has verified, which can be below `minHeight`. */
+  get highestBlock(): { height: number; timestampMs: number } | undefined {
+    const statement = this.#view.highestStatement;
+    return statement && { height: statement.height, timestampMs: statement.timestampMs };
+  }
+
   /** Returns the current state's roots and record counts, with their certificate. */
   async getState(options: CallOptions = {}): Promise<Verified<CertifiedState>> {
     checkOptions(options, {});
@@ -412,13 +418,16 @@ export class Client {
     return this.signGroup([{ signer: sender, operation }], options);
   }
 
-  /** Signs `operation` without sending it. It reads the state if no recent one is known. */
+  /**
+   * Signs `operation` without sending it. It reads the state if no recent one is known. After a
+   * transaction of `signer` has expired with a refusal, it fails if nodes would refuse this one too.
+   */
   signOperation(
     signer: Signer,
     operation: Operation,
     options: SignOptions = {},
   ): Promise<Transaction> {
-    return this.signGroup([{ signer, operation }], options);
+    return this.#sender.signSteps([{ signer, operation }], options, true);
   }
 
   /** Signs `operation` once, sends it and waits. An exception means that nothing was sent. */
@@ -462,7 +471,8 @@ export class Client {
 
   /**
    * Returns the net change that `transaction` makes to `account` in the current state. It is
-   * `undefined` if a step would fail, or uses a record or a signer that the transaction creates.
+   * `undefined` if a step would fail, uses a record or a signer that the transaction creates, or
+   * buys an item of `account` that no step lists, whose seller can change before the execution.
    */
   async predictEffect(
     { body }: Transaction,

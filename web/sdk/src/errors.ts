@@ -136,6 +136,7 @@ export class WalletError extends DervantaError<
   | 'not_a_signer'
   | 'sponsorship_refused'
   | 'irrevocable_listing'
+  | 'would_be_refused'
 > {
   override readonly name = 'WalletError';
 }

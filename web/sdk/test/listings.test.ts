@@ -4,7 +4,7 @@ import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { assert, expect, onTestFinished, test, vi } from 'vitest';
-import { describeBody, type Transaction } from '../src/index.js';
+import { describeBody, type GroupStep, type Transaction } from '../src/index.js';
 import { getFirstSequence } from '../src/transaction/listing-order.js';
 import { describeCollection, startFixture, TRANSFER } from './support/fixture.js';
 
@@ -75,6 +75,7 @@ test('a seller does not sign a sale that no cancellation could revoke', async ()
     [chainId, getFirstSequence(proposal.body.expiry - 1), {}],
     // No client of this process knows that chain.
     ['00'.repeat(32), Number.MAX_SAFE_INTEGER, {}],
+    ['00'.repeat(32), getFirstSequence(proposal.body.expiry - 1), {}],
   ] as const;
   for (const [signedChainId, sequence, options] of cases) {
     const altered = setSequence(proposal, sequence);
@@ -117,6 +118,39 @@ test('the net effect includes royalties, and omits an item that the group takes 
     { signer: 1, operation: { type: 'transfer_item', item: { createdBy: 0 }, recipient: 2 } },
   ]);
   expect(await client.predictEffect(dependentGroup, 2)).toBeUndefined();
+});
+
+test('an offline listing applies after a final cancellation', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Helmet' });
+  for (const operation of [
+    { type: 'list_item', item, price: 5n },
+    { type: 'cancel_listing', item },
+    { type: 'list_item', item, price: 7n },
+  ] as const) {
+    const transaction = seller.signOperation(chainId, client.highestHeight + 45, operation);
+    expect(await client.sendTransaction(transaction)).toMatchObject({ status: 'applied' });
+  }
+});
+
+test('the net effect does not depend on a public listing of the account', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Lance' });
+  const listing = { signer: 0, operation: { type: 'list_item', item, price: 500n } } as const;
+  await applyOperation(seller, listing.operation);
+  const purchase = { type: 'buy_item', item, price: 500n } as const;
+  const predictEffect = async (account: number, ...steps: GroupStep[]) =>
+    client.predictEffect(await client.signGroup(steps), account);
+  const sale = [
+    { signer: 1, operation: purchase },
+    { signer: 0, operation: TRANSFER },
+  ];
+  expect(await predictEffect(0, ...sale)).toBeUndefined();
+  expect(await predictEffect(0, { signer: 0, operation: purchase })).toBeUndefined();
+  expect(await predictEffect(1, ...sale)).toMatchObject({ coins: -500n, receivedItems: [item] });
+  expect(await predictEffect(0, listing, ...sale)).toMatchObject({
+    coins: 495n,
+    givenItems: [item],
+  });
+  expect(await predictEffect(0, listing)).toMatchObject({ listings: [{ item, price: 500n }] });
 });
 
 // It is last, because it raises the sequence numbers of this process.

@@ -112,3 +112,43 @@ test('a body that no protocol version accepts is refused, but not one of format 
   expect(listSubmissions()).toEqual([]);
   expect((await client.sendTransaction(seller.signBody(chainId, body))).status).toBe('expired');
 });
+
+test('no replacement is signed while nodes would refuse it too', async () => {
+  const { id, signer } = await createAccount(0n);
+  const expiry = client.highestHeight + 12;
+  const result = await client.sendTransaction(
+    await client.signOperation(signer, TRANSFER, { expiry }),
+  );
+  expect(result).toMatchObject({ status: 'expired', cause: { code: 'insufficient_fee' } });
+  await expect(client.signOperation(signer, TRANSFER)).rejects.toMatchObject({
+    code: 'would_be_refused',
+  });
+  await applyOperation(seller, { type: 'transfer', recipient: id, amount: 50n });
+  const replacement = await client.signOperation(signer, TRANSFER);
+  expect(await client.sendTransaction(replacement)).toMatchObject({ status: 'applied' });
+});
+
+test('an exception of onEndpointError does not end a send', async () => {
+  const onEndpointError = vi.fn(() => {
+    throw new Error('the log is closed');
+  });
+  const endpoint = await startProxy(nodeUrl, /transactions$/, async (request) => {
+    const response = await request.forward();
+    return onEndpointError.mock.calls.length > 0
+      ? response
+      : answerWithError(503, 'not_synced')(request);
+  });
+  const other = await connectClient({ endpoints: [endpoint], onEndpointError });
+  expect((await other.executeOperation(seller, TRANSFER)).status).toBe('applied');
+  expect(onEndpointError).toHaveBeenCalled();
+});
+
+test('an idle client does not count a short validity from its cached state', async () => {
+  const idleClient = await connectClient();
+  const { height } = await idleClient.getState();
+  await client.waitForBeacon(height + 6);
+  const roundCount = 4;
+  const validForMs = roundCount * client.genesis.parameters.roundIntervalMs;
+  const { body } = await idleClient.signOperation(seller, TRANSFER, { validForMs });
+  expect(body.expiry).toBeGreaterThan(height + roundCount);
+});

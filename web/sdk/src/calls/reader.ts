@@ -76,11 +76,14 @@ export class Reader {
     );
   }
 
-  /** Returns the newest known block with the prices of the next. It reads the state if none is recent. */
-  async getRecentContext({ signal }: CallOptions) {
+  /**
+   * Returns the newest known block with the prices of the next. It reads the state if none is recent,
+   * and at most `maxAgeMs` old.
+   */
+  async getRecentContext({ signal }: CallOptions, maxAgeMs = Infinity) {
     signal?.throwIfAborted();
     const { certificate, summary } =
-      (await this.view.findRecentState()) ?? (await this.getState({ signal }));
+      (await this.view.findRecentState(maxAgeMs)) ?? (await this.getState({ signal }));
     return {
       ...certificate.statement,
       roundIntervalMs: this.roundIntervalMs,

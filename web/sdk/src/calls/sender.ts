@@ -1,6 +1,6 @@
 /** Builds, signs, checks and sends new transactions. */
 
-import { ClientError } from '../errors.js';
+import { ClientError, WalletError } from '../errors.js';
 import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Semaphore } from '../semaphore.js';
@@ -9,7 +9,7 @@ import { type SendOptions, type SendResult, sendTransactions } from '../send/sen
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
-import { type Quote, quoteBody } from '../transaction/fees.js';
+import { getDefaultExpiryDistance, type Quote, quoteBody } from '../transaction/fees.js';
 import { createUnsignedTransaction, listSigners } from '../transaction/group.js';
 import {
   createPlan,
@@ -60,10 +60,15 @@ const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: tr
 
 /** In an overload, thousands of reads at once would all time out. */
 const MAX_CONCURRENT_PRECHECK_COUNT = 128;
+const MAX_REFUSED_SENDER_COUNT = 4096;
+/** A transaction is built on a known state only if its validity is this multiple of the state's age. */
+const MIN_VALIDITY_TO_AGE_RATIO = 4;
 
 export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #pacing: Pacing;
+  /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
+  readonly #refusedSenders = new Set<number>();
 
   /** With `isSequenceStored`, the last listing's sequence number is kept between runs. */
   constructor(
@@ -84,9 +89,22 @@ export class Sender {
     );
   }
 
-  async signSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
+  /** `isReplacementChecked` ends a caller's loop that signs again after each expiry. */
+  async signSteps(
+    steps: readonly GroupStep[],
+    options: SignOptions,
+    isReplacementChecked = false,
+  ): Promise<Transaction> {
     checkOptions(options, SIGN_OPTION_KEYS);
     const { body, context } = await this.#createBody(steps, options);
+    if (isReplacementChecked && this.#refusedSenders.has(body.sender)) {
+      const failure = await this.#findPersistentFailure(body, steps, options, false);
+      if (failure) {
+        const message = `nodes would refuse the transaction with ${failure.code}: ${failure.message}`;
+        throw new WalletError('would_be_refused', message);
+      }
+      this.#refusedSenders.delete(body.sender);
+    }
     return this.#signBody(body, context, steps, options);
   }
 
@@ -99,12 +117,22 @@ export class Sender {
     return this.#runPrecheck(transaction.body, { checkKey, isSimulated: true }, options);
   }
 
-  sendTransactions(
+  async sendTransactions(
     transactions: readonly Transaction[],
     options: SendOptions,
   ): Promise<SendResult[]> {
     const { view, endpoints } = this.reader;
-    return sendTransactions({ view, endpoints, pacing: this.#pacing }, transactions, options);
+    const results = await sendTransactions(
+      { view, endpoints, pacing: this.#pacing },
+      transactions,
+      options,
+    );
+    for (const result of results) {
+      if (result.status !== 'expired' || !result.cause) continue;
+      if (this.#refusedSenders.size === MAX_REFUSED_SENDER_COUNT) this.#refusedSenders.clear();
+      this.#refusedSenders.add(result.transaction.body.sender);
+    }
+    return results;
   }
 
   async sendTransaction(transaction: Transaction, options: SendOptions): Promise<SendResult> {
@@ -128,7 +156,12 @@ export class Sender {
     const isOrdered = needsSigningHeight(plan);
     // A cached state could order this transaction before one that another client signed earlier.
     if (isOrdered) await this.reader.getState(options);
-    const context = await this.reader.getRecentContext(options);
+    // The expiry counts from the state's height, so the age of that state shortens the validity.
+    const { roundIntervalMs } = this.reader;
+    const validityMs =
+      options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
+    const maxAgeMs = isOrdered ? Infinity : validityMs / MIN_VALIDITY_TO_AGE_RATIO;
+    const context = await this.reader.getRecentContext(options, maxAgeMs);
     const listingSequence = isOrdered
       ? generateListingSequence(this.reader.view.keys.chainId, context, this.isSequenceStored)
       : undefined;
@@ -155,6 +188,7 @@ export class Sender {
     body: TransactionBody,
     steps: readonly GroupStep[],
     options: ExecuteOptions,
+    isSimulated = options.precheck,
   ) {
     if (options.precheck === false || options.salt !== undefined) return undefined;
     const [signers, parties] = [listSigners(body), listParties(steps, options)];
@@ -168,7 +202,7 @@ export class Sender {
       return !(party instanceof Signer) || party.publicKey === publicKey;
     };
     const { ledger } = await this.reader.getRecentContext(options);
-    const scope = { checkKey, isSimulated: options.precheck ?? needsSimulation(body, ledger) };
+    const scope = { checkKey, isSimulated: isSimulated ?? needsSimulation(body, ledger) };
     const findFailure = () =>
       this.#runPrecheck(body, scope, options).catch((error: unknown) => {
         // Nodes that serve no read at the moment may still admit a plain operation.

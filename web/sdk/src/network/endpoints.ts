@@ -54,7 +54,7 @@ export interface EndpointOptions {
   readTimeoutMs?: number;
   /** Time without a response after which a read also starts at another node. Default: 300 ms. */
   hedgeDelayMs?: number;
-  /** Called for each failure, delay or false answer of an endpoint, before the failover. */
+  /** Called for each failure, delay or false answer of an endpoint, before the failover. Its exceptions are ignored. */
   onEndpointError?: (endpoint: string, error: DervantaError) => void;
 }
 
@@ -141,7 +141,11 @@ export class Endpoints {
       node.avoidedUntilMs =
         nowMs + Math.min(MIN_AVOIDANCE_MS * 2 ** node.failureCount++, MAX_AVOIDANCE_MS);
     }
-    this.#onEndpointError?.(node.endpoint, error);
+    try {
+      this.#onEndpointError?.(node.endpoint, error);
+    } catch {
+      // An exception from a send means that nothing was sent, so the callback must not end one.
+    }
   }
 
   /**

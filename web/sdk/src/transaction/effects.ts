@@ -14,13 +14,16 @@ export interface AccountEffect {
   /** The existing items that it owns only before, and only after. */
   givenItems: number[];
   receivedItems: number[];
-  /** The items that it owns afterwards at a new price. `proceeds` is what a later sale pays it. */
+  /** The items that a step lists, and that it owns afterwards. `proceeds` is what a later sale pays it. */
   listings: { item: number; price: bigint; proceeds: bigint }[];
   /** The items that it keeps, and that are no longer for sale. */
   unlistedItems: number[];
 }
 
-/** Returns `undefined` if the simulation fails, or cannot apply every step. It changes `records`. */
+/**
+ * Returns `undefined` if the simulation fails or cannot apply every step, or if the effect depends on
+ * `account` still owning an item at execution. It changes `records`.
+ */
 export function computeEffect(
   description: BodyDescription,
   records: Records,
@@ -30,6 +33,7 @@ export function computeEffect(
   const before = structuredClone(records);
   const simulation = new Simulation(description, records, timestampMs, stateBytePrice);
   if (simulation.findFailure(0n) || !simulation.isComplete) return undefined;
+  if (simulation.publicSellers.has(account)) return undefined;
   const getBalance = (state: Records) => state.account.get(account)?.balance ?? 0n;
   const isOwned = (item: Item | undefined) =>
     item?.owner.type === 'account' && item.owner.id === account;
@@ -46,9 +50,10 @@ export function computeEffect(
     if (isOwned(item) !== isOwned(oldItem)) {
       (isOwned(item) ? effect.receivedItems : effect.givenItems).push(id);
     }
-    if (!isOwned(item) || price === (isOwned(oldItem) ? oldItem?.price : null)) continue;
-    if (price === null) effect.unlistedItems.push(id);
-    else {
+    if (!isOwned(item)) continue;
+    if (price === null) {
+      if (isOwned(oldItem) && oldItem?.price !== null) effect.unlistedItems.push(id);
+    } else if (simulation.listedItems.has(id)) {
       const royalty = computeShare(price, simulation.getRoyaltyPpm(item, account));
       effect.listings.push({ item: id, price, proceeds: price - royalty });
     }

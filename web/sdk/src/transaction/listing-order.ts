@@ -77,6 +77,17 @@ export function generateListingSequence(
 }
 
 /**
+ * Returns the number of an offline listing, if a client of this process has verified a block that
+ * orders it later than `expiry` does. It then follows the cancellations up to that block.
+ */
+export function generateOfflineSequence(chainId: Hex, expiry: number): number | undefined {
+  const position = positionSources.get(chainId)?.();
+  if (!position || position.height >= expiry) return undefined;
+  const sequence = generateListingSequence(chainId, position, false);
+  return sequence > expiry * SEQUENCES_PER_HEIGHT ? sequence : undefined;
+}
+
+/**
  * Returns whether `body` lists an item of `account` with a number above the range of the block after
  * the final `height`, so that a cancellation would not revoke it.
  */
@@ -93,22 +104,29 @@ export function hasIrrevocableListing(
   );
 }
 
-/** Fails if {@link hasIrrevocableListing} holds. Without the final `height`, it uses an upper bound. */
+/**
+ * Fails if {@link hasIrrevocableListing} holds. Without the final `height`, it uses an upper bound, or
+ * fails for every listing: the author of `body` has chosen its expiry too.
+ */
 export function checkListingSequence(
   chainId: Hex,
   body: TransactionBody,
   account: number,
-  height = boundHeight(chainId, body),
+  height = boundHeight(chainId),
 ): void {
-  if (!hasIrrevocableListing(body, account, height)) return;
-  const message = `the listing has the sequence number ${describeBody(body).listingSequence}; expected less than ${getFirstSequence(height + 2)} at height ${height}, or else no cancellation could revoke it`;
+  if (!hasIrrevocableListing(body, account, height ?? -Infinity)) return;
+  const expected =
+    height === undefined
+      ? 'the current height as the option height'
+      : `less than ${getFirstSequence(height + 2)} at height ${height}`;
+  const message = `the listing has the sequence number ${describeBody(body).listingSequence}; expected ${expected}, since no cancellation revokes the number of a future height`;
   throw new WalletError('irrevocable_listing', message);
 }
 
-/** Block timestamps are at least a round interval apart. An offline process knows only the expiry. */
-function boundHeight(chainId: Hex, { expiry }: TransactionBody): number {
+/** Block timestamps are at least a round interval apart. An offline process has no bound. */
+function boundHeight(chainId: Hex): number | undefined {
   const position = positionSources.get(chainId)?.();
-  if (!position) return expiry - 1;
+  if (!position) return undefined;
   const { height, timestampMs, nowMs, roundIntervalMs } = position;
   return height + Math.ceil((nowMs - timestampMs) / roundIntervalMs);
 }

@@ -30,7 +30,7 @@ import {
   formatSigner,
   listSigners,
 } from './group.js';
-import { checkListingSequence } from './listing-order.js';
+import { checkListingSequence, generateOfflineSequence, hasOperation } from './listing-order.js';
 
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
 /** A chain with the default parameters. From height 0, any expiry that can be distant is. */
@@ -57,7 +57,8 @@ export class Signer {
   /**
    * Returns a copy of `transaction` with this account's signature, which authorizes each of its
    * steps and any fee. Check another party's transaction with `describeBody` first. It refuses a
-   * listing that no cancellation could revoke, which is exact with the current `options.height`.
+   * listing that no cancellation could revoke, which is exact with the current `options.height`. A
+   * process without a client of the chain needs that option for a listing.
    */
   async signTransaction(
     chainId: Hex,
@@ -103,7 +104,8 @@ export class Signer {
 
   /**
    * Signs `operation` offline. The default maximum fee assumes that both prices are 1. A listing is
-   * ordered by `expiry`, which then may be at most 60 above the next height.
+   * ordered by `expiry`, which then may be at most 60 above the next height, or by the last block that
+   * a client of this process has verified, if that is later.
    */
   signOperation(
     chainId: Hex,
@@ -113,7 +115,13 @@ export class Signer {
   ): Transaction {
     checkOptions(options, { maxFee: true, salt: true, memo: true });
     const plan = { steps: [{ signer: this.#id, operation }] };
-    return this.signBody(chainId, createBody(plan, OFFLINE_CONTEXT, { ...options, expiry }));
+    // An explicit salt requests the same body each time.
+    const listingSequence =
+      options.salt === undefined && hasOperation(plan, 'list_item')
+        ? generateOfflineSequence(chainId, expiry)
+        : undefined;
+    const context = { ...OFFLINE_CONTEXT, listingSequence };
+    return this.signBody(chainId, createBody(plan, context, { ...options, expiry }));
   }
 }
 

@@ -49,6 +49,10 @@ export class Simulation {
   /** Whether {@link findFailure} has applied every step. */
   isComplete = false;
   readonly royaltyBySeller = new Map<number, bigint>();
+  /** The items that a step lists. */
+  readonly listedItems = new Set<number>();
+  /** The current owners of the other items that a step buys. No signature binds these sellers. */
+  readonly publicSellers = new Set<number>();
   readonly #royaltyGuard = new RoyaltyGuard();
 
   /** `timestampMs` is that of a final block. */
@@ -100,6 +104,7 @@ export class Simulation {
       }
       case 'list_item':
         this.#royaltyGuard.recordListing(operation.item);
+        this.listedItems.add(operation.item);
         this.#setListing(signer, operation.item, operation.price);
         break;
       case 'cancel_listing':
@@ -149,6 +154,7 @@ export class Simulation {
     if (item.price !== price)
       throw new Rejection('price_mismatch', `item ${id} costs ${item.price}; price is ${price}`);
     const seller = item.owner.id;
+    if (!this.listedItems.has(id)) this.publicSellers.add(seller);
     const royalty = computeShare(price, this.getRoyaltyPpm(item, seller));
     this.#royaltyGuard.recordPurchase(this.#describeSale(item, seller), buyer, id, price);
     this.#moveItem(item, seller, buyer);
