@@ -367,6 +367,26 @@ test('a recovery works in another browser and in the one that lost its key, and 
   await recoverAccount(player, account, newFile);
 });
 
+test('a recovery needs no coins of an account that a thief has emptied without changing its key', async () => {
+  const [wallet, recoveryWallet] = [Wallet.generate(), Wallet.generate()];
+  const creation = { type: 'create_account', publicKey: wallet.publicKey, amount: 1000n } as const;
+  const { index: account } = await createRecord(site.devnet, 0, creation);
+  wallet.account = account;
+  const [visitor, client] = await Promise.all([Visitor.create(site), connectClient(site.devnet)]);
+  const applyOperation = async (operation: Operation) =>
+    expect((await client.executeOperation(wallet.createSigner(), operation)).status).toBe(
+      'applied',
+    );
+  await applyOperation({ type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey });
+  const { balance } = (await client.getAccount(account)).value;
+  await applyOperation({ type: 'transfer', recipient: 0, amount: balance - 10n });
+  await visitor.page.goto('/keys');
+  await visitor.chooseFile('Wallet file', await wallet.exportFile());
+  await visitor.clickButton('Import the wallet');
+  await visitor.expectContent(`account ${account} (you)`);
+  await recoverAccount(visitor, account, await recoveryWallet.exportFile(PASSWORD));
+});
+
 test('the checked rows of a statement replace false ones, and name a purchase', async () => {
   const [player] = await Promise.all([
     createPlayer(site),

@@ -100,7 +100,19 @@ test('a request that cannot be revoked, computed or verified is not offered', as
   const gift = await signRequest([
     { signer: 3, operation: { type: 'transfer', recipient: player.account, amount: 5n } },
   ]);
+  // The player can sell the item to a third account after signing, and the request still applies.
+  const publicSale = { item: 103, price: 5n };
+  await applyOperations(site.devnet, 3, [
+    { type: 'transfer_item', item: 103, recipient: player.account },
+  ]);
+  await player.page.goto('/item/103');
+  await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 5 });
+  const unboundSale = await signRequest([
+    { signer: other, operation: { type: 'buy_item', ...publicSale } },
+    { signer: player.account, operation: { type: 'transfer_item', item: 3, recipient: 3 } },
+  ]);
   for (const [transaction, message] of [
+    [unboundSale, 'cannot compute what you would give'],
     [{ ...sale, body: { ...sale.body, extensions } }, 'no cancellation could revoke'],
     [dependentGroup, 'cannot compute what you would give'],
     [{ ...gift, signature: '11'.repeat(64) }, 'The signature is not that of account 3'],

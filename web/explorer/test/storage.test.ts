@@ -195,3 +195,22 @@ test('a reload rejects a true state from before the last receipt', async () => {
   await player.expectSection('Balance', '99,994 coins');
   expect(Math.min(...minHeights)).toBeGreaterThanOrEqual(receiptHeight);
 });
+
+test('a stored height is replaced after the chain has resumed from an earlier copy', async () => {
+  const visitor = await Visitor.create(site);
+  const { page } = visitor;
+  visitor.allowsFailedRequests = true;
+  const key = `dervanta/height/${site.devnet.chainId}`;
+  await page.goto('/item/1');
+  await expect
+    .poll(() => page.evaluate((key) => localStorage.getItem(key), key), { timeout: 45_000 })
+    .not.toBeNull();
+  await page.goto('/config.json');
+  await page.evaluate(
+    (key) =>
+      localStorage.setItem(key, (localStorage.getItem(key) ?? '').replace(/^\d+/, '1000000')),
+    key,
+  );
+  await page.goto('/item/1');
+  await visitor.expectContent('Item type 1');
+});

@@ -2,6 +2,7 @@ import {
   type Block,
   type CertifiedState,
   Client,
+  type ClientOptions,
   type DervantaError,
   type VerifiedBeacon,
 } from '@dervanta/sdk';
@@ -22,6 +23,7 @@ import { loadVerifiedHeight, storeVerifiedHeight } from './verified-height.js';
 /** Number of heights in the live feed. */
 const FEED_LENGTH = 6;
 const CHECK_INTERVAL_MS = 1000;
+const RESTORE_CHECK_INTERVAL_MS = 5000;
 /** The chain counts as stalled after this many round intervals without a block. */
 const STALL_ROUND_COUNT = 3;
 const STALL_MARGIN_MS = 2000;
@@ -84,12 +86,11 @@ export class ChainMonitor {
   }: Config): Promise<ChainMonitor> {
     const health = signal<Health>({ type: 'running' });
     const lastFalseAnswer = signal<FalseAnswer | undefined>(undefined);
+    const options = { chainId, endpoints, checkpoint, checkpointUrl };
+    const minHeight = loadVerifiedHeight(chainId);
     const client = await Client.connect({
-      chainId,
-      endpoints,
-      checkpoint,
-      checkpointUrl,
-      minHeight: loadVerifiedHeight(chainId),
+      ...options,
+      minHeight,
       // An old state is acceptable only while a notice says that it is old.
       allowStale: () => health.peek().type !== 'running',
       onEndpointError: (endpoint, error) => {
@@ -98,8 +99,30 @@ export class ChainMonitor {
     });
     const monitor = new ChainMonitor(client, endpoints, health, lastFalseAnswer);
     monitor.#followWhileVisible();
+    if (minHeight > 0) void monitor.#reloadAfterRestore(options, minHeight);
     addEventListener('pagehide', () => storeVerifiedHeight(client));
     return monitor;
+  }
+
+  /**
+   * Reloads the page if a lower block is more recent than that of `minHeight`, which no node may then
+   * serve: a test chain keeps its ID when it resumes from an earlier copy.
+   */
+  async #reloadAfterRestore(options: ClientOptions, minHeight: number): Promise<void> {
+    for (;;) {
+      await waitForDelay(RESTORE_CHECK_INTERVAL_MS);
+      if (this.state.peek()) return;
+      if (document.hidden) continue;
+      try {
+        const client = await Client.connect(options);
+        await client.getState();
+        storeVerifiedHeight(client);
+      } catch {
+        // `health` reports nodes that do not answer.
+      }
+      if (loadVerifiedHeight(options.chainId) < minHeight) break;
+    }
+    location.reload();
   }
 
   /** Reads and publishes the current state. A failure appears in `health` instead of throwing. */

@@ -6,20 +6,32 @@ function getStorageKey(chainId: Hex): string {
   return `dervanta/height/${chainId}`;
 }
 
-/** Returns 0 if the storage is blocked or holds no height. */
-export function loadVerifiedHeight(chainId: Hex): number {
+/** Returns zeros if the storage is blocked or holds no entry. */
+function loadEntry(chainId: Hex): { height: number; timestampMs: number } {
   try {
-    const height = Number(localStorage.getItem(getStorageKey(chainId)));
-    return Number.isSafeInteger(height) && height > 0 ? height : 0;
+    const text = localStorage.getItem(getStorageKey(chainId)) ?? '';
+    const [, height = 0, timestampMs = 0] = /^(\d{1,15}) (\d{1,15})$/.exec(text) ?? [];
+    return { height: Number(height), timestampMs: Number(timestampMs) };
   } catch {
-    return 0;
+    return { height: 0, timestampMs: 0 };
   }
 }
 
-export function storeVerifiedHeight({ chainId, highestHeight }: Client): void {
-  if (highestHeight <= loadVerifiedHeight(chainId)) return;
+export function loadVerifiedHeight(chainId: Hex): number {
+  return loadEntry(chainId).height;
+}
+
+/**
+ * Stores the height of the client's state, if that has a later timestamp than the stored one. It is
+ * lower only if the chain has resumed from an earlier copy.
+ */
+export function storeVerifiedHeight({ chainId, highestBlock }: Client): void {
+  if (!highestBlock || highestBlock.timestampMs <= loadEntry(chainId).timestampMs) return;
   try {
-    localStorage.setItem(getStorageKey(chainId), String(highestHeight));
+    localStorage.setItem(
+      getStorageKey(chainId),
+      `${highestBlock.height} ${highestBlock.timestampMs}`,
+    );
   } catch {
     // Without storage, only the reads of one page load are ordered.
   }

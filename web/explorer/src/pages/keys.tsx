@@ -231,7 +231,7 @@ function AccountRecovery({ player }: { player: Player }) {
       throw new Error(`Recovery file does not have the recovery key of account ${account}.`);
     if (recoveryKey === publicKey)
       throw new Error('Replacement file has the account’s own key; expected a separate key.');
-    const [signer, wallet] = [await player.ensurePayer(), generateWallet(account)];
+    const [signer, wallet] = [await player.ensurePayer(account), generateWallet(account)];
     return {
       createSteps: () => [
         { signer, operation: { type: 'recover_account', account, publicKey: wallet.publicKey } },

@@ -64,15 +64,24 @@ export class Player {
     await this.monitor.refreshState();
   }
 
-  /** Returns an account that can pay a fee. If the active one has lost its key, the faucet creates another. */
-  async ensurePayer(): Promise<number> {
-    if (!(await this.#hasCurrentKey())) {
+  /**
+   * Returns the account that pays for a recovery of `recoveredAccount`. The faucet creates another if
+   * the active one has lost its key, or is that account, whose thief can empty it at any time.
+   */
+  async ensurePayer(recoveredAccount: number): Promise<number> {
+    const hasCurrentKey = await this.#hasCurrentKey();
+    if (!hasCurrentKey || this.account.peek() === recoveredAccount) {
       const wallet = Wallet.generate();
       await this.store.storeWallet(wallet, { isActive: false });
-      const account = await this.#requestGrant(wallet);
-      await this.#activateWallet(
-        await this.store.linkWallet(wallet, account, { isComplete: true }),
-      );
+      try {
+        const account = await this.#requestGrant(wallet);
+        await this.#activateWallet(
+          await this.store.linkWallet(wallet, account, { isComplete: true }),
+        );
+      } catch (error) {
+        // The active account may still cover the fee.
+        if (!hasCurrentKey) throw error;
+      }
     }
     return this.getWallet().createSigner().account;
   }
