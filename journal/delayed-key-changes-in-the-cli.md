@@ -13,6 +13,8 @@ would leave the account without one. It is the option `--new-recovery-key`.
 The default uses the [stored key changes](interrupted-key-changes.md). A command refuses a change that an unresolved one could undo, and names the ways out: send the earlier
 one, wait for its expiry, or revoke it. It also refuses a change back to a wallet that was replaced within the longest validity, which would revive its signatures.
 
+The first version [missed `transaction sign`, a key that a recovery had replaced, and symbolic links](gaps-in-the-key-change-check.md).
+
 A thief cannot use the check to block a recovery, since it reads only local files. `--no-precheck` skips it.
 
 ## Limits

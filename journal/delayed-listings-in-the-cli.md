@@ -20,8 +20,8 @@ A model reviewing the reports noted that the ledger clamps the number that it st
 Adding the elapsed rounds to the height was rejected: in a pause that gives a number from the future.
 
 An offline signer knows no height. The expiry is no useful bound, since a sale that claims the height before its expiry is irrevocable for its whole
-validity. `sign` therefore needs a node if another account signs too. A file that only the seller signs is checked against its expiry alone when there is no
-node, so that an offline wallet can still list its items.
+validity. `sign` therefore needs a node, or `--height`. The first version exempted a file that only the seller signs, which
+[was a mistake](offline-listing-height.md).
 
 ## Cost and limits
 

@@ -8,7 +8,7 @@ The page described each step alone, and summed only outgoing coins.
 
 ## Fix
 
-`Client.predictEffect` runs the precheck's simulation on verified records, and compares the account before and after. The page shows what the signer gives, receives after royalties, lists and unlists. A listing that outlasts the group names its price and proceeds, since the buyer need not be in the group. A step has no badge if another step names its item. If the result changes while the page is open, the checkbox is cleared.
+`Client.predictEffect` runs the precheck's simulation on verified records, and compares the account before and after. The page shows what the signer gives, receives after royalties, lists and unlists. A listing that outlasts the group names its price and proceeds, since the buyer need not be in the group. A step has no badge if another step names its item. If the result changes while the page is open, the checkbox is cleared. That missed [a change of the seller after the signature](unbound-sellers.md).
 
 ## Cost
 

@@ -14,7 +14,7 @@ state, although the proposer can change that state after the signature. It also 
 
 A group applies whole or not at all, so the command assumes that every step succeeds and sums their effects. A step that needs ownership reveals the owner. What
 remains to be read is immutable: a royalty, and a ticket price. Payments and swaps therefore need no node. The exception is the seller of an item that an earlier
-transaction listed, which is read from the current state.
+transaction listed. The first version read it from the current state, which [showed proceeds that were never paid](unbound-sellers.md).
 
 One trap showed while writing it. IDs are predictable, so a step can name by its number an item that an earlier step mints. If a group mints and names an item
 that does not exist, its effect is unknown.

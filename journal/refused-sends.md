@@ -24,8 +24,8 @@ Asking more nodes, or requiring `synced`, repairs one row and narrows the others
 `Refused` remains for a malformed body of format 2, and for a precheck of bytes that never left the process.
 
 Deleting the verdict was not enough. A node checks the form and the signatures before it looks for an outcome, so it refuses an unknown
-sender even after the expiry, and such a send would never have ended. After enough refusals the client now also polls the refusing node,
-whose receipts route needs only the ID. It waits a round before that poll, since only a block changes the answer. Without the wait, each
+sender even after the expiry, and such a send would never have ended. The client now also polls the refusing node,
+whose receipts route needs only the ID; at first it did so [only after enough refusals](refusal-with-a-dead-endpoint.md). After those it waits a round before that poll, since only a block changes the answer. Without the wait, each
 refused chunk would have its signatures checked every second.
 
 So that mistakes still fail at once, a first send checks the signers, their keys, the fee, the expiry and the close time against verified

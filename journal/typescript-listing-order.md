@@ -13,11 +13,11 @@ The height of the signer's state dominates the number, and the client used a cac
 - `describeBody` and `/sign` show the number, and the precheck predicts `stale_listing`.
 - `signTransaction` refuses a listing of its account above the next height's range.
 
-A signer contacts no node, and requiring a height would have broken every program that cosigns a sale. Without the option `height`, it bounds the height by the last verified block of its process and the rounds since. During a pause that bound is too generous, and a process without a client knows only the expiry. The bound is never used to choose a number.
+A signer contacts no node, and requiring a height would have broken every program that cosigns a sale. Without the option `height`, it bounds the height by the last verified block of its process and the rounds since. During a pause that bound is too generous, and a process without a client [needs the option](offline-listing-height.md). The bound is never used to choose a number.
 
 ## Cost and limits
 
-A listing takes one more read and a small file write. A delayed cancellation can remove a later listing. The ledger still accepts a number from the future, so other signers are not protected.
+A listing takes one more read and a small file write. A delayed cancellation can remove a later listing, and a final one can [fail an offline listing](offline-listing-after-a-cancellation.md). The ledger still accepts a number from the future, so other signers are not protected.
 
 ## Tests
 

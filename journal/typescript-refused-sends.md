@@ -13,7 +13,7 @@ No answer of a node decides a send. `refused` remains for a body of format 2 tha
 - Resubmitting is not enough: a node of the last release refuses a wrong signature even after the expiry. So from `2D` on, each refused attempt also asks once for the outcome. The interval between attempts grows to a round.
 - The form check skips format 1, which version 1 may have executed, and a `create_account` with a weak key, which a block can include.
 - `executeOperation` now predicts what nodes would refuse. With an explicit `salt` it skips the precheck: an equal body may have executed, and have spent the very coins whose absence the precheck would report.
-- `payOnce` checks a transaction only before it stores it, and its database calls are now safe for two workers.
+- `payOnce` checks a transaction only before it stores it, and its database calls are now safe for two workers. The released version of it [then never returned](endless-replacements.md) for a payer without coins.
 
 The first version threw if the precheck's reads failed. The Rust SDK had met nodes that admit transactions while they serve no read, so a plain operation is now sent unchecked then.
 
