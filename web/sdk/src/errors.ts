@@ -123,6 +123,18 @@ export class ClientError extends DervantaError<
   declare readonly cause?: DervantaError;
 }
 
+/** Nothing was signed, because nodes would refuse the transaction with `refusalCode`. */
+export class RefusalError extends DervantaError<'would_be_refused'> {
+  override readonly name = 'RefusalError';
+
+  constructor(
+    readonly refusalCode: string,
+    detail: string,
+  ) {
+    super('would_be_refused', `nodes would refuse the transaction with ${refusalCode}: ${detail}`);
+  }
+}
+
 /** A wallet cannot be opened or used. */
 export class WalletError extends DervantaError<
   | 'malformed'
@@ -136,7 +148,6 @@ export class WalletError extends DervantaError<
   | 'not_a_signer'
   | 'sponsorship_refused'
   | 'irrevocable_listing'
-  | 'would_be_refused'
 > {
   override readonly name = 'WalletError';
 }

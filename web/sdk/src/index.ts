@@ -26,6 +26,7 @@ export {
   NotAnchoredError,
   redactUrl,
   ResponseError,
+  RefusalError,
   VerificationError,
   WalletError,
 } from './errors.js';

@@ -122,6 +122,7 @@ test('no replacement is signed while nodes would refuse it too', async () => {
   expect(result).toMatchObject({ status: 'expired', cause: { code: 'insufficient_fee' } });
   await expect(client.signOperation(signer, TRANSFER)).rejects.toMatchObject({
     code: 'would_be_refused',
+    refusalCode: 'insufficient_fee',
   });
   await applyOperation(seller, { type: 'transfer', recipient: id, amount: 50n });
   const replacement = await client.signOperation(signer, TRANSFER);

@@ -10,6 +10,7 @@ import {
   type Created,
   formatTransaction,
   parseTransaction,
+  RefusalError,
   type SendResult,
   type Transaction,
 } from '@dervanta/sdk';
@@ -94,8 +95,11 @@ export class Outbox {
   async #loadOrSignTransaction({ key, signTransaction }: Job): Promise<Transaction | JobError> {
     const text = this.store.getValue(`transaction/${key}`);
     if (text) return parseTransaction(this.client.chainId, text);
-    const transaction = await signTransaction();
-    if (text === undefined) return transaction;
+    const transaction = await signTransaction().catch((error: unknown) => {
+      if (error instanceof RefusalError) return new JobError(key, error.refusalCode, error.message);
+      throw error;
+    });
+    if (text === undefined || transaction instanceof JobError) return transaction;
     const failure = await this.client.predictFailure(transaction);
     return failure ? new JobError(key, failure.code, failure.message) : transaction;
   }

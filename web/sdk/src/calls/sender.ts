@@ -1,6 +1,6 @@
 /** Builds, signs, checks and sends new transactions. */
 
-import { ClientError, WalletError } from '../errors.js';
+import { ClientError, RefusalError } from '../errors.js';
 import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Semaphore } from '../semaphore.js';
@@ -99,10 +99,7 @@ export class Sender {
     const { body, context } = await this.#createBody(steps, options);
     if (isReplacementChecked && this.#refusedSenders.has(body.sender)) {
       const failure = await this.#findPersistentFailure(body, steps, options, false);
-      if (failure) {
-        const message = `nodes would refuse the transaction with ${failure.code}: ${failure.message}`;
-        throw new WalletError('would_be_refused', message);
-      }
+      if (failure) throw new RefusalError(failure.code, failure.message);
       this.#refusedSenders.delete(body.sender);
     }
     return this.#signBody(body, context, steps, options);
