@@ -8,4 +8,4 @@ A read that ends at a dead node costs nginx one more request. Each node is liste
 
 `check_stopped_first_node` runs both proxies on the shipped files. The original case with HAProxy no longer shows.
 
-A model testing this fix found an older bug beside it. With one lagging node of two behind nginx, 14 of 14 sends timed out. A client alternates between a submission and a poll, so round robin sent every poll to the lagging node, which answers it with 200. nginx now chooses at random, so about half of the polls are still wasted. `check_failover` sends a transfer in that state.
+A model testing this fix found an older bug beside it. With one lagging node of two behind nginx, 14 of 14 sends timed out. A client alternates between a submission and a poll, so round robin sent every poll to the lagging node, which answers it with 200. nginx now chooses at random, so about half of the polls are still wasted: with a timeout of 15 s, 1 of 5 sends still ended as `unknown`. nginx has no active health check, and HAProxy's avoids this. `check_failover` sends a transfer in that state.

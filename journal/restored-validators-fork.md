@@ -13,7 +13,7 @@ The [fallback](restart-fence.md) treated the three like the survivors of a mass 
 There are three rules.
 
 1. **A proof stops the fallback.** A verified block outline or snapshot anchor above the height in progress means that a quorum has voted later. Correct validators never vote below their signed height, so no correct quorum can need this node's vote here.
-2. **A claim delays it.** A peer's status is unverified, so it suspends the fallback once for each height, for the stall timeout or 15 s. At first each node's wait began whenever the liar chose. A model testing this fix exposed a liar to one validator after another, and so held a restart up for 60 s. No wait now lasts beyond twice that time after the node's start.
+2. **A claim delays it.** A peer's status is unverified, so it suspends the fallback once for each height, for the stall timeout or 15 s. At first each node's wait began whenever the liar chose. A model testing this fix exposed a liar to one validator after another, and so held a restart up for 60 s. No wait now lasts beyond twice that time after the node's start, and one rerun resumed after 28 s.
 3. **A copied log is incomplete.** The log stores its own inode number, creation time and disk serial number, and gets a new file at each start. This needs no peer.
 
 ## What was rejected
