@@ -186,6 +186,18 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [typescript-retry-limit](typescript-retry-limit.md): The TypeScript SDK limits its concurrent retries.
 - [explorer-odds](explorer-odds.md): Prizes of 0 coins counted as wins, and the average win was rounded up.
 - [explorer-false-statements](explorer-false-statements.md): Thirteen false statements of the explorer, and which of their fixes have tests.
+- [unbound-sellers](unbound-sellers.md): The net effect credited a sale to an owner that no signature binds.
+- [recovery-of-an-emptied-account](recovery-of-an-emptied-account.md): The explorer paid for a recovery from the stolen account.
+- [refusal-with-a-dead-endpoint](refusal-with-a-dead-endpoint.md): The Rust client asked for an outcome only after two refusals.
+- [offline-listing-after-a-cancellation](offline-listing-after-a-cancellation.md): Why a safe cancellation fails a listing that is ordered by its expiry.
+- [offline-listing-height](offline-listing-height.md): An offline signer needs a height from outside the file.
+- [gaps-in-the-key-change-check](gaps-in-the-key-change-check.md): The check missed `transaction sign`, recovered keys and symbolic links.
+- [sign-without-a-reachable-node](sign-without-a-reachable-node.md): `sign --no-precheck` failed on a read for its display.
+- [endless-replacements](endless-replacements.md): A loop that signs after each expiry never ended for a payer without coins.
+- [explorer-on-a-restored-chain](explorer-on-a-restored-chain.md): The stored height blocked a devnet that resumed from an earlier copy.
+- [expiry-from-a-cached-state](expiry-from-a-cached-state.md): The age of a cached state consumed a short validity.
+- [throwing-endpoint-callback](throwing-endpoint-callback.md): A logging callback ended a send with an exception.
+- [errors-in-payment-examples](errors-in-payment-examples.md): The Rust payout raced, and the sponsor example failed.
 - [refusals-without-knowledge](refusals-without-knowledge.md): Nodes and proxies that denied executed transactions.
 - [resend-after-relaunch](resend-after-relaunch.md): Binding printed transaction bytes to their chain.
 - [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
@@ -209,6 +221,11 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [foreign-checkpoints](foreign-checkpoints.md): Another chain's checkpoint stopped a node at every start.
 - [expired-tip](expired-tip.md): A node with an expired tip needs outside information before it follows its old validators.
 - [key-log-with-short-rounds](key-log-with-short-rounds.md): Proposers wait for the state signature while a change of keys needs it.
+- [checkpoint-option-after-an-upgrade](checkpoint-option-after-an-upgrade.md): An upgraded node could not compare a checkpoint that the previous release had pruned, and stopped.
+- [restart-after-a-reported-pause](restart-after-a-reported-pause.md): A restart ended the requests that would have exposed a false report of a pause.
+- [forged-blocks-below-a-snapshot](forged-blocks-below-a-snapshot.md): An archive kept forged blocks below a true snapshot.
+- [index-journal-behind-its-tables](index-journal-behind-its-tables.md): A truncated journal replayed a clear over newer tables.
+- [index-of-a-converted-archive](index-of-a-converted-archive.md): A node that became an archive never indexed the blocks that it downloaded.
 - [restored-validators-fork](restored-validators-fork.md): Keeping restored validators from forking the chain, and what no node can detect.
 - [restored-validator-proposes-twice](restored-validator-proposes-twice.md): Own signatures at the paused height as evidence of a rollback.
 - [backdated-block-after-pause](backdated-block-after-pause.md): Why no group signs a proposal that is older than a view.
@@ -278,3 +295,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [launch-procedure-errors](launch-procedure-errors.md): Six errors in launching, relaunching and moving a node.
 - [ignored-options](ignored-options.md): An expired checkpoint and an old seed address each hid a current one.
 - [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead, and on draws that a relaunch repeats.
+- [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
