@@ -296,3 +296,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [ignored-options](ignored-options.md): An expired checkpoint and an old seed address each hid a current one.
 - [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead, and on draws that a relaunch repeats.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
+- [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): Open: four small blocks after a restart of all validators.

@@ -207,6 +207,31 @@ fn sends_entries_to_proposers_while_no_producer_may_publish() {
     }
 }
 
+/// The backlog is what 300 transactions a second leave after an outage of 15 s.
+#[test]
+#[should_panic(expected = "known issue: a backlog outlasts the first block after a mass restart")]
+fn known_issue_backlog_outlasts_the_first_block_after_a_mass_restart() {
+    const BACKLOG_LENGTH: u32 = 4500;
+    let (mut network, proposer) = (Network::create_unfenced(4), ValidatorId(0));
+    for sender in 0..BACKLOG_LENGTH {
+        network.submit_entry(ValidatorId(sender % 4), sender, 80);
+    }
+    for node in (0..4).map(ValidatorId) {
+        network.send_request(node, LaneRequest::SetFenceHeight(Height(2)));
+        network.send_request(
+            node,
+            LaneRequest::SetProposers { height: Height(2), proposers: vec![proposer] },
+        );
+    }
+    network.run_for(2 * SECOND);
+    let batch = network.nodes[&proposer].proposer_batch.as_ref().unwrap();
+    assert_eq!(
+        batch.iter_entries().count(),
+        BACKLOG_LENGTH as usize,
+        "known issue: a backlog outlasts the first block after a mass restart"
+    );
+}
+
 /// The uplinks carry less than the load, so every entry node times out on every entry.
 #[test]
 fn recovers_from_slow_uplinks_under_load() {
