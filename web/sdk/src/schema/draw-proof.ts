@@ -4,6 +4,7 @@ import { FormatError } from '../errors.js';
 import { checkKeys } from '../unknown-keys.js';
 import { BEACON, CERTIFIED_STATE, MERKLE_ROOT } from './chain.js';
 import {
+  checkObject,
   type Codec,
   convertField,
   convertToSnakeCase,
@@ -14,10 +15,11 @@ import {
   defineRecord,
   HASH,
   parseJson,
+  type Parser,
   U32,
   U53,
 } from './codec.js';
-import { GENESIS } from './genesis.js';
+import { GENESIS, type Genesis } from './genesis.js';
 import { BEACON_PROOF, FINISHED_DRAW_PROOF } from './history.js';
 import { KEY_PATH } from './key-path.js';
 import {
@@ -35,6 +37,8 @@ const DRAW_PROOF_VERSION = 2;
 const MAX_PROOF_LENGTH = 512 * 1024 * 1024;
 /** Number of characters of the ticket list that are parsed at once: about 10,000 purchases. */
 const CHUNK_LENGTH = 100_000;
+/** Bounds the recursion over a proof's JSON. */
+const MAX_DEPTH = 128;
 
 const IGNORED_VERSION_1_KEYS = ['checkpoint', 'key_updates', 'state'];
 
@@ -53,6 +57,72 @@ function defineClosedRecord<T>(
       return value;
     },
   };
+}
+
+/** Parameters that a header of version 1 may state, although its chain ID does not cover them. */
+const LATER_PARAMETER_KEYS = [
+  'state_byte_price',
+  'max_state_bytes',
+  'recent_draw_bytes',
+  'upgrade_notice_period',
+];
+
+/** A genesis header without an unknown field or parameter. */
+const CLOSED_GENESIS: Codec<Genesis> = {
+  ...GENESIS,
+  parse(json) {
+    const genesis = GENESIS.parse(json);
+    const listKeys = (value: object) => Object.keys(value).map(convertToSnakeCase);
+    checkKeys(json, listKeys(genesis));
+    const parameterKeys = [...listKeys(genesis.parameters), ...LATER_PARAMETER_KEYS];
+    convertField('parameters', () => checkKeys(checkObject(json).parameters, parameterKeys));
+    return genesis;
+  },
+};
+
+/** `U64` reads a string or a number, but a file must have the one form that Rust reads. */
+const AMOUNT_KEYS = [
+  'amount',
+  'bond',
+  'bonded',
+  'burned',
+  'coins',
+  'deposit',
+  'ejection_penalty',
+  'forfeited',
+  'space_unit',
+  'state_byte',
+  'state_byte_price',
+  'ticket_price',
+  'transaction_fee',
+];
+const NUMBER_KEYS = ['close_time_ms', 'max_state_bytes'];
+
+/** Fails if an amount in `json` is a number, or if another integer is a string. */
+function checkIntegerForms(json: unknown, depth = 0): void {
+  if (depth > MAX_DEPTH) throw new FormatError(`expected at most ${MAX_DEPTH} levels of nesting`);
+  if (typeof json !== 'object' || json === null) return;
+  for (const [key, field] of Object.entries(json)) {
+    if (AMOUNT_KEYS.includes(key) && typeof field === 'number')
+      throw new FormatError('expected a decimal string', [key]);
+    // `parseJson` quotes the numbers above 2^53.
+    if (
+      NUMBER_KEYS.includes(key) &&
+      typeof field === 'string' &&
+      Number.isSafeInteger(Number(field))
+    )
+      throw new FormatError('expected a number', [key]);
+    convertField(key, () => checkIntegerForms(field, depth + 1));
+  }
+}
+
+function parseFile<T>(parser: Parser<T>, text: string): T {
+  const parse = (json: unknown) => {
+    const value = parser.parse(json);
+    checkIntegerForms(json);
+    return value;
+  };
+  return parseJson({ parse }, text);
 }
 
 const PURCHASE_PAIRS = defineList(definePair(U32, U32), CHUNK_LENGTH);
@@ -76,7 +146,7 @@ const DRAW_PROOF = defineClosedRecord(
     chainId: HASH,
     drawId: U53,
     winners: WINNERS,
-    genesis: GENESIS,
+    genesis: CLOSED_GENESIS,
     anchor: defineOptional(DRAW_ANCHOR),
     record: defineOptional(defineRecord({ leaf: defineList(VERSION_1_DRAW, 1, 1) })),
     beacon: BEACON,
@@ -92,7 +162,7 @@ const PLAYER_PROOF = defineClosedRecord({
   chainId: HASH,
   drawId: U53,
   account: U32,
-  genesis: GENESIS,
+  genesis: CLOSED_GENESIS,
   anchor: DRAW_ANCHOR,
   beacon: BEACON,
   leaves: defineList(defineLeafProof(TICKET_LEAF), MAX_PURCHASE_COUNT / PURCHASES_PER_LEAF),
@@ -104,12 +174,12 @@ export type DrawProof = ReturnType<typeof parseDrawProof>;
 /** Parses the JSON `text` of a proof. Its ticket list is parsed by iterating over `purchasePages`. */
 export function parseDrawProof(text: string) {
   const { fieldsText, pairsText } = splitProof(text);
-  return { ...parseJson(DRAW_PROOF, fieldsText), purchasePages: parsePurchasePages(pairsText) };
+  return { ...parseFile(DRAW_PROOF, fieldsText), purchasePages: parsePurchasePages(pairsText) };
 }
 
 export function parsePlayerProof(text: string) {
   checkLength(text);
-  return parseJson(PLAYER_PROOF, text);
+  return parseFile(PLAYER_PROOF, text);
 }
 
 function checkLength(text: string): void {
