@@ -53,7 +53,7 @@ impl Client {
     ) -> Result<Verified<Draw>, ClientError> {
         let poll_draw = async {
             loop {
-                match self.get_draw(draw).await {
+                match self.retry_lagging_read(|| self.get_draw(draw)).await {
                     Ok(record) => match record.value.status {
                         DrawStatus::Settled { .. } => return Ok(record),
                         DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {

@@ -34,7 +34,7 @@ export async function waitForDraw(
 ): Promise<Verified<Draw>> {
   for (;;) {
     const draw = await reader.retryRead(
-      () => reader.getValue(DRAW_TABLE, drawId, { signal }),
+      () => reader.getValue(DRAW_TABLE, drawId, { signal }, () => true),
       signal,
     );
     if (isFinished(draw.value)) return draw;
@@ -65,7 +65,7 @@ export async function verifyAccountTickets(
   options: CallOptions,
 ): Promise<VerifiedTickets> {
   // A node's refusal has no proof, so it would count as a failure of that node.
-  const { status } = (await reader.getRecord(DRAW_TABLE, drawId, options)).record;
+  const { status } = (await reader.getRecord(DRAW_TABLE, drawId, options, isFinished)).record;
   if (status.type !== 'settled' && status.type !== 'refunded') {
     const message = `draw ${drawId} is ${status.type}, so its tickets have no result`;
     throw new VerificationError('draw_not_closed', message);
@@ -93,7 +93,8 @@ export async function exportPlayerProof(
   options: CallOptions,
 ): Promise<string> {
   // A draw without winners is the caller's error, which must not count against a node.
-  getBeaconHeight(drawId, (await reader.getRecord(DRAW_TABLE, drawId, options)).record);
+  const { record } = await reader.getRecord(DRAW_TABLE, drawId, options, isFinished);
+  getBeaconHeight(drawId, record);
   const tickets = await verifyAccountTickets(reader, drawId, account, options);
   if (tickets.result === 'no_tickets')
     throw new ClientError('not_found', `account ${account} has no ticket in draw ${drawId}`);
@@ -180,7 +181,12 @@ async function getDrawFacts(
     const { record } = await reader.findRecord(DRAW_TABLE, drawId, { signal });
     if (!record || !isFinished(record)) await reader.getState({ signal }, minHeight);
   }
-  const { state, record: draw } = await reader.getRecord(DRAW_TABLE, drawId, { signal });
+  const { state, record: draw } = await reader.getRecord(
+    DRAW_TABLE,
+    drawId,
+    { signal },
+    ({ status }) => status.type !== 'open',
+  );
   const beaconHeight = getBeaconHeight(drawId, draw);
   onProgress?.({ stage: 'beacon' });
   const beacon = await getBeacon(reader, beaconHeight, { signal });

@@ -1,7 +1,7 @@
 /** Verified reads with failover. The other modules here combine them into the client's calls. */
 
 import type { ChainView } from '../chain-view.js';
-import { ClientError } from '../errors.js';
+import { ClientError, type DervantaError, VerificationError } from '../errors.js';
 import type { Endpoints, ReadOptions } from '../network/endpoints.js';
 import type { Attempt } from '../reads/attempt.js';
 import { fetchRecord, type RecordLookup } from '../reads/records.js';
@@ -13,8 +13,11 @@ import { type CallOptions, waitUntil } from '../timing.js';
 import { CloseTimes } from '../transaction/close-times.js';
 import type { Verified } from '../verify/proofs.js';
 
-/** The causes of a failed read that only the caller can remove. */
-const PERMANENT_CAUSE_CODES = ['pruned', 'trust_expired', 'clock_behind'];
+/** The local checks whose failure only the caller can remove. */
+const PERMANENT_CHECK_CODES = ['trust_expired', 'clock_behind'];
+/** A block's timestamp can be this many network delays ahead of a correct clock. */
+const CLOCK_TOLERANCE_DELAY_COUNT = 2;
+const RETRY_INTERVAL_MS = 250;
 
 export class Reader {
   readonly closeTimes: CloseTimes;
@@ -44,9 +47,7 @@ export class Reader {
         return await read();
       } catch (error) {
         const isTransient =
-          error instanceof ClientError &&
-          error.code !== 'not_found' &&
-          !PERMANENT_CAUSE_CODES.includes(error.cause?.code ?? '');
+          error instanceof ClientError && error.code !== 'not_found' && !isPermanent(error.cause);
         if (!isTransient) throw error;
       }
       await waitUntil(performance.now() + this.roundIntervalMs / 2, signal);
@@ -107,17 +108,61 @@ export class Reader {
     return lookup;
   }
 
-  async getRecord<R>(table: Table<R>, id: number, options: CallOptions) {
-    const { state, record } = await this.findRecord(table, id, options);
-    if (record !== undefined) return { state, record };
-    const { height } = state.certificate.statement;
-    throw new ClientError('not_found', `${table.kind} ${id} does not exist at height ${height}`);
+  /**
+   * Returns an existing record. With `isConclusive`, an absent record or one that it rejects comes
+   * from a state that includes every block that was final at the start of the call. Block timestamps
+   * are at least a round interval apart, which a lagging node cannot conceal.
+   */
+  async getRecord<R>(
+    table: Table<R>,
+    id: number,
+    options: CallOptions,
+    isConclusive?: (record: R) => boolean,
+  ) {
+    const { roundIntervalMs, networkDelayMs } = this.view.keys.genesis.parameters;
+    const startTimeMs = performance.now();
+    for (;;) {
+      const { state, record } = await this.findRecord(table, id, options);
+      const { height, timestampMs } = state.certificate.statement;
+      const elapsedMs = performance.now() - startTimeMs;
+      const nextBlockTimeMs =
+        timestampMs + roundIntervalMs - CLOCK_TOLERANCE_DELAY_COUNT * networkDelayMs;
+      const isCurrent =
+        !isConclusive ||
+        nextBlockTimeMs > this.view.nowMs - elapsedMs ||
+        this.view.getReadQuery().allow_stale;
+      if (record !== undefined && (isCurrent || isConclusive(record))) return { state, record };
+      if (isCurrent) {
+        throw new ClientError(
+          'not_found',
+          `${table.kind} ${id} does not exist at height ${height}`,
+        );
+      }
+      if (elapsedMs > this.endpoints.readTimeoutMs + roundIntervalMs) {
+        const message = `no endpoint has a block after height ${height}, so ${table.kind} ${id} may have changed`;
+        throw new ClientError('timeout', message);
+      }
+      await waitUntil(performance.now() + RETRY_INTERVAL_MS, options.signal);
+    }
   }
 
-  async getValue<R>(table: Table<R>, id: number, options: CallOptions): Promise<Verified<R>> {
+  /** Performs {@link getRecord}, and returns the record with its height. */
+  async getValue<R>(
+    table: Table<R>,
+    id: number,
+    options: CallOptions,
+    isConclusive?: (record: R) => boolean,
+  ): Promise<Verified<R>> {
     const minHeight = this.view.highestHeight;
-    const { state, record } = await this.getRecord(table, id, options);
+    const { state, record } = await this.getRecord(table, id, options, isConclusive);
     // Only a finished draw can have a lower state, and it has the same value at every later height.
     return { height: Math.max(state.certificate.statement.height, minHeight), value: record };
   }
+}
+
+/** A node can answer with any code, but a read reports `pruned` only if no node failed otherwise. */
+function isPermanent(cause: DervantaError | undefined): boolean {
+  return cause instanceof VerificationError
+    ? PERMANENT_CHECK_CODES.includes(cause.code)
+    : cause?.code === 'pruned';
 }

@@ -24,9 +24,14 @@ impl Client {
         draw_id: DrawId,
         on_progress: ProgressObserver<'_>,
     ) -> Result<VerifiedDraw, ClientError> {
-        let Verified { height, value: draw } = self.get_draw(draw_id).await?;
-        let beacon_height = get_beacon_height(&draw)
-            .ok_or_else(|| ClientError::DrawNotClosed(draw_id, draw.status.clone()))?;
+        let read_draw = || async {
+            let draw = self.get_draw(draw_id).await?;
+            let beacon_height = get_beacon_height(&draw.value)
+                .ok_or_else(|| ClientError::DrawNotClosed(draw_id, draw.value.status.clone()))?;
+            Ok((draw, beacon_height))
+        };
+        let (Verified { height, value: draw }, beacon_height) =
+            self.retry_lagging_read(read_draw).await?;
         let beacon = self.get_beacon(beacon_height).await?;
         let purchases = self.download_tickets(draw_id, &draw, on_progress).await?;
         let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;

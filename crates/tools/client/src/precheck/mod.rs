@@ -97,7 +97,8 @@ impl Client {
                 | WouldBeRefused(_)
                 | WrongAccount { .. }
                 | KeyReplaced { .. }
-                | NoTicketResult(..),
+                | NoTicketResult(..)
+                | DrawNotClosed(_, DrawStatus::Open),
             ) => {
                 self.wait_for_current_state().await?;
                 read().await
