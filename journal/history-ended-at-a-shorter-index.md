@@ -4,10 +4,12 @@ A model testing the history traversed 30 entries through an archive and a node w
 
 **Cause.** Each page goes to a random node, and a shorter index returns a `null` cursor at its own `first_height`.
 
-**Fix.** If a last page has `first_height` above 1, the client asks each other indexed endpoint once for the same page, and returns the one that goes back furthest. That needs no state between pages, so it also covers the command line's `--cursor`. TypeScript's iterator throws `pruned` if the last page still covers less than an earlier one did.
+**Fix.** If a last page has `first_height` above 1, the client asks the other indexed endpoints for the entries below it, and appends them. That needs no state between pages, so it also covers the command line's `--cursor`.
+
+The first version of this fix had three bugs: [one endpoint emptied every history](one-endpoint-emptied-every-history.md), [a pruning index failed a traversal](pruning-index-failed-a-traversal.md), and [the search timed out silently](index-survey-timed-out-silently.md).
 
 A node could instead return a cursor below `first_height`, whose next request gets 410. That would end every traversal of a pruning index with an error, and would not help with released nodes.
 
-**Cost.** Without a complete index, each last page asks all indexed endpoints, five at a time, and waits for one that hangs. If the only complete index is down for the whole traversal, the list ends at the best `first_height`, which each page states.
+**Cost.** Without a complete index, each last page asks all indexed endpoints, and waits for one that hangs. If the only complete index is down for the whole traversal, the list ends at the best `first_height`, which each page states.
 
-**Tests.** `client_completes_answers_that_omit_data`, and two tests in `incomplete-answers.test.ts`. The finder's script shows no bug.
+**Tests.** `client_completes_answers_that_omit_data`, `history-list.test.ts` and `incomplete-answers.test.ts`. The finder's script shows no bug.

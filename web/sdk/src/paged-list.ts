@@ -54,24 +54,20 @@ export class PagedList<T> implements AsyncIterable<T> {
   constructor(
     /** Returns the page at `cursor`, or the first. */
     readonly getPage: (cursor?: string | null) => Promise<Page<T>>,
+    /** Returns the `getPage` of one iteration, which may keep state between pages. */
+    private readonly startTraversal = () => getPage,
   ) {}
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T, void> {
     let cursor: string | null = null;
-    let minFirstHeight = Infinity;
+    const getPage = this.startTraversal();
     do {
-      const page: Page<T> = await this.getPage(cursor);
+      const page: Page<T> = await getPage(cursor);
       if (cursor !== null && page.nextCursor === cursor) {
         throw new NodeError('invalid_response', 'next_cursor equals the cursor of its own page');
       }
       yield* page.entries;
       cursor = page.nextCursor;
-      const firstHeight = page.firstHeight ?? 1;
-      if (cursor === null && firstHeight > minFirstHeight) {
-        const message = `an earlier page covered the heights from ${minFirstHeight}, but no node now lists those below ${firstHeight}`;
-        throw new NodeError('pruned', message);
-      }
-      minFirstHeight = Math.min(minFirstHeight, firstHeight);
     } while (cursor !== null);
   }
 }

@@ -1,9 +1,10 @@
 /** Reads whose answers have no proof. */
 
 import type { ChainView } from './chain-view.js';
+import { createHistoryList } from './history-list.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
-import { definePage, type ListOptions, MAX_PAGE_SIZE, type Page, PagedList } from './paged-list.js';
+import { definePage, type ListOptions, MAX_PAGE_SIZE, PagedList } from './paged-list.js';
 import { fetchStatementPage, type StatementPeriod } from './reads/statements.js';
 import {
   checkArgument,
@@ -302,26 +303,20 @@ export class UnverifiedReader {
     });
   }
 
-  /** The last page of such a list comes from the node with the lowest `firstHeight` that answers. */
-  #createHistoryList<T>(
+  #createHistoryList<T extends { height: number }>(
     entry: Parser<T>,
     { path }: NodeRequest,
-    { limit, signal }: ListOptions,
+    options: ListOptions,
   ): PagedList<T> {
-    if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
-    const getLowerBound = ({ nextCursor, firstHeight }: Page<T>) =>
-      nextCursor === null ? (firstHeight ?? 1) : 1;
-    return new PagedList(async (cursor) => {
-      const pages = await this.endpoints.surveyIndexes(
-        (node, signal) => {
-          const query = { limit, cursor, ...this.view.getReadQuery() };
-          return node.fetchJson(definePage(entry), { path, query }, signal);
-        },
-        (pages) => pages.some((page) => getLowerBound(page) <= 1),
-        { signal },
-      );
-      return pages.sort((left, right) => getLowerBound(left) - getLowerBound(right))[0];
-    });
+    if (options.limit !== undefined) checkArgument('limit', PAGE_SIZE, options.limit);
+    return createHistoryList(
+      this.endpoints,
+      (node, pageQuery, signal) => {
+        const query = { ...pageQuery, ...this.view.getReadQuery() };
+        return node.fetchJson(definePage(entry), { path, query }, signal);
+      },
+      options,
+    );
   }
 
   /** Reads current state, from at least the highest verified height. */

@@ -80,6 +80,30 @@ test('a header of protocol version 2 proves no beacon', async () => {
   expect(() => verifyBeaconByHeader(chainId, header, falseBeacon)).toThrow('expected 1');
 });
 
+test('exports no proof with a genesis field that the command line refuses', async () => {
+  for (const prefix of ['{', '"parameters":{']) {
+    const other = await connectProxy(/genesis/, async ({ forward }) => {
+      const text = await (await forward()).text();
+      return new Response(text.replace(prefix, `${prefix}"comment":"",`));
+    });
+    await expect(other.exportPlayerProof(drawId, loser)).rejects.toThrow('comment: unknown key');
+  }
+});
+
+test('refuses each integer of a proof in the form that the command line refuses', async () => {
+  const text = await client.exportPlayerProof(drawId, loser);
+  const fields = [...text.matchAll(/":("?)(\d{1,15})\1(?=[,}])/g)];
+  expect(fields.length).toBeGreaterThan(50);
+  for (const { 0: field, 1: quote, 2: digits = '', index } of fields) {
+    const falseField = quote ? `":${digits}` : `":"${digits}"`;
+    const falseText = text.slice(0, index) + falseField + text.slice(index + field.length);
+    await expect(
+      verifyPlayerProof(falseText, { chainId }),
+      text.slice(index - 30, index),
+    ).rejects.toMatchObject({ code: 'invalid_format' });
+  }
+});
+
 test('refuses a false closing time online', async () => {
   const text = await runCli('draw', 'export', String(drawId));
   const falseText = text.replace(`${beacon.previousTimestampMs}`, '1');
@@ -119,13 +143,6 @@ test('a history continues at the node with the longest index', async () => {
   );
 });
 
-test('a traversal fails if only a shorter index serves its last page', async () => {
-  const other = await connectProxy(/history.*cursor/, truncateHistory);
-  await expect(
-    collectElements(other.unverified.listAccountHistory(seller.account, { limit: 1 })),
-  ).rejects.toMatchObject({ code: 'pruned' });
-});
-
 test('refuses an empty page of a statement that has a cursor', async () => {
   let cursor = 0;
   const other = await connectProxy(/statement/, () =>
@@ -158,3 +175,14 @@ test.each([
   assert(await wait(other));
   expect(failureCount).toBeGreaterThan(8);
 });
+
+test.each(['clock_behind', 'trust_expired'])(
+  "waitForDraw does not take a node's code %s for a local check",
+  async (code) => {
+    let failureCount = 0;
+    const other = await connectProxy(/v1\/draws/, (request) =>
+      ++failureCount <= 8 ? answerWithError(503, code)(request) : request.forward(),
+    );
+    expect((await other.waitForDraw(drawId)).value.status.type).toBe('settled');
+  },
+);

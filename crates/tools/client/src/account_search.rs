@@ -48,7 +48,8 @@ impl Client {
                 |node| node.get_list_page(&list, options, self.get_read_options()),
                 |pages| pages.len() >= self.endpoints.get_confirmation_count(),
             )
-            .await;
+            .await
+            .results;
         let candidates: BTreeSet<_> = (pages.iter().chain([&first_page]))
             .flat_map(|page| page.entries.iter().take(options.limit))
             .filter_map(|entry| entry.id.try_into().ok().map(AccountId))

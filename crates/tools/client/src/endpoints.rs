@@ -1,12 +1,12 @@
 //! Endpoint health, selection and failover.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dervanta_types::api::ErrorCode;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -34,6 +34,8 @@ const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 5;
 /// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
 /// faulty with probability `0.3^8`, below `10^-4`.
 const MAX_CONFIRMATION_COUNT: usize = 8;
+/// A survey of many endpoints raises its concurrency, so that it takes at most this many rounds.
+const MAX_SURVEY_ROUND_COUNT: usize = 32;
 /// Number of random endpoints that a selection tries before it scans all.
 const SAMPLE_COUNT: usize = 8;
 
@@ -52,6 +54,13 @@ struct Health {
 struct ReadAttempt {
     endpoint_index: usize,
     start_time: Instant,
+}
+
+/// The outcome of [`Endpoints::survey_indexes`].
+pub(crate) struct Survey<T> {
+    pub results: Vec<T>,
+    /// Whether the read timeout ended it before `results` were sufficient.
+    pub is_timed_out: bool,
 }
 
 /// The configured nodes, which share one connection pool.
@@ -223,35 +232,57 @@ impl Endpoints {
     }
 
     /// Calls `read` once on each node that may have an index, until `is_sufficient` accepts the
-    /// successful results or the read timeout ends, and returns those. Their order is random, so
-    /// that a faulty node gains nothing by answering first.
+    /// successful results or the read timeout ends. The order is random, and a result counts only
+    /// once all earlier attempts have ended, so that a faulty node gains nothing by answering first.
+    /// An attempt stops counting towards the concurrency limit after [`HEDGE_DELAY`].
     pub async fn survey_indexes<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
-        is_sufficient: impl Fn(&[T]) -> bool,
-    ) -> Vec<T> {
+        is_sufficient: impl Fn(&[&T]) -> bool,
+    ) -> Survey<T> {
         let mut indices: Vec<_> = (self.health.lock().iter().enumerate())
             .filter_map(|(index, health)| (!health.lacks_index).then_some(index))
             .collect();
         indices.shuffle(&mut rand::rng());
+        let max_concurrent_count =
+            indices.len().div_ceil(MAX_SURVEY_ROUND_COUNT).max(MAX_CONCURRENT_ATTEMPT_COUNT);
         let (read, deadline) = (&read, Instant::now() + self.read_timeout);
-        let mut attempts = stream::iter(indices)
-            .map(|index| async move { (index, read(self.get_node(index)).await) })
-            .buffered(MAX_CONCURRENT_ATTEMPT_COUNT);
-        let mut results = Vec::new();
-        while !is_sufficient(&results)
-            && let Ok(Some((index, result))) = timeout_at(deadline, attempts.next()).await
-        {
+        let mut attempts = FuturesUnordered::new();
+        // The keys of both maps are attempt numbers.
+        let (mut hedge_times, mut results) = (BTreeMap::new(), BTreeMap::new());
+        let mut unasked_indices = indices.into_iter().enumerate();
+        let is_timed_out = loop {
+            let is_prefix_sufficient = |end: usize| {
+                is_sufficient(&Vec::from_iter(results.range(..end).map(|(_, result)| result)))
+            };
+            if is_prefix_sufficient(hedge_times.keys().next().copied().unwrap_or(usize::MAX)) {
+                break false;
+            }
+            let (now, needs_results) = (Instant::now(), !is_prefix_sufficient(usize::MAX));
+            if now >= deadline {
+                break needs_results;
+            }
+            let recent_count = hedge_times.values().filter(|&&time| time > now).count();
+            let start_count = if needs_results { max_concurrent_count - recent_count } else { 0 };
+            for (number, index) in unasked_indices.by_ref().take(start_count) {
+                hedge_times.insert(number, now + HEDGE_DELAY);
+                attempts.push(async move { (number, index, read(self.get_node(index)).await) });
+            }
+            let hedge_time = hedge_times.values().copied().find(|&time| time > now);
+            let wake_time = hedge_time.map_or(deadline, |time| time.min(deadline));
+            let Ok(completion) = timeout_at(wake_time, attempts.next()).await else { continue };
+            let Some((number, index, result)) = completion else { break false };
+            hedge_times.remove(&number);
             match result {
-                Ok(value) => results.push(value),
+                Ok(value) => drop(results.insert(number, value)),
                 Err(error) if error.get_code() == Some(ErrorCode::NotIndexed) => {
                     self.health.lock()[index].lacks_index = true;
                 }
                 Err(error) if error.is_missing_data() => {}
                 Err(error) => self.record_failure(index, &error),
             }
-        }
-        results
+        };
+        Survey { results: results.into_values().collect(), is_timed_out }
     }
 
     async fn read_in_rotation<'a, T, F: Future<Output = Result<T, NodeError>>>(
@@ -458,6 +489,32 @@ mod tests {
     use dervanta_types::ChainId;
 
     use super::*;
+
+    /// Surveys 100 endpoints. Only attempt 31 succeeds, and no other ends before it starts.
+    async fn survey_unresponsive_nodes(read_timeout: Duration) -> Survey<usize> {
+        let urls = (0..100).map(|index| format!("http://node.invalid/{index}")).collect();
+        let config = ClientConfig { read_timeout, ..ClientConfig::new(urls, ChainId([0; 32])) };
+        let (endpoints, attempt_count) = (Endpoints::new(&config).unwrap(), Mutex::new(0));
+        let last_attempt = tokio::sync::Semaphore::new(0);
+        let read = async |_| {
+            *attempt_count.lock() += 1;
+            if *attempt_count.lock() == 31 {
+                last_attempt.close();
+                return Ok(31);
+            }
+            last_attempt.acquire().await.unwrap_err();
+            Err(NodeError::Http { status: 504, retry_after: None })
+        };
+        endpoints.survey_indexes(read, |results| !results.is_empty()).await
+    }
+
+    #[tokio::test]
+    async fn survey_continues_past_unresponsive_nodes_and_reports_a_timeout() {
+        let survey = survey_unresponsive_nodes(Duration::from_secs(60)).await;
+        assert_eq!((survey.results, survey.is_timed_out), (vec![31], false));
+        let survey = survey_unresponsive_nodes(HEDGE_DELAY).await;
+        assert_eq!((survey.results, survey.is_timed_out), (vec![], true));
+    }
 
     #[tokio::test]
     async fn spreads_retries_after_a_common_rejection() {

@@ -1,7 +1,6 @@
 //! The marketplace queries. Their answers have no proof, and a node can omit entries.
 
-use std::cmp;
-use std::marker::PhantomData;
+use std::cmp::Reverse;
 
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::ReadOptions;
@@ -23,18 +22,17 @@ const MAX_TIER_WINNER_BYTES: usize = 1536 * 1024;
 pub struct List<T> {
     /// The route and its filter, ready for a further query parameter.
     path_prefix: String,
-    /// Whether the list goes back in time, so that its end depends on a node's `first_height`.
-    is_history: bool,
-    entry_type: PhantomData<fn() -> T>,
+    /// Present if the list goes back in time, so that its end depends on a node's `first_height`.
+    get_entry_height: Option<fn(&T) -> Height>,
 }
 
 impl<T> List<T> {
     fn new(path_prefix: String) -> Self {
-        Self { path_prefix, is_history: false, entry_type: PhantomData }
+        Self { path_prefix, get_entry_height: None }
     }
 
-    fn create_history(path_prefix: String) -> Self {
-        Self { is_history: true, ..Self::new(path_prefix) }
+    fn create_history(path_prefix: String, get_entry_height: fn(&T) -> Height) -> Self {
+        Self { path_prefix, get_entry_height: Some(get_entry_height) }
     }
 }
 
@@ -82,7 +80,7 @@ impl List<RecordEntry<Collection>> {
 impl List<TradeEntry> {
     /// The changes of the owner of `item`, newest first.
     pub fn for_trades(item: ItemId) -> Self {
-        Self::create_history(format!("/v1/items/{item}/trades?"))
+        Self::create_history(format!("/v1/items/{item}/trades?"), |entry| entry.height)
     }
 }
 
@@ -96,14 +94,17 @@ impl List<RecordEntry<Draw>> {
 impl List<TicketEntry> {
     /// The ticket purchases of `buyer`, newest first.
     pub fn for_tickets(buyer: AccountId) -> Self {
-        Self::create_history(format!("/v1/accounts/{buyer}/tickets?"))
+        Self::create_history(format!("/v1/accounts/{buyer}/tickets?"), |entry| entry.height)
     }
 }
 
 impl List<AccountHistoryEntry> {
     /// The transactions and prizes of `account`, newest first.
     pub fn for_history(account: AccountId) -> Self {
-        Self::create_history(format!("/v1/accounts/{account}/history?"))
+        Self::create_history(format!("/v1/accounts/{account}/history?"), |entry| match entry {
+            AccountHistoryEntry::Transaction(transaction) => transaction.height,
+            AccountHistoryEntry::Prize(prize) => prize.height,
+        })
     }
 }
 
@@ -152,8 +153,8 @@ impl NodeClient {
 }
 
 impl Client {
-    /// Returns one node's page of `list`, which is not verified. The last page of a history comes
-    /// from the node with the lowest `first_height` among those that answer.
+    /// Returns one node's page of `list`, which is not verified. If a history ends at that node's
+    /// `first_height`, the page continues with the older entries of another node.
     pub async fn get_unverified_list<T: DeserializeOwned>(
         &self,
         list: &List<T>,
@@ -161,18 +162,61 @@ impl Client {
     ) -> Result<ListPage<T>, ClientError> {
         let fetch_page =
             |node| NodeClient::get_list_page(node, list, options, self.get_read_options());
-        let is_truncated = |page: &ListPage<T>| {
-            list.is_history && page.next_cursor.is_none() && page.first_height > Some(Height(1))
+        let mut page = self.endpoints.read_from_index(fetch_page).await?;
+        let (Some(get_entry_height), Some(first_height), None) =
+            (list.get_entry_height, page.first_height, page.next_cursor)
+        else {
+            return Ok(page);
         };
-        let page = self.endpoints.read_from_index(fetch_page).await?;
-        if !is_truncated(&page) {
+        let max_height = Height(first_height.0.saturating_sub(1)).min(page.height);
+        if max_height == Height(0) {
             return Ok(page);
         }
-        let pages = (self.endpoints)
-            .survey_indexes(fetch_page, |pages| !pages.iter().all(is_truncated))
-            .await;
-        let get_rank = |page: &ListPage<T>| (is_truncated(page), page.first_height);
-        Ok(pages.into_iter().fold(page, |best, page| cmp::min_by_key(best, page, get_rank)))
+        let max_position = options.cursor.map_or(u128::MAX, |cursor| cursor.0);
+        let cursor = Cursor(get_last_position(max_height).min(max_position));
+        let free_count = options.limit.saturating_sub(page.entries.len());
+        let older_options = ListOptions { cursor: Some(cursor), limit: free_count.max(1) };
+        let is_valid = |older: &ListPage<T>| {
+            (1..=older_options.limit).contains(&older.entries.len())
+                && older.entries.iter().all(|entry| get_entry_height(entry) <= max_height)
+                && older.next_cursor.is_none_or(|next_cursor| next_cursor.0 < cursor.0)
+        };
+        match self.find_older_page(list, older_options, is_valid).await? {
+            None => {}
+            Some(_) if free_count == 0 => page.next_cursor = Some(cursor),
+            Some(older) => {
+                page.entries.extend(older.entries);
+                (page.first_height, page.next_cursor) = (older.first_height, older.next_cursor);
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns the longest page that `is_valid` accepts. A claim that the history is complete
+    /// without further entries ends the search only if several nodes make it.
+    async fn find_older_page<T: DeserializeOwned>(
+        &self,
+        list: &List<T>,
+        options: ListOptions,
+        is_valid: impl Fn(&ListPage<T>) -> bool,
+    ) -> Result<Option<ListPage<T>>, ClientError> {
+        let is_complete = |page: &&ListPage<T>| {
+            page.next_cursor.is_some() || page.first_height <= Some(Height(1))
+        };
+        let is_sufficient = |pages: &[&ListPage<T>]| {
+            let mut complete_pages = pages.iter().copied().filter(is_complete);
+            complete_pages.clone().count() >= self.endpoints.get_confirmation_count()
+                || complete_pages.any(&is_valid)
+        };
+        let fetch_page =
+            |node| NodeClient::get_list_page(node, list, options, self.get_read_options());
+        let survey = self.endpoints.survey_indexes(fetch_page, is_sufficient).await;
+        if survey.is_timed_out {
+            return Err(ClientError::Timeout(self.config.read_timeout));
+        }
+        Ok(survey.results.into_iter().filter(&is_valid).max_by_key(|page| {
+            (page.entries.len(), page.next_cursor.is_some(), Reverse(page.first_height))
+        }))
     }
 
     /// Returns one node's description of the executed transaction `id`, which is not verified.
@@ -184,4 +228,9 @@ impl Client {
             .read_from_index(|node| node.get_transaction(id, self.get_read_options()))
             .await
     }
+}
+
+/// A cursor of a history is a height, followed by 32 bits for the position in its block.
+fn get_last_position(height: Height) -> u128 {
+    u128::from(height.0) << u32::BITS | u128::from(u32::MAX)
 }

@@ -19,6 +19,7 @@ import {
   ReadFailures,
 } from './read-failures.js';
 import { ReceiptPoller } from './receipt-poller.js';
+import { surveyNodes } from './survey.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
 const MIN_AVOIDANCE_MS = 5000;
@@ -37,8 +38,6 @@ const MAX_READ_ATTEMPT_COUNT = 32;
 const MAX_CONFIRMATION_COUNT = 8;
 /** Number of slow nodes after which a read with `limitsEachAttempt` fails. */
 const SLOW_ATTEMPT_COUNT = 3;
-/** Number of nodes that a survey asks at once. */
-const CONCURRENT_SURVEY_COUNT = 5;
 /** Time after which a node that denied having the indexes is asked again. */
 const INDEX_RECHECK_INTERVAL_MS = 300_000;
 /** The failures that a node would repeat, so a read asks it only once. */
@@ -241,50 +240,58 @@ export class Endpoints {
   }
 
   /**
-   * Returns the first result of `read` on an indexed node, and then asks each other one once, until
-   * `isSufficient` accepts the results or `readTimeoutMs` has passed. Only the first read can fail.
-   * The order is random, so that a faulty node gains nothing by answering first.
+   * Returns the first result of `read` on an indexed node, and those of {@link surveyOtherIndexes}.
+   * Only the first read can fail.
    */
   async surveyIndexes<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
     isSufficient: (results: readonly T[]) => boolean,
     options: ReadOptions,
-  ): Promise<[T, ...T[]]> {
+  ): Promise<T[]> {
     const first = await this.readWithFailover(
       async (node, signal) => ({ node, result: await read(node, signal) }),
       { ...options, needsIndex: true },
     );
-    const results: [T, ...T[]] = [first.result];
-    if (isSufficient(results)) return results;
-    const remainingNodes = this.nodes.filter(
-      (node) => node !== first.node && node.unindexedUntilMs <= performance.now(),
+    const { results } = await this.surveyOtherIndexes(
+      first.node,
+      read,
+      (results) => isSufficient([first.result, ...results]),
+      options.signal,
     );
-    const deadline = new Deadline(this.readTimeoutMs, options.signal);
-    const readOnce = async (node: Endpoint): Promise<T[]> => {
+    return [first.result, ...results];
+  }
+
+  /**
+   * Calls `read` once on each indexed node except `excludedNode`, until `isSufficient` accepts the
+   * successful results. `isTimedOut` means that `readTimeoutMs` passed before that.
+   */
+  async surveyOtherIndexes<T>(
+    excludedNode: Endpoint,
+    read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
+    isSufficient: (results: readonly T[]) => boolean,
+    signal: AbortSignal | undefined,
+  ): Promise<{ results: T[]; isTimedOut: boolean }> {
+    const nodes = this.nodes.filter(
+      (node) => node !== excludedNode && node.unindexedUntilMs <= performance.now(),
+    );
+    const deadline = new Deadline(this.readTimeoutMs, signal);
+    const readOnce = async (node: Endpoint, attemptSignal: AbortSignal): Promise<T[]> => {
       try {
-        await node.checkIndex(deadline.signal);
-        return [await read(node, deadline.signal)];
+        await node.checkIndex(attemptSignal);
+        return [await read(node, attemptSignal)];
       } catch (thrown) {
         if (!deadline.signal.aborted) this.#recordReadError(node, requireNodeFault(thrown));
         return [];
       }
     };
     try {
-      while (remainingNodes.length > 0 && !isSufficient(results) && !deadline.signal.aborted) {
-        const nodes = Array.from({ length: CONCURRENT_SURVEY_COUNT }).flatMap(() =>
-          remainingNodes.splice(Math.floor(Math.random() * remainingNodes.length), 1),
-        );
-        const attempts = nodes.map(readOnce);
-        // A failure surfaces when its attempt is awaited, and must not count as unhandled before that.
-        for (const attempt of attempts) attempt.catch(() => undefined);
-        for (const attempt of attempts)
-          if (!isSufficient(results)) results.push(...(await attempt));
-      }
+      const options = { hedgeDelayMs: this.#hedgeDelayMs, signal: deadline.signal };
+      const results = await surveyNodes(nodes, readOnce, isSufficient, options);
+      signal?.throwIfAborted();
+      return { results, isTimedOut: deadline.signal.aborted && !isSufficient(results) };
     } finally {
       deadline.release();
     }
-    options.signal?.throwIfAborted();
-    return results;
   }
 
   /** Records the `error` of a read, which is no failure if a healthy node can answer with it. */

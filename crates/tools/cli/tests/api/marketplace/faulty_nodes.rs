@@ -1,5 +1,6 @@
 //! The SDK's reads and subscriptions when a node lies or is killed.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -198,6 +199,23 @@ async fn client_completes_answers_that_omit_data() {
         );
     })
     .await;
+
+    // The first answer is that of a pruning index, and every later one denies all entries.
+    let omit_older_entries = |page: &mut Value| {
+        static IS_FIRST_REQUEST: AtomicBool = AtomicBool::new(true);
+        let Some(entries) = page.get("entries") else { return };
+        if IS_FIRST_REQUEST.swap(false, Ordering::Relaxed) {
+            page["first_height"] = entries.as_array().unwrap().last().unwrap()["height"].clone();
+        } else {
+            (page["entries"], page["first_height"]) = (json!([]), json!(1));
+        }
+    };
+    let client =
+        connect_client(&market.network, start_proxies(4, "", omit_older_entries).await).await;
+    client.wait_for_beacon(page.height, WAIT_TIMEOUT).await.unwrap();
+    let actual = client.get_unverified_list(&history, ListOptions::default()).await.unwrap();
+    assert_eq!(actual.entries, page.entries);
+    assert!(actual.first_height > Some(Height(1)));
 
     // A node of an earlier release states no cause.
     let expiry = market.client.select_expiry().await.unwrap();

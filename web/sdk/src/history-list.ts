@@ -1,0 +1,127 @@
+/** Lists of past events, which each node serves from its own `firstHeight`. */
+
+import { ClientError, NodeError, ResponseError } from './errors.js';
+import type { Endpoint, Endpoints } from './network/endpoints.js';
+import { type ListOptions, type Page, PagedList } from './paged-list.js';
+
+const DEFAULT_PAGE_SIZE = 50;
+
+type PageFetcher<T> = (
+  node: Endpoint,
+  query: { limit: number; cursor: string | null },
+  signal: AbortSignal,
+) => Promise<Page<T>>;
+
+/** Returns a list whose last page continues with the older entries of another node. */
+export function createHistoryList<T extends { height: number }>(
+  endpoints: Endpoints,
+  fetchPage: PageFetcher<T>,
+  options: ListOptions,
+): PagedList<T> {
+  const startTraversal = () => {
+    const traversal = new HistoryTraversal(endpoints, fetchPage, options);
+    return (cursor: string | null = null) => traversal.getPage(cursor);
+  };
+  return new PagedList((cursor) => startTraversal()(cursor), startTraversal);
+}
+
+class HistoryTraversal<T extends { height: number }> {
+  /** The latest `firstHeight` of each node that has served a page, until it answers the last survey. */
+  readonly #firstHeights = new Map<Endpoint, number>();
+
+  constructor(
+    private readonly endpoints: Endpoints,
+    private readonly fetchPage: PageFetcher<T>,
+    private readonly options: ListOptions,
+  ) {}
+
+  async getPage(cursor: string | null): Promise<Page<T>> {
+    const { limit = DEFAULT_PAGE_SIZE, signal } = this.options;
+    const { node, page } = await this.endpoints.readWithFailover(
+      async (node, signal) => ({
+        node,
+        page: await this.fetchPage(node, { limit, cursor }, signal),
+      }),
+      { signal, needsIndex: true },
+    );
+    this.#firstHeights.set(node, getFirstHeight(page));
+    const maxHeight = Math.min(getFirstHeight(page) - 1, page.height);
+    if (page.nextCursor !== null || maxHeight <= 0) return page;
+
+    // A cursor of a history is a height, followed by 32 bits for the position in its block.
+    const lastCursor = `${maxHeight.toString(16)}ffffffff`;
+    const olderCursor = cursor !== null && isBelow(cursor, lastCursor) ? cursor : lastCursor;
+    const freeCount = limit - page.entries.length;
+    const query = { limit: Math.max(freeCount, 1), cursor: olderCursor };
+    const older = await this.#findOlderPage(node, query, maxHeight);
+    if (older && freeCount <= 0) return { ...page, nextCursor: olderCursor };
+    if (!older) return page;
+    return { ...older, height: page.height, entries: [...page.entries, ...older.entries] };
+  }
+
+  /**
+   * Returns the longest page whose entries are at most at `maxHeight`. A claim that the history is
+   * complete without further entries ends the search only if several nodes make it.
+   */
+  async #findOlderPage(
+    firstNode: Endpoint,
+    query: { limit: number; cursor: string },
+    maxHeight: number,
+  ): Promise<Page<T> | undefined> {
+    const { endpoints } = this;
+    const isValid = ({ entries, nextCursor }: Page<T>) =>
+      entries.length > 0 &&
+      entries.length <= query.limit &&
+      entries.every(({ height }) => height <= maxHeight) &&
+      (nextCursor === null || isBelow(nextCursor, query.cursor));
+    const isSufficient = (pages: readonly Page<T>[]) => {
+      const completePages = pages.filter((page) => getLowerBound(page) <= 1);
+      return completePages.length >= endpoints.confirmationCount || completePages.some(isValid);
+    };
+    const { results, isTimedOut } = await endpoints.surveyOtherIndexes(
+      firstNode,
+      async (node, signal) => {
+        const page = await this.fetchPage(node, query, signal).catch((error: unknown) => {
+          if (error instanceof ResponseError && error.code === 'pruned')
+            this.#firstHeights.delete(node);
+          throw error;
+        });
+        this.#firstHeights.delete(node);
+        return page;
+      },
+      isSufficient,
+      this.options.signal,
+    );
+    if (isTimedOut) {
+      const message = `the search for entries up to height ${maxHeight} did not reach every indexed endpoint within ${endpoints.readTimeoutMs} ms`;
+      throw new ClientError('timeout', message);
+    }
+    const [older] = results
+      .filter(isValid)
+      .sort(
+        (left, right) =>
+          right.entries.length - left.entries.length || getLowerBound(left) - getLowerBound(right),
+      );
+    const lowerBound = older ? getLowerBound(older) : maxHeight + 1;
+    const minFirstHeight = Math.min(...this.#firstHeights.values());
+    if (!isSufficient(results) && minFirstHeight < lowerBound) {
+      const message = `a node listed the heights from ${minFirstHeight} for an earlier page, but none that answers now lists those below ${lowerBound}`;
+      throw new NodeError('pruned', message);
+    }
+    return older;
+  }
+}
+
+function getFirstHeight({ firstHeight }: Page<unknown>): number {
+  return firstHeight ?? 1;
+}
+
+/** Returns the height at which `page` ends the list, or 0 if it has a cursor. */
+function getLowerBound(page: Page<unknown>): number {
+  return page.nextCursor === null ? getFirstHeight(page) : 0;
+}
+
+/** Returns whether `cursor` is well-formed and below `maxCursor`. */
+function isBelow(cursor: string, maxCursor: string): boolean {
+  return /^[0-9a-f]+$/.test(cursor) && BigInt(`0x${cursor}`) < BigInt(`0x${maxCursor}`);
+}
