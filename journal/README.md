@@ -286,6 +286,11 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [draw-closed-at-a-relaunch](draw-closed-at-a-relaunch.md): The beacon of height 1 needs no history entry in a draw proof.
 - [old-draws-over-a-long-link](old-draws-over-a-long-link.md): A download of version 1 headers has no total timeout.
 - [quotes-from-genesis-parameters](quotes-from-genesis-parameters.md): No version changes a parameter that a quote uses, so the code stays.
+- [one-endpoint-emptied-every-history](one-endpoint-emptied-every-history.md): The lowest claimed `first_height` won, so one liar replaced every correct page.
+- [pruning-index-failed-a-traversal](pruning-index-failed-a-traversal.md): TypeScript's iterator threw `pruned` when a correct index dropped a partition.
+- [index-survey-timed-out-silently](index-survey-timed-out-silently.md): Unresponsive endpoints kept the search from the archive, and a history ended early.
+- [one-endpoint-ended-a-draw-read](one-endpoint-ended-a-draw-read.md): A node's error code or an older state ended a wait for a draw.
+- [typescript-exported-an-unreadable-proof](typescript-exported-an-unreadable-proof.md): TypeScript's parser of proof files accepted more than Rust's.
 
 ### Operation
 
