@@ -1,8 +1,13 @@
 //! The messages with which a stalled node asks collectors for their counts.
 
-use dervanta_consensus::HeldSignatures;
+use dervanta_consensus::{HeldSignatures, RoundProgress};
+use dervanta_types::api::Participation;
 use dervanta_types::{Height, View};
 use serde::{Deserialize, Serialize};
+
+/// The bit of [`CollectorReport::view`] that marks a node that cannot vote. A new field would be
+/// malformed for a release of version 2, which only skips the votes of a report with this bit.
+const NON_VOTING_FLAG: u32 = 1 << 31;
 
 /// A message about a height that does not become final. It never reaches the replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +23,27 @@ pub enum DiagnosisMessage {
 pub struct CollectorReport {
     /// The collector's height in progress.
     pub height: Height,
-    /// Its view.
+    /// Its view, with a flag if it cannot vote. Read it with [`Self::get_view`].
     pub view: View,
     /// The signers that it has heard from.
     pub signatures: HeldSignatures,
+}
+
+impl CollectorReport {
+    /// Returns the report of a node with `progress` that holds `signatures`.
+    pub(crate) fn from_progress(progress: &RoundProgress, signatures: HeldSignatures) -> Self {
+        let has_lost_log = progress.participation == Participation::IncompleteLog;
+        let view = View(progress.view.0 | if has_lost_log { NON_VOTING_FLAG } else { 0 });
+        Self { height: progress.height, view, signatures }
+    }
+
+    /// Returns the view of the node.
+    pub fn get_view(&self) -> View {
+        View(self.view.0 & !NON_VOTING_FLAG)
+    }
+
+    /// Returns `false` if the node does not vote until its operator recovers its safety log.
+    pub(crate) fn can_vote(&self) -> bool {
+        self.view.0 & NON_VOTING_FLAG == 0
+    }
 }

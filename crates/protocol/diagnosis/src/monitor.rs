@@ -128,11 +128,11 @@ impl Monitor {
     ) -> DiagnosisUpdate {
         self.next_update_time = now + UPDATE_INTERVAL;
         let progress = replica.get_progress();
-        self.responder.set_report(progress.is_stalled.then(|| CollectorReport {
-            height: progress.height,
-            view: progress.view,
-            signatures: replica.list_held_signatures(),
-        }));
+        self.responder.set_report(
+            progress
+                .is_stalled
+                .then(|| CollectorReport::from_progress(&progress, replica.list_held_signatures())),
+        );
         let mut diagnosis =
             self.neighbours.classify_progress(&progress, host.is_synced, host.snapshot);
         self.clock_check.add_faults(now, &mut diagnosis, host.clock, host.is_synced);

@@ -53,13 +53,13 @@ impl Query {
     /// Returns the tally of `step` as of `view`, if a collector has answered for it.
     ///
     /// It rests on the median answer, which lies between two correct ones if most are correct. A
-    /// signer that was asked and has not answered counts as absent.
+    /// signer that was asked and has not answered counts as absent, and so does a voter that cannot vote.
     pub fn compute_tally(&self, step: PauseReason, view: View) -> Option<Tally> {
         let (_, roles) = self.steps.iter().find(|(asked_step, _)| *asked_step == step)?;
         let is_vote = roles.group_id.is_none();
         let mut answers: Vec<_> = (roles.collectors.iter())
             .filter_map(|collector| self.reports.get(collector))
-            .filter(|report| !is_vote || (report.view == view && self.view == view))
+            .filter(|report| !is_vote || (report.get_view() == view && self.view == view))
             .filter_map(|report| select_signers(report, step))
             .filter(|signers| signers.is_bounded_by(roles.signers.len()))
             .map(|signers| (signers.count_positions() as u32, signers))
@@ -67,7 +67,8 @@ impl Query {
         answers.sort_by_key(|&(count, _)| count);
         let (_, signers) = answers.get(answers.len() / 2)?;
         let is_probed = !list_probed_signers(roles).is_empty();
-        let has_stopped = |id| is_probed && !self.reports.contains_key(&id);
+        let has_stopped =
+            |id| self.reports.get(&id).map_or(is_probed, |report| is_vote && !report.can_vote());
         let mut absent_validators: Vec<_> = (roles.signers.iter().enumerate())
             .filter_map(|(position, &id)| {
                 (!signers.contains(position) || has_stopped(id)).then_some(id)

@@ -32,7 +32,7 @@ impl Responder {
             std::mem::replace(&mut self.current_notarization, current.unwrap_or_default());
         match (&self.report, &mut report) {
             (Some(old), Some(new)) if old.height == new.height => {
-                if old.view != new.view {
+                if old.get_view() != new.get_view() {
                     self.previous_notarization = previous;
                 }
                 let shares = &mut new.signatures.notarization;

@@ -22,6 +22,22 @@ fn create_report(view: u32, signer_count: usize) -> CollectorReport {
     CollectorReport { height: HEIGHT, view: View(view), signatures }
 }
 
+/// Returns the progress of a node that is stalled at [`HEIGHT`].
+fn create_progress(participation: Participation) -> RoundProgress {
+    RoundProgress {
+        local_id: ValidatorId(5),
+        height: HEIGHT,
+        view: View(0),
+        step: PauseReason::Beacon,
+        is_view_new: false,
+        is_skip_overdue: false,
+        is_live: false,
+        is_stalled: true,
+        block_age: Duration::from_secs(60),
+        participation,
+    }
+}
+
 /// Returns a query to collectors 0 to 7 about `signer_count` signers from ID 100, of which 6 are
 /// required. Only the signers in `stopped_ids` do not answer.
 fn create_query_with_signers(
@@ -55,6 +71,21 @@ fn signer_that_has_stopped_since_its_signature_is_absent() {
     let tally = compute_tally_after_stops(7);
     assert_eq!((tally.seen_count, tally.missing_count, tally.max_seen_count), (3, 3, 5));
     assert_eq!(tally.absent_validators, [101, 102, 105, 106].map(ValidatorId));
+}
+
+#[test]
+fn signer_that_has_lost_its_safety_log_is_absent_from_votes_and_still_collects() {
+    let progress = create_progress(Participation::IncompleteLog);
+    let report = CollectorReport::from_progress(&progress, create_report(0, 5).signatures);
+    for (step, group_id, expected_count) in
+        [(PauseReason::Skip, None, 3), (PauseReason::Beacon, Some(GroupId(0)), 1)]
+    {
+        let mut query = create_query_with_signers(step, group_id, 7, &[101, 102]);
+        for id in [0, 101, 102] {
+            query.add_report(ValidatorId(id), report.clone());
+        }
+        assert_eq!(query.compute_tally(step, View(0)).unwrap().missing_count, expected_count);
+    }
 }
 
 #[test]
@@ -130,18 +161,7 @@ fn classify_stall(heights: &[u64], snapshot: Option<SnapshotProgress>) -> Diagno
         neighbours.handle_link_change(ValidatorId(id), true);
         neighbours.handle_status(ValidatorId(id), Height(height));
     }
-    let progress = RoundProgress {
-        local_id: ValidatorId(5),
-        height: HEIGHT,
-        view: View(0),
-        step: PauseReason::Beacon,
-        is_view_new: false,
-        is_skip_overdue: false,
-        is_live: false,
-        is_stalled: true,
-        block_age: Duration::from_secs(60),
-        participation: Participation::Voting,
-    };
+    let progress = create_progress(Participation::Voting);
     add_explanation(neighbours.classify_progress(&progress, false, snapshot))
 }
 
