@@ -5,7 +5,7 @@
 A model reviewing the code warned of a dilemma. Released clients refuse a genesis of version 3, but a genesis of version 2 would leave each new chain with the bugs until its validators signal and three days pass.
 
 The header and the rules need not have one number. The header stays at 2, which names its format, and the genesis membership holds version 3. Released clients thus accept a new chain, and a released node cannot execute its first block.
-The chain ID covers that state, so the operators of one ceremony need one release.
+The chain ID covers that state, so `genesis verify` [tries each version](genesis-of-an-earlier-release.md).
 
 The first attempt left the tip at version 2 until block 1. Every new chain then wrote a snapshot at height 1, as after an upgrade, which a recovery test noticed. The tip of genesis now has the state's version.
 

@@ -20,13 +20,14 @@ use std::sync::Arc;
 use dervanta_crypto::{BlsPublicKey, Hash, Sampler};
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Amount, GroupId, Parameters, Region, ValidatorId};
+use dervanta_types::{Amount, GroupId, PROTOCOL_VERSION, Parameters, Region, ValidatorId};
 
 pub use self::transcript::{QualifiedGroup, Report, Reporter, Transcript};
 pub use crate::error::CeremonyError;
 pub use crate::group_plan::{AcceptedDealing, GroupPlan};
 use crate::parameters::check_range;
 use crate::state::State;
+use crate::upgrade::Upgrade;
 use crate::validator::verify_registrations;
 use crate::{
     MAX_DEALER_COUNT, MAX_VALIDATOR_COUNT, Membership, Registration, Validator, validate_parameters,
@@ -115,6 +116,15 @@ impl Ceremony {
 
     /// Assembles the state from one qualified group for each of [`Self::list_group_ids`].
     pub fn finish(self, groups: Vec<QualifiedGroup>) -> Result<CeremonyOutput, CeremonyError> {
+        self.finish_with_version(groups, PROTOCOL_VERSION)
+    }
+
+    /// Performs [`Self::finish`] for a chain that starts with the protocol `version`.
+    pub fn finish_with_version(
+        self,
+        groups: Vec<QualifiedGroup>,
+        version: u32,
+    ) -> Result<CeremonyOutput, CeremonyError> {
         let expected_contexts =
             self.list_group_ids().into_iter().map(|id| self.compute_context(id));
         if !groups.iter().map(|entry| entry.group.dkg_context).eq(expected_contexts) {
@@ -134,13 +144,14 @@ impl Ceremony {
         let regions = validator_set.iter().copied().map(get_region).collect();
         let (groups, polynomials) =
             groups.into_iter().map(|entry| (Arc::new(entry.group), entry.polynomial)).unzip();
-        let state = State::create_initial(
+        let mut state = State::create_initial(
             self.parameters.clone(),
             self.validators,
             validator_set,
             regions,
             groups,
         );
+        state.upgrade = Upgrade::from_version(version);
         Ok(CeremonyOutput {
             parameters: self.parameters,
             dealer_count: self.dealer_count,

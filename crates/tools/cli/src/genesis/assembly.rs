@@ -7,7 +7,7 @@ use dervanta_chain::genesis::{Genesis, GenesisError};
 use dervanta_crypto::threshold::PublicPolynomial;
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::CeremonyOutput;
-use dervanta_types::{ChainId, GenesisHeader, GroupId};
+use dervanta_types::{ChainId, GENESIS_VERSION, GenesisHeader, GroupId, PROTOCOL_VERSION};
 use serde_json::{Value, json};
 
 use super::allocation::read_allocation;
@@ -52,7 +52,7 @@ pub struct VerifyOptions {
 
 pub fn finish_genesis(options: &FinishOptions, problems: &mut Vec<Problem>) -> Result<Value> {
     let verified_plan = VerifiedPlan::read(&options.directory)?;
-    let assembly = Assembly::build(&verified_plan, &options.assembly, problems)?;
+    let assembly = Assembly::build(&verified_plan, &options.assembly, None, problems)?;
     assembly.write_genesis(&options.assembly.genesis)
 }
 
@@ -64,12 +64,18 @@ pub fn verify_genesis(
 ) -> Result<Value> {
     let expected_chain_id = expected_chain_id.context("--chain-id is required")?;
     let operator = options.operator.open_operator()?;
-    let assembly = Assembly::build(&operator.verified_plan, &options.assembly, problems)?;
+    let assembly = Assembly::build(
+        &operator.verified_plan,
+        &options.assembly,
+        Some(expected_chain_id),
+        problems,
+    )?;
     let chain_id = assembly.header.compute_chain_id();
     ensure!(
         chain_id == expected_chain_id,
         "the files give chain ID {chain_id}; expected {expected_chain_id}. \
-         The allocation, a dealing or a report differs from the coordinator's"
+         The allocation, a dealing or a report differs from the coordinator's, or its release \
+         starts a chain with a protocol version above {PROTOCOL_VERSION}"
     );
     let share_count = assembly.check_shares(&operator)?;
     let summary = assembly.write_genesis(&options.assembly.genesis)?;
@@ -81,12 +87,15 @@ struct Assembly {
     ceremony: CeremonyOutput,
     ledger: Ledger,
     header: GenesisHeader,
+    protocol_version: u32,
 }
 
 impl Assembly {
+    /// Uses the latest protocol version, unless an earlier one gives `expected_chain_id`.
     fn build(
         verified_plan: &VerifiedPlan,
         options: &AssemblyOptions,
+        expected_chain_id: Option<ChainId>,
         problems: &mut Vec<Problem>,
     ) -> Result<Self> {
         let inputs = &verified_plan.plan.inputs;
@@ -115,10 +124,23 @@ impl Assembly {
         let groups: Vec<_> = GroupFiles::list_groups(verified_plan)
             .map(|group| group.qualify_group(problems))
             .collect();
-        let groups = groups.into_iter().collect::<Result<_>>()?;
-        let ceremony = verified_plan.ceremony.clone().finish(groups)?;
-        let header = Genesis::build_header(&ceremony, &ledger, verified_plan.plan.timestamp_ms);
-        Ok(Self { ceremony, ledger, header })
+        let groups = groups.into_iter().collect::<Result<Vec<_>>>()?;
+        let finish_ceremony = |version| {
+            let ceremony =
+                verified_plan.ceremony.clone().finish_with_version(groups.clone(), version)?;
+            let header = Genesis::build_header(&ceremony, &ledger, verified_plan.plan.timestamp_ms);
+            anyhow::Ok((ceremony, header))
+        };
+        let (ceremony, header) = finish_ceremony(PROTOCOL_VERSION)?;
+        if expected_chain_id.is_some_and(|id| id != header.compute_chain_id()) {
+            for protocol_version in GENESIS_VERSION..PROTOCOL_VERSION {
+                let (ceremony, header) = finish_ceremony(protocol_version)?;
+                if expected_chain_id == Some(header.compute_chain_id()) {
+                    return Ok(Self { ceremony, ledger, header, protocol_version });
+                }
+            }
+        }
+        Ok(Self { ceremony, ledger, header, protocol_version: PROTOCOL_VERSION })
     }
 
     /// Checks each of the operator's shares against its group's polynomial, and counts them.
@@ -144,7 +166,7 @@ impl Assembly {
 
     /// Writes the genesis, or checks the one that `directory` holds.
     fn write_genesis(&self, directory: &Path) -> Result<Value> {
-        let Self { ceremony, ledger, header } = self;
+        let Self { ceremony, ledger, header, protocol_version } = self;
         let genesis = match Genesis::write(directory, ceremony, ledger, header.timestamp_ms) {
             Err(GenesisError::AlreadyExists { .. }) => Genesis::open(directory)?,
             result => result?,
@@ -158,6 +180,7 @@ impl Assembly {
         genesis.check_files()?;
         Ok(json!({
             "chain_id": genesis.chain_id,
+            "protocol_version": protocol_version,
             "timestamp_ms": header.timestamp_ms,
             "validator_count": ceremony.membership.iter_validators().len(),
             "group_count": ceremony.polynomials.len(),

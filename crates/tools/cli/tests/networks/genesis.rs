@@ -1,6 +1,7 @@
 //! `dervanta genesis`, with a separate directory for each operator.
 
 use std::fs;
+use std::process::Command;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::Dealing;
@@ -9,6 +10,7 @@ use dervanta_node::keys::KeyDirectory;
 use dervanta_types::encoding::encode;
 use serde_json::{Value, json};
 
+use crate::stored_devnet::FIXTURE_DIRECTORY;
 use crate::support::Workspace;
 
 const PUBLIC_SEED: &str = "8f2c61d07b9a4e35a1c6f0d39e7b5248";
@@ -256,4 +258,24 @@ fn refuses_changed_inputs_and_too_few_contributions() {
     workspace.assert_failure(&format_finish_command("second"), "0 reports; 3 are required");
     launch.write_file("parameters.json", "{}");
     workspace.assert_failure(&format_finish_command("second"), "but the plan has");
+}
+
+#[test]
+fn verifies_a_ceremony_that_the_release_of_version_2_finished() {
+    let workspace = Workspace::new();
+    let archive = format!("{FIXTURE_DIRECTORY}/version-2/ceremony.tar.gz");
+    let status =
+        Command::new("tar").args(["-xf", &archive]).current_dir(workspace.get_path("")).status();
+    assert!(status.unwrap().success());
+    let result: Value =
+        serde_json::from_slice(&fs::read(workspace.get_path("result.json")).unwrap()).unwrap();
+    let command = format!(
+        "genesis verify --key-directory keys-1 --inputs-hash {} --public-seed {PUBLIC_SEED} \
+         {ASSEMBLY_FLAGS} --chain-id",
+        get_text(&result, "inputs_hash")
+    );
+    workspace.assert_failure(&format!("{command} {}", "00".repeat(32)), "the files give chain ID");
+    let summary = workspace.run_command(&format!("{command} {}", get_text(&result, "chain_id")));
+    assert_eq!(summary["chain_id"], result["chain_id"]);
+    assert_eq!(summary["protocol_version"], 2);
 }

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::support::Workspace;
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures");
+pub const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures");
 /// Other tests, also those of the TypeScript SDK, hold the ports for as long as they run.
 const PORT_TIMEOUT: Duration = Duration::from_secs(600);
 pub const DEVNET: &str = "--devnet devnet/devnet.json";
