@@ -19,8 +19,8 @@ A thief cannot use the check to block a recovery, since it reads only local file
 
 ## Limits
 
-The check knows nothing of a change that a copy of the wallet signed elsewhere, or that an application signed with an SDK. If no node still has the receipt of an applied
-change, that change counts as unresolved until its expiry.
+The check knows nothing of a change that a copy of the wallet signed elsewhere, or that an application signed with an SDK. At first, an applied change
+[counted as unresolved](applied-recovery-blocked-the-next.md) once its receipt was pruned.
 
 ## Evidence
 

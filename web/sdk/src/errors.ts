@@ -148,6 +148,7 @@ export class WalletError extends DervantaError<
   | 'not_a_signer'
   | 'sponsorship_refused'
   | 'irrevocable_listing'
+  | 'irrevocable_recovery'
 > {
   override readonly name = 'WalletError';
 }

@@ -9,6 +9,7 @@ import {
   parseTransaction,
   Wallet,
 } from '../src/index.js';
+import { getFirstSequence } from '../src/transaction/listing-order.js';
 import {
   collectElements,
   describeCollection,
@@ -154,6 +155,25 @@ describe.concurrent('keys', () => {
     ).toEqual([payment, change]);
   });
 
+  test('a delayed offline recovery key does not return after its removal', async () => {
+    const { signer } = await createAccount(1000n);
+    const recoveryWallet = Wallet.generate();
+    const operation = { type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey } as const;
+    const signOffline = () => signer.signOperation(chainId, client.highestHeight + 5000, operation);
+    const delayed = signOffline();
+    expect(await client.sendTransaction(signOffline())).toMatchObject({ status: 'applied' });
+    expect(
+      await client.executeOperation(
+        signer,
+        { ...operation, recoveryKey: null },
+        { cosigners: [recoveryWallet] },
+      ),
+    ).toMatchObject({ status: 'applied' });
+    expect(await client.sendTransaction(delayed)).toMatchObject({
+      failure: 'recovery_key_required',
+    });
+  });
+
   test('recovers an account with a recovery key that signs offline', async () => {
     const { id, signer } = await createAccount(1000n);
     const [recoveryWallet, newWallet] = [Wallet.generate(), Wallet.generate()];
@@ -170,6 +190,17 @@ describe.concurrent('keys', () => {
       { type: 'recover_account', account: id, publicKey: newWallet.publicKey },
       { cosigners: [newWallet, recoveryWallet.publicKey] },
     );
+    const [, ...otherExtensions] = request.body.extensions ?? [];
+    const sequence = getFirstSequence(request.body.expiry - 1);
+    for (const extensions of [
+      otherExtensions,
+      [{ type: 'listing_sequence', sequence } as const, ...otherExtensions],
+    ]) {
+      const irrevocable = { ...request, body: { ...request.body, extensions } };
+      await expect(
+        recoveryWallet.cosignTransaction(chainId, irrevocable, { height: client.highestHeight }),
+      ).rejects.toMatchObject({ code: 'irrevocable_recovery' });
+    }
     await client.sendTransaction(await recoveryWallet.cosignTransaction(chainId, request));
     newWallet.account = id;
     expect((await client.getWalletAccount(newWallet)).value.keyChange?.recoveryKey).toBe(

@@ -1,6 +1,7 @@
 /** The shared vectors of groups, keys, collections, draw rules, ticket proofs and addresses. */
 
 import { expect, test } from 'vitest';
+import { SigningKey } from '../src/crypto/ed25519.js';
 import { hashLeaf } from '../src/crypto/merkle.js';
 import {
   computeOddsAtCap,
@@ -26,6 +27,7 @@ import { TRANSACTION_BODY } from '../src/schema/transaction.js';
 import { createBody } from '../src/transaction/body.js';
 import { quoteBody } from '../src/transaction/fees.js';
 import { createUnsignedTransaction } from '../src/transaction/group.js';
+import { addSignature } from '../src/transaction/signer.js';
 import { verifyAccountPurchases } from '../src/verify/account-tickets.js';
 import { verifyRecord } from '../src/verify/proofs.js';
 import { VECTORS } from './support/vectors.js';
@@ -53,10 +55,9 @@ test.each(vectors.transactions)(
     expect(computeTransactionId(chainId, rebuildBody(body))).toBe(vector.id);
     let transaction = createUnsignedTransaction(body);
     for (const [index, signer] of describeBody(body).signers.entries()) {
-      const seed = Buffer.alloc(32, vector.seed_bytes[index]).toString('hex');
-      transaction = await (signer.type === 'key'
-        ? Wallet.importSeed(seed).cosignTransaction(chainId, transaction)
-        : Wallet.importSeed(seed, signer.id).createSigner().signTransaction(chainId, transaction));
+      // The public methods refuse the vectors' recoveries, which have no sequence number.
+      const key = new SigningKey(Buffer.alloc(32, vector.seed_bytes[index]));
+      transaction = await addSignature(chainId, transaction, signer, key);
     }
     expect(encodeTransaction(transaction)).toBe(vector.encoding);
     expect(decodeTransaction(vector.encoding)).toEqual(transaction);

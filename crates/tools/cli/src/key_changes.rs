@@ -17,6 +17,8 @@ use crate::transaction_description::iter_steps;
 use crate::wallet_state::{create_state_directory, get_state_directory};
 
 const FILE_NAME_PREFIX: &str = "key-change-";
+/// Followed by a transaction ID, the name of an empty file that marks a stored change as applied.
+const APPLIED_MARKER_PREFIX: &str = "applied-";
 
 /// One step of a stored transaction that changes the key or the recovery key of an account.
 struct StoredChange {
@@ -29,6 +31,27 @@ impl StoredChange {
     fn describe_resolution(&self) -> String {
         let (path, expiry) = (&self.path, self.body.expiry);
         format!("Run `dervanta transaction send {}`, or wait until height {expiry}", path.display())
+    }
+
+    /// Returns whether `record` has the key that this change assigns, and no other of `changes`
+    /// can have assigned it.
+    fn has_visible_effect(&self, record: &Account, changes: &[Self]) -> bool {
+        let keys = record.key_change.unwrap_or_default();
+        let is_cause = |change: &Self| match (&self.operation, &change.operation) {
+            (SetRecoveryKey { .. }, operation) => {
+                *operation == SetRecoveryKey { recovery_key: keys.recovery_key }
+            }
+            (_, operation) => {
+                operation.get_assigned_key() == Some(record.public_key)
+                    && change.body.expiry >= keys.height
+            }
+        };
+        // A key that cosigns its own assignment was already the recovery key.
+        let is_repetition = matches!(self.operation, SetRecoveryKey { recovery_key: Some(key) }
+            if self.body.has_cosigning_key(key));
+        let has_other_cause =
+            changes.iter().any(|other| other.body != self.body && is_cause(other));
+        is_cause(self) && !is_repetition && !has_other_cause
     }
 }
 
@@ -56,11 +79,38 @@ pub fn store_key_change_or_warn(wallet_path: &Path, chain_id: &ChainId, transact
     }
 }
 
+/// Records beside each of `wallet_paths` that `body` is applied, if it changes a key. Nodes may
+/// prune its receipt before its expiry.
+pub fn mark_key_change_applied(wallet_paths: &[&Path], chain_id: &ChainId, body: &TransactionBody) {
+    if iter_key_steps(body).next().is_none() {
+        return;
+    }
+    for wallet_path in wallet_paths {
+        let path = get_marker_path(wallet_path, chain_id, body);
+        // A wallet without a state directory has stored no change.
+        if let Err(error) = fs::write(&path, "")
+            && error.kind() != ErrorKind::NotFound
+        {
+            eprintln!("warning: cannot create {path:?}: {error}");
+        }
+    }
+}
+
+fn get_marker_path(wallet_path: &Path, chain_id: &ChainId, body: &TransactionBody) -> PathBuf {
+    let name = format!("{APPLIED_MARKER_PREFIX}{}", body.compute_id(chain_id));
+    get_state_directory(wallet_path, chain_id).join(name)
+}
+
+fn is_marked_applied(wallet_paths: &[&Path], chain_id: &ChainId, body: &TransactionBody) -> bool {
+    wallet_paths.iter().any(|path| get_marker_path(path, chain_id, body).exists())
+}
+
 /// Fails while a change that is stored beside the wallet may still replace its account's key.
 pub async fn check_key_is_settled(wallet_path: &Path, client: &Client) -> Result<()> {
     let Some(account) = WalletFile::read(wallet_path)?.account else { return Ok(()) };
     for change in load_changes(wallet_path, &client.get_chain_id(), account)? {
         if let Some(key) = change.operation.get_assigned_key()
+            && !is_marked_applied(&[wallet_path], &client.get_chain_id(), &change.body)
             && client.get_account(account).await?.value.public_key != key
             && is_unresolved(client, &change.body).await
         {
@@ -96,7 +146,13 @@ pub async fn check_key_change_order(
             }
             for change in changes.iter().filter(|change| change.body != *body) {
                 let record = read_account(client, account).await?;
+                if record.as_ref().is_some_and(|record| change.has_visible_effect(record, &changes))
+                {
+                    mark_key_change_applied(wallet_paths, chain_id, &change.body);
+                    continue;
+                }
                 if can_undo_step(change, body, &operation, record.as_ref())
+                    && !is_marked_applied(wallet_paths, chain_id, &change.body)
                     && may_execute(client, change, body).await
                 {
                     let alternative = match (&change.operation, &operation) {
@@ -107,7 +163,8 @@ pub async fn check_key_change_order(
                     };
                     bail!(
                         "an earlier change of the keys of account {account} may still execute, and would \
-                         undo this one. {}{alternative}",
+                         undo this one. {}{alternative}. If it has executed and the nodes have pruned its \
+                         receipt, use an archive as --endpoint, or pass --no-precheck",
                         change.describe_resolution()
                     );
                 }

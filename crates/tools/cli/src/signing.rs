@@ -10,7 +10,9 @@ use dervanta_client::{
 use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Operation, Transaction};
 
 use crate::address::AccountArgument;
-use crate::key_changes::{check_key_change_order, store_key_change, store_key_change_or_warn};
+use crate::key_changes::{
+    check_key_change_order, mark_key_change_applied, store_key_change, store_key_change_or_warn,
+};
 use crate::options::GlobalOptions;
 use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
@@ -122,6 +124,8 @@ impl TransactionOptions {
         }
 
         let missing_signers = list_missing_signers(&transaction);
+        let mut paths = self.list_signer_paths(options);
+        paths.extend(self.new_wallet_path.as_deref());
         if !self.no_precheck {
             let result = if self.output.is_none() && missing_signers.is_empty() {
                 client.precheck_transaction(&transaction).await
@@ -129,8 +133,6 @@ impl TransactionOptions {
                 client.precheck_body(&transaction.body).await
             };
             report_precheck(options, result)?;
-            let mut paths = self.list_signer_paths(options);
-            paths.extend(self.new_wallet_path.as_deref());
             check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
         }
         if let Some(path) = &self.output {
@@ -148,7 +150,9 @@ impl TransactionOptions {
         }
         self.link_new_wallet()?;
         self.store_key_changes(options, &chain_id, &transaction)?;
-        self.wait.send_transaction(options, client, &transaction).await
+        self.wait.send_transaction(options, client, &transaction).await?;
+        mark_key_change_applied(&paths, &chain_id, &transaction.body);
+        Ok(())
     }
 
     /// Returns the wallets that sign, except for the new one.

@@ -18,11 +18,15 @@ use serde_json::json;
 use crate::address::AccountArgument;
 use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::exact_json::Exact;
-use crate::key_changes::{check_key_change_order, store_key_change_or_warn};
+use crate::key_changes::{
+    check_key_change_order, mark_key_change_applied, store_key_change_or_warn,
+};
 use crate::options::GlobalOptions;
 use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
-use crate::transaction_review::{check_effects, check_listing_height, print_review};
+use crate::transaction_review::{
+    check_effects, check_listing_height, check_recovery_height, print_review,
+};
 use crate::wallet::unlock_wallet;
 
 #[derive(clap::Subcommand)]
@@ -69,10 +73,10 @@ pub struct SignArguments {
     /// Sign as a new key, a recovery key or an admission key, and not for an account
     #[arg(long, conflicts_with_all = ["account", "sponsor_up_to"])]
     as_key: bool,
-    /// The current final height, with which a listing is checked without a node
+    /// The current final height, with which a listing or a recovery is checked without a node
     #[arg(long)]
     height: Option<u64>,
-    /// Sign even if the effect is unknown, a cancellation might not revoke a listing, or an earlier
+    /// Sign even if the effect is unknown, a listing or a recovery might be irrevocable, or an earlier
     /// key change could undo this one
     #[arg(long)]
     no_precheck: bool,
@@ -128,6 +132,9 @@ impl SignArguments {
         if !self.no_precheck {
             check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
             check_listing_height(options, &transaction.body, signer, self.height.map(Height))
+                .await
+                .context("nothing was signed")?;
+            check_recovery_height(options, &transaction.body, signer, self.height.map(Height))
                 .await
                 .context("nothing was signed")?;
             check_wallet_key_changes(options, &chain_id, &transaction.body)
@@ -224,7 +231,9 @@ async fn send_file(
         let cause = Some(Cause { message, fields });
         return report_outcome(options, &client, &transaction, SendOutcome::Unknown, cause);
     }
-    wait.send_transaction(options, &client, &transaction).await
+    wait.send_transaction(options, &client, &transaction).await?;
+    mark_key_change_applied(&[&options.wallet], &client.get_chain_id(), &transaction.body);
+    Ok(())
 }
 
 /// Returns why the current state would fail or refuse `transaction`.

@@ -36,6 +36,7 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
         "memo": memo,
         "listing_sequence": has_sequence.then(|| body.get_listing_sequence()),
         "listing_height": get_listing_height(body),
+        "recovery_height": get_recovery_height(body),
         "steps": steps,
         "addresses": addresses,
         "signers": Vec::from_iter(body.iter_signers()),
@@ -61,4 +62,16 @@ pub fn list_literal_ids(step: &GroupOperation) -> Vec<RecordId> {
 /// later block revokes them.
 pub fn get_listing_height(body: &TransactionBody) -> Option<Height> {
     body.iter_operations().any(is_listing).then(|| get_signing_height(body.get_listing_sequence()))
+}
+
+/// Returns whether the ledger orders `operation` among the recoveries of an account.
+pub fn is_recovery_step(operation: &Operation) -> bool {
+    matches!(operation, Operation::RecoverAccount { .. } | Operation::SetRecoveryKey { .. })
+}
+
+/// Returns the height at which the recoveries and changes of a recovery key in `body` claim to be
+/// signed, if it states one. Only another in a later block revokes them.
+pub fn get_recovery_height(body: &TransactionBody) -> Option<Height> {
+    let has_recovery = body.iter_operations().any(is_recovery_step);
+    body.get_explicit_sequence().filter(|_| has_recovery).map(get_signing_height)
 }

@@ -241,6 +241,9 @@ impl Signer {
     /// maximum fee suits the default base prices. Listings are ordered by `expiry`, which for them
     /// may be at most [`MAX_EXPIRY_DISTANCE`] above the next height. Only that greatest expiry
     /// orders a listing after a cancellation in the last final block.
+    ///
+    /// A `SetRecoveryKey` counts as signed at height 0, so that it undoes no other. It fails if the
+    /// account has set a recovery key before; use [`Quote::create_body`] then.
     pub fn sign_operation(
         &self,
         chain_id: &ChainId,
@@ -261,9 +264,12 @@ impl Signer {
             Amount(u64::MAX),
             operation,
         );
-        if let Operation::CancelListing { .. } = body.operation {
-            body.extensions.push(TransactionExtension::ListingSequence(CANCELLATION_SEQUENCE));
-        }
+        let sequence = match body.operation {
+            Operation::CancelListing { .. } => Some(CANCELLATION_SEQUENCE),
+            Operation::SetRecoveryKey { .. } => Some(get_first_listing_sequence(Height(0))),
+            _ => None,
+        };
+        body.extensions.extend(sequence.map(TransactionExtension::ListingSequence));
         body.max_fee = Some(quote.compute_max_fee(&body));
         self.sign_body(chain_id, body)
     }

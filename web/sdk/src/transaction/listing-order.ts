@@ -9,9 +9,9 @@
 import { WalletError } from '../errors.js';
 import { createLocalStore } from '../local-store.js';
 import type { Hex } from '../schema/codec.js';
-import type { TransactionBody } from '../schema/transaction.js';
+import { findExtension, type SignerId, type TransactionBody } from '../schema/transaction.js';
 import { FORMAT_1_EXPIRY_DISTANCE } from './fees.js';
-import { describeBody, type Plan, SEQUENCES_PER_HEIGHT } from './group.js';
+import { areSignersEqual, describeBody, type Plan, SEQUENCES_PER_HEIGHT } from './group.js';
 
 export const MAX_LISTING_SEQUENCE = Number.MAX_SAFE_INTEGER;
 /**
@@ -34,7 +34,10 @@ const lastSequences = new Map<Hex, number>();
 const positionSources = new Map<Hex, () => ChainPosition>();
 
 /** Returns whether a step of `plan` has the operation `type`. */
-export function hasOperation({ steps }: Plan, type: 'list_item' | 'cancel_listing'): boolean {
+export function hasOperation(
+  { steps }: Plan,
+  type: 'list_item' | 'cancel_listing' | 'set_recovery_key',
+): boolean {
   return steps.some(({ operation }) => operation.type === type);
 }
 
@@ -121,6 +124,34 @@ export function checkListingSequence(
       : `less than ${getFirstSequence(height + 2)} at height ${height}`;
   const message = `the listing has the sequence number ${describeBody(body).listingSequence}; expected ${expected}, since no cancellation revokes the number of a future height`;
   throw new WalletError('irrevocable_listing', message);
+}
+
+/**
+ * Fails if `signer` authorizes a recovery or a change of a recovery key in `body` that the next one
+ * might not revoke: its number is absent, or is above the range of the block after the final `height`.
+ */
+export function checkRecoverySequence(
+  chainId: Hex,
+  body: TransactionBody,
+  signer: SignerId,
+  height = boundHeight(chainId),
+): void {
+  // The account that requests a recovery only pays for it.
+  const isAuthorizer = describeBody(body).steps.some(
+    ({ signer: requester, operation: { type } }) =>
+      signer.type === 'key'
+        ? type === 'set_recovery_key' || type === 'recover_account'
+        : type === 'set_recovery_key' && areSignersEqual(requester, signer),
+  );
+  const sequence = findExtension(body, 'listing_sequence')?.sequence;
+  const limit = getFirstSequence((height ?? -Infinity) + 2);
+  if (!isAuthorizer || (sequence ?? Infinity) < limit) return;
+  const expected =
+    height === undefined
+      ? 'the current height as the option height'
+      : `one less than ${limit} at height ${height}`;
+  const message = `the transaction has the sequence number ${sequence}; expected ${expected}, or else a later recovery could not revoke it`;
+  throw new WalletError('irrevocable_recovery', message);
 }
 
 /** Block timestamps are at least a round interval apart. An offline process has no bound. */

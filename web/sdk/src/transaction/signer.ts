@@ -30,7 +30,13 @@ import {
   formatSigner,
   listSigners,
 } from './group.js';
-import { checkListingSequence, generateOfflineSequence, hasOperation } from './listing-order.js';
+import {
+  checkListingSequence,
+  checkRecoverySequence,
+  generateOfflineSequence,
+  getFirstSequence,
+  hasOperation,
+} from './listing-order.js';
 
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
 /** A chain with the default parameters. From height 0, any expiry that can be distant is. */
@@ -57,18 +63,15 @@ export class Signer {
   /**
    * Returns a copy of `transaction` with this account's signature, which authorizes each of its
    * steps and any fee. Check another party's transaction with `describeBody` first. It refuses a
-   * listing that no cancellation could revoke, which is exact with the current `options.height`. A
-   * process without a client of the chain needs that option for a listing.
+   * listing or a change of the recovery key that no later one could revoke, which is exact with the
+   * current `options.height`. A process without a client of the chain needs that option for those.
    */
   async signTransaction(
     chainId: Hex,
     transaction: Transaction,
     options: { height?: number } = {},
   ): Promise<Transaction> {
-    checkOptions(options, { height: true });
-    if (options.height !== undefined) checkArgument('height', U53, options.height);
-    checkListingSequence(chainId, transaction.body, this.account, options.height);
-    return addSignature(chainId, transaction, this.#id, this.#key);
+    return addCheckedSignature(chainId, transaction, this.#id, this.#key, options);
   }
 
   /** Signs `transaction` only if that can cost this account nothing but a fee of at most `maxFee`. */
@@ -105,7 +108,8 @@ export class Signer {
   /**
    * Signs `operation` offline. The default maximum fee assumes that both prices are 1. A listing is
    * ordered by `expiry`, which then may be at most 60 above the next height, or by the last block that
-   * a client of this process has verified, if that is later.
+   * a client of this process has verified, if that is later. A `set_recovery_key` counts as signed at
+   * height 0, so that it undoes no other; it fails if the account has set a recovery key before.
    */
   signOperation(
     chainId: Hex,
@@ -119,10 +123,28 @@ export class Signer {
     const listingSequence =
       options.salt === undefined && hasOperation(plan, 'list_item')
         ? generateOfflineSequence(chainId, expiry)
-        : undefined;
+        : hasOperation(plan, 'set_recovery_key')
+          ? getFirstSequence(0)
+          : undefined;
     const context = { ...OFFLINE_CONTEXT, listingSequence };
     return this.signBody(chainId, createBody(plan, context, { ...options, expiry }));
   }
+}
+
+/** Performs {@link addSignature}, unless `signer` could not revoke a step that it authorizes. */
+export async function addCheckedSignature(
+  chainId: Hex,
+  transaction: Transaction,
+  signer: SignerId,
+  key: SigningKey,
+  options: { height?: number },
+): Promise<Transaction> {
+  checkOptions(options, { height: true });
+  if (options.height !== undefined) checkArgument('height', U53, options.height);
+  if (signer.type === 'account')
+    checkListingSequence(chainId, transaction.body, signer.id, options.height);
+  checkRecoverySequence(chainId, transaction.body, signer, options.height);
+  return addSignature(chainId, transaction, signer, key);
 }
 
 /** Returns a copy of `transaction` that `key` has signed in the role of `signer`. */

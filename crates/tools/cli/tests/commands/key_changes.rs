@@ -1,6 +1,8 @@
 //! Key changes that are interrupted, delayed or prepared offline.
 
+use dervanta_client::{format_transaction, parse_transaction};
 use dervanta_mock_node::Fault;
+use dervanta_types::{Height, TransactionExtension, get_first_listing_sequence};
 
 use crate::Fixture;
 
@@ -99,8 +101,10 @@ fn signs_no_recovery_file_that_a_signed_one_would_undo() {
             0,
         );
     }
-    let format_command =
-        |name, wallet| format!("transaction sign {name}.tx --as-key --wallet {wallet}.json");
+    let height = fixture.chain.lock().get_height();
+    let format_command = |name, wallet| {
+        format!("transaction sign {name}.tx --as-key --wallet {wallet}.json --height {height}")
+    };
     for _ in 0..2 {
         assert_eq!(fixture.run_offline(&format_command("first", "recovery")), Some(0));
     }
@@ -134,4 +138,70 @@ fn returns_to_no_key_that_a_recovery_has_replaced() {
     fixture.run_command(&format!("{recovery} --output recovery.tx"), 0);
     fixture.run_command("transaction send recovery.tx", 0);
     fixture.assert_error("account change-key first.json --wallet second.json", 1, "would revive");
+}
+
+/// Returns a fixture in which account 1 has the key of `recovery.json` as its recovery key.
+fn create_protected_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    fixture.save_wallet(2);
+    let [recovery_key, ..] =
+        ["recovery", "first", "second", "third"].map(|name| create_wallet(&fixture, name));
+    fixture.run_command(&format!("account set-recovery-key {recovery_key}"), 0);
+    fixture
+}
+
+#[test]
+fn applied_recovery_without_a_receipt_blocks_no_later_change() {
+    let fixture = create_protected_fixture();
+    let signers = "--wallet 2.json --cosigner recovery.json";
+    let flags =
+        format!("--valid-for 1h --endpoint {}", fixture.start_node(Fault::WithheldReceipts));
+    // `resend` marks nothing as applied, so only the account's key shows the outcome.
+    let resend = delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
+    fixture.run_command(&resend, 0);
+    fixture.run_command(
+        &format!("account recover 1 second.json {signers} {flags} --output first.tx"),
+        0,
+    );
+
+    // The key has changed again, so only the marker shows the outcome.
+    fixture.run_command("transaction send first.tx --wallet recovery.json", 0);
+    for name in ["fourth", "fifth", "sixth"] {
+        create_wallet(&fixture, name);
+    }
+    fixture.run_command("account change-key third.json --wallet second.json", 0);
+    fixture.run_command(&format!("account recover 1 fourth.json {signers} --valid-for 1h"), 0);
+    fixture.run_command("account change-key fifth.json --wallet fourth.json", 0);
+    fixture.run_command(
+        &format!("account recover 1 sixth.json {signers} {flags} --output second.tx"),
+        0,
+    );
+}
+
+#[test]
+fn signs_no_recovery_that_a_later_one_could_not_revoke() {
+    let fixture = create_protected_fixture();
+    let request = fixture
+        .run_json("account recover 1 first.json --from 2 --valid-for 1h --output request.tx", 0);
+    let command = "transaction sign request.tx --as-key --wallet recovery.json";
+    let (chain_id, original) = (fixture.chain.lock().chain_id, fixture.read_file("request.tx"));
+    let future_height = Height(request["expiry"].as_u64().unwrap() - 1);
+    for height in [Some(future_height), None] {
+        let mut transaction = parse_transaction(&chain_id, &original).unwrap();
+        let sequence = height.map(get_first_listing_sequence);
+        transaction
+            .body
+            .extensions
+            .splice(..1, sequence.map(TransactionExtension::ListingSequence));
+        let content = format_transaction(&chain_id, &transaction);
+        fixture.write_file("request.tx", &content);
+        let description = fixture.run_json("transaction inspect request.tx", 0);
+        assert_eq!(description["recovery_height"], serde_json::json!(height));
+        fixture.assert_error(command, 1, "could not revoke");
+        assert_eq!(fixture.read_file("request.tx"), content);
+    }
+    fixture.write_file("request.tx", &original);
+    assert_eq!(fixture.run_offline(command), Some(1));
+    let command = format!("{command} --height {}", request["recovery_height"]);
+    assert_eq!(fixture.run_offline(&command), Some(0));
 }

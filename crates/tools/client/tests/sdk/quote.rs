@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_client::{Quote, TransactionBuilder};
+use dervanta_client::{Quote, TransactionBuilder, Wallet};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
@@ -121,4 +121,32 @@ async fn known_state_is_not_used_if_its_age_consumes_the_validity() {
         client.prepare_transaction(builder).await.unwrap();
         assert_eq!(client.get_highest_height(), known_state.height.get_next());
     }
+}
+
+#[tokio::test]
+async fn delayed_offline_recovery_key_does_not_return_after_its_removal() {
+    let (chain, signer) = (create_chain(60_000), create_signer(1));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let (chain_id, wallet) = (client.get_chain_id(), Wallet::from_seed([50; 32], None));
+    let key = wallet.get_public_key();
+    let read_recovery_key = async || {
+        client.get_account(AccountId(1)).await.unwrap().value.key_change.unwrap().recovery_key
+    };
+    let [applied, delayed] = [(); 2].map(|()| {
+        let operation = Operation::SetRecoveryKey { recovery_key: Some(key) };
+        signer.sign_operation(&chain_id, Height(1_000), operation)
+    });
+    chain.lock().produce_block(&[applied]);
+    assert_eq!(read_recovery_key().await, Some(key));
+
+    let mut removal =
+        TransactionBuilder::new(AccountId(1), Operation::SetRecoveryKey { recovery_key: None })
+            .add_cosigning_key(key)
+            .build_transaction(&client.select_quote(true).await.unwrap())
+            .unwrap();
+    signer.sign_transaction(&chain_id, &mut removal).unwrap();
+    wallet.cosign_transaction(&chain_id, &mut removal).unwrap();
+    chain.lock().produce_block(&[removal]);
+    chain.lock().produce_block(&[delayed]);
+    assert_eq!(read_recovery_key().await, None);
 }

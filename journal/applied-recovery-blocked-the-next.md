@@ -1,0 +1,19 @@
+# An applied recovery blocked the next one
+
+A model testing version 3 recovered an account with a validity of 8 hours, and waited until its endpoint had pruned the receipt. The command line then refused each further recovery and `change-key` until that expiry,
+and the advised `transaction send` ended in `unknown`. The [check of stored changes](delayed-key-changes-in-the-cli.md) accepted only a receipt as proof. We had noted that as a limit, and missed that it locks an owner out.
+
+A stored change now also counts as applied in two cases:
+
+- A command has seen it applied, and has left a marker beside the wallets.
+- The account has the key that it assigns, and no other change beside that wallet can have assigned it. The check leaves the marker then too, since the next change of the key removes that evidence.
+
+Skipping the check on a chain of version 3 looked simpler. But no state proves the version, and the node that withholds a transaction could claim it.
+
+## Limits
+
+If another machine sent the change, and the key changed again before any check, the refusal remains. Its error now names an archive and `--no-precheck`.
+If a copy of the wallet assigned the same key, a change that is still pending passes for applied. That matters only on a chain of version 2.
+
+`applied_recovery_without_a_receipt_blocks_no_later_change` covers both cases.
+On real nodes, the finder's second recovery now applies.
