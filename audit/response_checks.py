@@ -31,7 +31,7 @@ def is_current_read(exchange: Exchange) -> bool:
     """Whether a successful response claims that the node is synced."""
     if exchange.route == "status":
         return bool(exchange.response["synced"])
-    return exchange.route in STATE_ROUTES and "allow_stale" not in exchange.query
+    return exchange.route in STATE_ROUTES and exchange.query.get("allow_stale") != "true"
 
 
 class ResponseChecks:

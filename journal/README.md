@@ -210,6 +210,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [disguised-sales](disguised-sales.md): One group can no longer hide a sale behind another item or a ticket; why the rest cannot be closed.
 - [unsold-reservations](unsold-reservations.md): Unsold tickets still fill the state, because both simple rules are unsound.
 - [version-3-rollout](version-3-rollout.md): New chains start with version 3 behind a genesis header of version 2, and no node signals by default.
+- [applied-recovery-blocked-the-next](applied-recovery-blocked-the-next.md): The command line took a pruned receipt for a pending recovery.
+- [recoveries-without-a-signing-height](recoveries-without-a-signing-height.md): Offline signers stated no height, and cosigners accepted any.
+- [genesis-of-an-earlier-release](genesis-of-an-earlier-release.md): `genesis verify` assumed its own protocol version.
 
 ### Restarts, pauses and checkpoints
 
@@ -302,3 +305,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead, and on draws that a relaunch repeats.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
 - [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): Open: four small blocks after a restart of all validators.
+- [forged-data-after-a-change-of-options](forged-data-after-a-change-of-options.md): A pruning node's forged blocks and index rows outlived a snapshot.

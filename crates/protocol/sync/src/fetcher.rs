@@ -141,8 +141,8 @@ impl Fetcher {
         self.has_claim = true;
     }
 
-    /// Requires a peer's proof of `tip` before any snapshot. An archive keeps its blocks, so it
-    /// would otherwise keep forged ones below a true snapshot.
+    /// Requires a peer's proof of `tip` before any snapshot. An archive or an index would otherwise
+    /// keep forged data below a true snapshot.
     pub fn set_unverified_tip(&mut self, tip: Option<PinnedBlock>) {
         self.unverified_tip = tip.filter(|&tip| self.proven_tip != Some(tip));
     }
@@ -319,7 +319,7 @@ impl Fetcher {
             tracing::info!(
                 event = "snapshot_unverifiable",
                 tip_height = tip.height.0,
-                "ignoring snapshots until a peer proves the archive's tip, which extends an expired one"
+                "ignoring snapshots until a peer proves the local tip, which extends an expired one"
             );
         }
         for candidate in &survey.candidates {

@@ -13,7 +13,7 @@ use crate::NodeOptions;
 
 /// A disabled index of fewer heights, as from a devnet's first start, does not defer pruning.
 const MIN_PROTECTED_HEIGHT: Height = Height(33);
-const DIRECTORY_NAME: &str = "index";
+pub(crate) const DIRECTORY_NAME: &str = "index";
 
 /// Returns whether a node that starts at `height` has an index history to protect, even if `options`
 /// omit the index.

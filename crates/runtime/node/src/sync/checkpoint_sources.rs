@@ -19,6 +19,7 @@ use super::expired_height::ExpiredHeight;
 use super::local_proof::prove_local_chain;
 use super::verified_checkpoints::VerifiedCheckpoints;
 use crate::checkpoint_option::CheckpointOption;
+use crate::index;
 
 /// The checkpoints in a node's options.
 #[derive(Default)]
@@ -35,6 +36,7 @@ pub(super) struct CheckpointSources {
     required: Arc<RequiredCheckpoints>,
     verified: VerifiedCheckpoints,
     expired_height: ExpiredHeight,
+    index_directory: PathBuf,
     configured_checkpoint: Option<Checkpoint>,
     confirmed_checkpoint: Option<Checkpoint>,
     /// The pinned block, until the chain is known to contain it.
@@ -71,6 +73,7 @@ impl CheckpointSources {
             required,
             verified,
             expired_height: ExpiredHeight::load(data_directory),
+            index_directory: data_directory.join(index::DIRECTORY_NAME),
             configured_checkpoint: checkpoint,
             confirmed_checkpoint: None,
             pending_block: pinned_block,
@@ -126,7 +129,8 @@ impl CheckpointSources {
         self.schedule_download(needs_checkpoint, incomparable_error.is_some())?;
         if self.trust_root.has_bonded_validators() {
             self.expired_height.clear_height()?;
-        } else if chain.is_archive() && self.trust_root.is_tip_expired() {
+        } else if self.trust_root.is_tip_expired() {
+            // Every node records it, because a later start can add `--archive` or `--index`.
             self.expired_height.record_height(tip_height)?;
         }
         let awaits_url = self.urls.has_marker() && self.urls.is_download_required();
@@ -142,10 +146,12 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Returns an archive's tip if it extends an expired one, and no checkpoint has verified it.
+    /// Returns the tip if it extends an expired one, no checkpoint has verified it, and an archive or
+    /// an index would keep its data below a snapshot.
     pub fn find_unverified_tip(&self) -> Option<PinnedBlock> {
         let tip = &self.chain.read_state().tip;
-        (self.chain.is_archive() && self.expired_height.is_below(tip.height))
+        let retains_history = || self.chain.is_archive() || self.index_directory.exists();
+        (self.expired_height.is_below(tip.height) && retains_history())
             .then_some(PinnedBlock { height: tip.height, block_id: tip.block_id })
     }
 

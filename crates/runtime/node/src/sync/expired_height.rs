@@ -1,6 +1,7 @@
-//! Remembers the expired tip from which an archive catches up, until a checkpoint verifies its chain.
+//! Remembers the expired tip from which a node catches up, until a checkpoint verifies its chain.
 //!
-//! Validators without a bond may have signed the blocks above it, and a snapshot removes none of them.
+//! Validators without a bond may have signed the blocks above it, and a snapshot removes neither an
+//! archive's blocks nor an index's rows.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

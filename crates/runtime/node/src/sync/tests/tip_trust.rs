@@ -236,6 +236,21 @@ fn archive_distrusts_the_blocks_above_its_expired_tip_until_it_reaches_a_checkpo
     assert_eq!(find_height(&fixture, fixture.chain.read_state().create_checkpoint()), None);
 }
 
+#[test]
+fn pruning_node_records_its_expired_tip_and_distrusts_it_with_an_index() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let config = || configure_checkpoint(fixture.create_current_checkpoint());
+    let (first_config, second_config) = (config(), config());
+    start_sources(&fixture, first_config).unwrap();
+    assert_eq!(fs::read_to_string(fixture.get_path("data/expired-height")).unwrap(), "0");
+
+    fixture.apply_block(fixture.genesis.header.timestamp_ms + 1);
+    let sources = start_sources(&fixture, second_config).unwrap();
+    assert_eq!(sources.find_unverified_tip(), None);
+    fs::create_dir(fixture.get_path("data/index")).unwrap();
+    assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(1)));
+}
+
 /// Validators without a bond may have signed the block, which only the checkpoint's height reveals.
 #[test]
 #[should_panic(expected = "known issue: serves a block below an unreached checkpoint")]
