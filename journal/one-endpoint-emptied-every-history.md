@@ -12,3 +12,6 @@ Two designs were rejected before any code. Preferring the longest page lets a li
 
 **Tests.** `history-list.test.ts` and `client_completes_answers_that_omit_data`.
 The finder's script now loses 5 of 20 reads in the command line and 4 of 20 in TypeScript, which is the liar's share of first requests.
+
+**Measured cost.** One node's claim that nothing older exists no longer ends the search. With one archive and one stopped endpoint, a model testing histories saw 10 of 24 TypeScript reads
+take over 3.5 s, against 2 of 24 before. With a read timeout of 4 s, about half failed with `timeout`.

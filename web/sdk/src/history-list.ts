@@ -26,7 +26,10 @@ export function createHistoryList<T extends { height: number }>(
 }
 
 class HistoryTraversal<T extends { height: number }> {
-  /** The latest `firstHeight` of each node that has served a page, until it answers the last survey. */
+  /**
+   * The latest `firstHeight` of each node that has served a page, or 1 if it has ever stated that,
+   * until the node answers the last survey.
+   */
   readonly #firstHeights = new Map<Endpoint, number>();
 
   constructor(
@@ -44,7 +47,8 @@ class HistoryTraversal<T extends { height: number }> {
       }),
       { signal, needsIndex: true },
     );
-    this.#firstHeights.set(node, getFirstHeight(page));
+    // A proxy can pass the pages of one URL to an archive and to a shorter index.
+    if (this.#firstHeights.get(node) !== 1) this.#firstHeights.set(node, getFirstHeight(page));
     const maxHeight = Math.min(getFirstHeight(page) - 1, page.height);
     if (page.nextCursor !== null || maxHeight <= 0) return page;
 

@@ -143,6 +143,13 @@ test('a history continues at the node with the longest index', async () => {
   );
 });
 
+test('a traversal fails if only a shorter index serves its last page', async () => {
+  const other = await connectProxy(/history.*cursor/, truncateHistory);
+  await expect(
+    collectElements(other.unverified.listAccountHistory(seller.account, { limit: 1 })),
+  ).rejects.toMatchObject({ code: 'pruned' });
+});
+
 test('refuses an empty page of a statement that has a cursor', async () => {
   let cursor = 0;
   const other = await connectProxy(/statement/, () =>
