@@ -22,7 +22,8 @@ An indexed node with such blocks no longer recovers by a snapshot alone. It exit
 
 ## Evidence
 
-`pruning_node_records_its_expired_tip_and_distrusts_it_with_an_index`, and one run of each of the tester's scripts. No other tester has tried this fix.
+`pruning_node_records_its_expired_tip_and_distrusts_it_with_an_index`. In both of the tester's scripts the node now logs `snapshot_unverifiable` and stays unsynced.
+The second script therefore times out in its set-up, which expects a synced node; its control without forgers syncs and passes. No other tester has tried this fix.
 
 ## Not tested
 
