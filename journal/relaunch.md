@@ -27,4 +27,4 @@ Four things refer to heights. The replay set is dropped, as no old signature is 
 
 ## What remains open
 
-A closed draw is drawn again if the old group published the next beacon and was lost before that block became final. Nothing final had used that beacon. Operators who dislike its result would need a third of the validators to stop the chain, and everybody to follow them to a new chain ID.
+This design drew a closed draw again even if the old group had published the next beacon, since nothing final had used it. That was [a bug](relaunch-keeps-winners.md), whose fix leaves such a draw without a proof file.

@@ -1,7 +1,8 @@
 //! Construction of a ledger from a genesis allocation, a migrated state, or a previous chain.
 
+use dervanta_crypto::Hash;
 use dervanta_types::{
-    Account, AccountId, Amount, BondTotals, Draw, DrawId, DrawStatus, Height, Item,
+    Account, AccountId, Amount, BlockResults, BondTotals, Draw, DrawId, DrawStatus, Height, Item,
     MAX_EXPIRY_DISTANCE, Parameters, Purchase, TicketListFormat, TransactionId,
 };
 
@@ -132,6 +133,22 @@ impl Ledger {
             });
         }
         builder.build(parameters)
+    }
+
+    /// Settles the closed draws with `next_randomness`, as this chain's next block would, and then
+    /// performs [`Self::create_successor`].
+    pub fn create_settled_successor(
+        &self,
+        next_randomness: &Hash,
+        bond_refunds: impl IntoIterator<Item = (AccountId, Amount)>,
+        parameters: &Parameters,
+    ) -> Result<Self, InvariantError> {
+        let mut ledger = self.clone();
+        let mut results =
+            BlockResults { height: self.height.get_next(), ..BlockResults::default() };
+        ledger.settle_closed_draws(next_randomness, &mut results);
+        ledger.commit_changes();
+        ledger.create_successor(bond_refunds, parameters)
     }
 }
 

@@ -119,10 +119,7 @@ impl Ledger {
         let mut results = BlockResults { height, ..BlockResults::default() };
 
         self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
-        self.draws.settle_draws(&context.randomness, &mut results);
-        for finished in &results.finished_draws {
-            self.pay_winners(finished.draw_id, &finished.draw);
-        }
+        self.settle_closed_draws(&context.randomness, &mut results);
         let mut sold_out_budget = ClosingBudget::default();
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
 
@@ -202,7 +199,15 @@ impl Ledger {
         result
     }
 
-    fn commit_changes(&mut self) {
+    /// Selects and pays the winners of the closed draws. `results` has no finished draw yet.
+    pub(crate) fn settle_closed_draws(&mut self, randomness: &Hash, results: &mut BlockResults) {
+        self.draws.settle_draws(randomness, results);
+        for finished in &results.finished_draws {
+            self.pay_winners(finished.draw_id, &finished.draw);
+        }
+    }
+
+    pub(crate) fn commit_changes(&mut self) {
         self.accounts.commit_changes();
         self.items.commit_changes();
         self.collections.commit_changes();

@@ -20,6 +20,8 @@ pub enum ChainError {
     PrunedRoots(std::io::Error),
     #[error("cannot write state-certificates: {0}")]
     Certificates(std::io::Error),
+    #[error("cannot access next-beacons: {0}")]
+    NextBeacons(std::io::Error),
     #[error("cannot write results-digests: {0}")]
     ResultsDigests(std::io::Error),
     #[error(transparent)]

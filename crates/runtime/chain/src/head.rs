@@ -18,6 +18,8 @@ use crate::genesis::Genesis;
 
 /// Beacons may arrive this many heights before the writer applies their block.
 const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
+// No stored beacon may replace that of the height after the tip.
+const _: () = assert!(MAX_LOOKAHEAD_HEIGHTS < super::beacon_file::SLOT_COUNT);
 /// Number of certificates above the tip that await their blocks. The highest ones stay.
 const MAX_EARLY_CERTIFICATE_COUNT: usize = 8;
 
@@ -252,7 +254,7 @@ impl Head {
         self.unused_states.extend(previous_state.map(|(_, state)| state));
     }
 
-    fn is_within_lookahead(&self, height: Height) -> bool {
+    pub fn is_within_lookahead(&self, height: Height) -> bool {
         height.0.checked_sub(self.get_height().0).is_some_and(|gap| gap <= MAX_LOOKAHEAD_HEIGHTS)
     }
 

@@ -11,6 +11,7 @@
 mod admission;
 mod answer_basis;
 mod backend;
+mod beacon_file;
 mod certificate_file;
 mod certification;
 mod certified_states;
@@ -65,6 +66,8 @@ pub use dervanta_state::{Rules, Tip};
 use dervanta_types::{Height, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use self::beacon_file::BeaconFile;
+pub use self::beacon_file::load_next_beacon;
 use self::certificate_file::CertificateFile;
 use self::certification::CertificateRecovery;
 use self::clock::NodeClock;
@@ -118,6 +121,7 @@ pub struct Chain {
     head: Mutex<Head>,
     /// It is locked before `head`.
     certificate_file: Mutex<CertificateFile>,
+    beacon_file: BeaconFile,
     clock: Arc<NodeClock>,
     validator_owners: ValidatorOwners,
     version1_keys: Version1Keys,
@@ -146,7 +150,12 @@ pub fn open_chain(
     let validator_owners = ValidatorOwners::open(&options.data_directory, genesis.chain_id);
     validator_owners.record_new_validators(&state.membership);
     let mut head = Head::new(&genesis, &state, clock.clone());
+    // An unreadable file does not stop the start, because the next block holds the beacon too.
+    if let Ok(Some(beacon)) = load_next_beacon(&options.data_directory, &state) {
+        head.insert_beacon(state.tip.height.get_next(), beacon);
+    }
     let chain = Arc::new(Chain {
+        beacon_file: BeaconFile::open(&options.data_directory).map_err(ChainError::NextBeacons)?,
         certificate_file: Mutex::new(certificates.restore_head(&mut head)),
         head: Mutex::new(head),
         clock,
@@ -205,9 +214,15 @@ impl Chain {
         previous_state
     }
 
-    /// Serves the verified beacon of `height` as soon as the block before it is applied.
-    pub fn publish_beacon(&self, height: Height, beacon: BlsSignature) {
+    /// Makes the verified beacon of `height` durable, and serves it as soon as the block before it
+    /// is applied.
+    pub fn publish_beacon(&self, height: Height, beacon: BlsSignature) -> Result<(), ChainError> {
+        if !self.head.lock().is_within_lookahead(height) {
+            return Ok(());
+        }
+        self.beacon_file.write_beacon(height, &beacon).map_err(ChainError::NextBeacons)?;
         self.head.lock().insert_beacon(height, beacon);
+        Ok(())
     }
 
     /// Returns the number of snapshots that this process has written.

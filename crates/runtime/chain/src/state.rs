@@ -85,6 +85,14 @@ impl ChainState {
         }
     }
 
+    /// Returns whether `beacon` is the valid one of the height after the tip.
+    pub fn is_next_beacon(&self, beacon: &BlsSignature) -> bool {
+        let Tip { height, beacon: previous_beacon, group, .. } = &self.tip;
+        let message =
+            compute_beacon_message(&self.chain_id, height.get_next(), previous_beacon.as_ref());
+        group.get_key().verify_signature(&message, beacon)
+    }
+
     /// Describes `beacon`, which is that of the height after the tip.
     pub(super) fn describe_next_beacon(&self, beacon: BlsSignature) -> BeaconResponse {
         let Tip { height, beacon: previous_beacon, group, .. } = &self.tip;

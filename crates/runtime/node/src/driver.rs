@@ -221,7 +221,7 @@ impl Driver {
                 _ = self.executor.send(ExecutorJob::Execute(block));
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
-            Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
+            Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon)?,
             Action::PublishStateCertificate(certificate) => {
                 self.chain.publish_state_certificate(certificate)?;
             }

@@ -240,24 +240,44 @@ fn successor_chain_settles_a_closed_draw_and_keeps_draw_ids() {
     assert_eq!(fixture.ledger.compute_total_coins(), total_coins);
 }
 
+/// Returns a ledger whose last block closed draw 0, and its successor under the next beacon.
+fn relaunch_after_published_beacon() -> (Fixture, dervanta_ledger::Ledger) {
+    let mut fixture = Fixture::new();
+    let mut prizes = vec![ITEM_PRIZE];
+    prizes.extend((0..6).map(|exponent| Prize::Coins(Amount(1 << exponent))));
+    fixture.execute_operations(&[
+        (0, build_draw(1, 30, 9, &prizes)),
+        (1, build_ticket_purchase(0, 15)),
+        (2, build_ticket_purchase(0, 15)),
+    ]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(1) });
+    let randomness = derive_randomness(Height(2));
+    let successor = fixture.ledger.create_settled_successor(&randomness, [], &build_parameters());
+    (fixture, restore_snapshot(&successor.unwrap()))
+}
+
 /// Nodes serve a closed draw's winners as soon as the next beacon exists, before its block.
 #[test]
-#[should_panic(expected = "known issue: a relaunch draws a closed draw again")]
-fn known_issue_relaunch_changes_the_winners_of_a_published_beacon() {
-    let mut fixture = Fixture::new();
-    fixture.execute_operations(&[
-        (0, build_draw(0, 1_000, 9, &[ITEM_PRIZE, COIN_PRIZE])),
-        (1, build_ticket_purchase(0, 1_000)),
-    ]);
-    assert!(matches!(fixture.get_status(0), DrawStatus::Closed { .. }));
-    let successor = fixture.ledger.create_successor([], &build_parameters()).unwrap();
-    let [published, relaunched] = [fixture.ledger.clone(), successor].map(|ledger| {
-        fixture.ledger = ledger;
-        fixture.execute_block(&[]);
-        let DrawStatus::Settled { winners, .. } = fixture.get_status(0) else {
-            panic!("draw 0 is not settled");
-        };
-        winners
-    });
-    assert_eq!(relaunched, published, "known issue: a relaunch draws a closed draw again");
+fn relaunch_pays_the_winners_of_a_published_beacon() {
+    let (mut fixture, successor) = relaunch_after_published_beacon();
+    fixture.execute_block(&[]);
+    for account in (0..3).map(AccountId) {
+        assert_eq!(successor.get_account(account), fixture.ledger.get_account(account));
+    }
+    assert_eq!(successor.get_item(ItemId(0)), fixture.ledger.get_item(ItemId(0)));
+    assert_eq!(successor.compute_total_coins(), fixture.ledger.compute_total_coins());
+    assert_eq!(successor.iter_closed_draws().count(), 0);
+}
+
+/// A proof file needs the record in the `finished_draws` of a block.
+#[test]
+#[should_panic(expected = "known issue: no block finishes a draw that a relaunch pays")]
+fn known_issue_draw_that_a_relaunch_pays_has_no_proof_file() {
+    let (mut fixture, successor) = relaunch_after_published_beacon();
+    fixture.ledger = successor;
+    fixture.execute_block(&[]);
+    assert!(
+        fixture.ledger.get_draw(DrawId(0)).is_some_and(|draw| draw.is_finished()),
+        "known issue: no block finishes a draw that a relaunch pays"
+    );
 }

@@ -164,11 +164,11 @@ async fn serves_winners_with_the_beacon_and_tickets_after_settlement() {
     node.commit_transactions(&[100, 200, 300].map(|ticket_count| {
         fixture.sign_operation(1, 9, Operation::BuyTickets { draw: DrawId(0), ticket_count })
     }));
-    node.chain.publish_beacon(Height(4), create_beacon(4));
+    node.chain.publish_beacon(Height(4), create_beacon(4)).unwrap();
     assert_eq!(node.api.get_refusal("/v1/beacons/4").await, (404, NotFinal));
     assert_eq!(node.api.get_refusal("/v1/draws/0/winners").await, (404, NotFinal));
 
-    node.chain.publish_beacon(Height(3), create_beacon(3));
+    node.chain.publish_beacon(Height(3), create_beacon(3)).unwrap();
     let early_beacon: BeaconResponse = node.api.get_json("/v1/beacons/3").await;
     let early_winners: WinnersResponse = node.api.get_json("/v1/draws/0/winners").await;
     let first_page: TicketPage = node.api.get_json("/v1/draws/0/tickets?limit=2").await;

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use super::files::{Content, Problem, PublicDirectory, SignedFile};
 use super::inputs::{Inputs, read_parameters};
-use super::predecessor::PreviousChainOptions;
+use super::predecessor::{PreviousChainOptions, StatedBeacon};
 use super::registration::{Application, collect_registrations, verify_registration};
 
 /// A seed of 128 bits has this many hex digits.
@@ -41,6 +41,10 @@ pub struct PlanOptions {
     public_seed: Option<String>,
     #[command(flatten)]
     previous_chain: PreviousChainOptions,
+    /// For a relaunch whose last block closed a draw, if --previous-data-directory lacks the next
+    /// beacon: its signature, or `none` if it was never published
+    #[arg(long, value_name = "HEX", requires = "previous_genesis")]
+    previous_beacon: Option<StatedBeacon>,
 }
 
 #[derive(clap::Args)]
@@ -95,8 +99,10 @@ pub fn write_plan(options: &PlanOptions, problems: &mut Vec<Problem>) -> Result<
     };
     let registrations = collect_registrations(&options.directory, &network, check_bond, problems)?;
     let predecessor = (previous_state.as_ref())
-        .map(|state| state.create_predecessor(&registrations, &parameters))
+        .map(|state| state.create_predecessor(&registrations, &parameters, options.previous_beacon))
         .transpose()?;
+    let previous_description = (previous_state.zip(predecessor.as_ref()))
+        .map(|(state, predecessor)| state.describe_state(predecessor));
     let inputs = Inputs { network, parameters, registrations, predecessor };
     inputs.create_ceremony()?;
     find_validator(&inputs, keys.get_identity())?;
@@ -110,8 +116,8 @@ pub fn write_plan(options: &PlanOptions, problems: &mut Vec<Problem>) -> Result<
         written_path = Some(path.display().to_string());
     }
     let mut result = json!({ "inputs_hash": inputs_hash, "validator_count": validator_count, "path": written_path });
-    if let Some(state) = previous_state {
-        result["previous"] = state.describe_state();
+    if let Some(description) = previous_description {
+        result["previous"] = description;
     }
     Ok(result)
 }

@@ -3,13 +3,16 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{ChainState, load_final_state};
-use dervanta_crypto::Hash;
+use dervanta_chain::{ChainState, load_final_state, load_next_beacon};
+use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::Ledger;
-use dervanta_types::{AccountId, Amount, ChainId, Height, Parameters, ValidatorId, ValidatorStage};
+use dervanta_types::{
+    AccountId, Amount, ChainId, Height, Parameters, ValidatorId, ValidatorStage, compute_randomness,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -38,7 +41,24 @@ impl PreviousChainOptions {
             "--previous-data-directory {} is not the data directory of a node",
             directory.display()
         );
-        Ok(Some(PreviousState(load_final_state(&Genesis::open(genesis)?, directory)?)))
+        let state = load_final_state(&Genesis::open(genesis)?, directory)?;
+        let stored_beacon = load_next_beacon(directory, &state)?;
+        Ok(Some(PreviousState { state, stored_beacon }))
+    }
+}
+
+/// The value of `--previous-beacon`.
+#[derive(Clone, Copy)]
+pub enum StatedBeacon {
+    Published(BlsSignature),
+    Unpublished,
+}
+
+impl FromStr for StatedBeacon {
+    type Err = <BlsSignature as FromStr>::Err;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "none" { Ok(Self::Unpublished) } else { text.parse().map(Self::Published) }
     }
 }
 
@@ -51,9 +71,17 @@ pub struct Predecessor {
     state_root: Hash,
     /// The owner of each registration.
     pub owners: Vec<AccountId>,
+    /// The beacon of `height + 1`, if it exists and decides a draw. Without it, a plan has the
+    /// `inputs_hash` of the previous release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    beacon: Option<BlsSignature>,
 }
 
-pub struct PreviousState(ChainState);
+pub struct PreviousState {
+    state: ChainState,
+    /// The beacon of the height after the tip, if the data directory holds it.
+    stored_beacon: Option<BlsSignature>,
+}
 
 impl PreviousState {
     /// Returns the previous validator whose bond pays for `application`.
@@ -65,7 +93,7 @@ impl PreviousState {
         application: &Application,
         parameters: &Parameters,
     ) -> Result<ValidatorId> {
-        let (Self(state), identity_key) = (self, application.registration.validator.identity_key);
+        let (state, identity_key) = (&self.state, application.registration.validator.identity_key);
         let id = (state.membership.find_validator(&identity_key)).with_context(|| {
             format!("identity key {identity_key} is not a validator of the previous chain")
         })?;
@@ -89,22 +117,51 @@ impl PreviousState {
         &self,
         registrations: &[SignedFile<Application>],
         parameters: &Parameters,
+        stated_beacon: Option<StatedBeacon>,
     ) -> Result<Predecessor> {
-        let (chain_id, tip) = (self.0.chain_id, &self.0.tip);
+        let (chain_id, tip) = (self.state.chain_id, &self.state.tip);
+        let beacon = self.select_beacon(stated_beacon)?;
         let owners = (registrations.iter())
             .map(|file| Ok(self.get_bond(self.find_validator(&file.content, parameters)?).0))
             .collect::<Result<_>>()?;
-        Ok(Predecessor { chain_id, height: tip.height, state_root: tip.state_root, owners })
+        Ok(Predecessor { chain_id, height: tip.height, state_root: tip.state_root, owners, beacon })
     }
 
-    /// Builds the genesis ledger, in which each bond that no registration continues is refunded.
+    /// Returns the beacon that settles the closed draws. If the data directory lacks it,
+    /// `stated_beacon` is required, because another node may have served it.
+    fn select_beacon(&self, stated_beacon: Option<StatedBeacon>) -> Result<Option<BlsSignature>> {
+        let height = self.state.tip.height.get_next();
+        let Some(draw) = self.state.ledger.iter_closed_draws().next() else { return Ok(None) };
+        match (stated_beacon, self.stored_beacon) {
+            (Some(StatedBeacon::Published(beacon)), _) | (None, Some(beacon)) => {
+                ensure!(
+                    self.state.is_next_beacon(&beacon),
+                    "{beacon} is not the previous chain's beacon of height {height}"
+                );
+                Ok(Some(beacon))
+            }
+            (Some(StatedBeacon::Unpublished), None) => Ok(None),
+            (Some(StatedBeacon::Unpublished), Some(beacon)) => bail!(
+                "the plan omits the beacon of height {height}, which decides draw {draw} and is in \
+                 --previous-data-directory; repeat `genesis plan` with --previous-beacon {beacon}"
+            ),
+            (None, None) => bail!(
+                "--previous-data-directory lacks the beacon of height {height}, which decides draw \
+                 {draw}; pass the signature from any old node's /v1/beacons/{height} as \
+                 --previous-beacon, or `--previous-beacon none` if nobody has it"
+            ),
+        }
+    }
+
+    /// Builds the genesis ledger, in which each bond that no registration continues is refunded,
+    /// and each draw that the plan's beacon decides is paid.
     pub fn build_ledger(
         &self,
         registrations: &[SignedFile<Application>],
         parameters: &Parameters,
         expected: &Predecessor,
     ) -> Result<Ledger> {
-        let Self(state) = self;
+        let state = &self.state;
         ensure!(
             state.tip.state_root == expected.state_root,
             "--previous-data-directory has state_root {} at height {}; the plan has {} at height {}",
@@ -113,9 +170,11 @@ impl PreviousState {
             expected.state_root,
             expected.height
         );
+        let stated_beacon =
+            expected.beacon.map_or(StatedBeacon::Unpublished, StatedBeacon::Published);
         ensure!(
-            self.create_predecessor(registrations, parameters)? == *expected,
-            "the plan has another chain_id or other owners than the previous state"
+            self.create_predecessor(registrations, parameters, Some(stated_beacon))? == *expected,
+            "the plan has another chain_id, another beacon or other owners than the previous state"
         );
         let continued_keys = BTreeSet::from_iter(registrations.iter().map(|file| file.author));
         let refunds = state.membership.iter_validators().map(|(id, validator)| {
@@ -123,21 +182,27 @@ impl PreviousState {
             let is_continued = continued_keys.contains(&validator.identity_key);
             (owner, if is_continued { Amount(bond.0 - parameters.bond.0) } else { bond })
         });
-        Ok(state.ledger.create_successor(refunds, parameters)?)
+        let Some(beacon) = &expected.beacon else {
+            return Ok(state.ledger.create_successor(refunds, parameters)?);
+        };
+        let randomness = compute_randomness(&state.chain_id, Some(beacon));
+        Ok(state.ledger.create_settled_successor(&randomness, refunds, parameters)?)
     }
 
-    pub fn describe_state(&self) -> Value {
-        let Self(state) = self;
+    pub fn describe_state(&self, predecessor: &Predecessor) -> Value {
+        let state = &self.state;
         json!({
             "chain_id": state.chain_id,
             "height": state.tip.height,
             "state_root": state.tip.state_root,
             "validator_count": state.membership.get_validator_set(state.tip.height.get_next()).len(),
+            "closed_draws": Vec::from_iter(state.ledger.iter_closed_draws()),
+            "beacon": predecessor.beacon,
         })
     }
 
     fn get_bond(&self, id: ValidatorId) -> (AccountId, ValidatorStage, Amount) {
-        let membership = &self.0.membership;
+        let membership = &self.state.membership;
         let (validator, status) =
             (membership.get_validator(id).zip(membership.get_validator_status(id)))
                 .expect("the validator is registered");

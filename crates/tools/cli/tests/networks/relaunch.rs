@@ -1,11 +1,15 @@
 //! A new chain from the last final state of one that has lost half of its validators.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_api::{Access, Backend};
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::load_final_state;
+use dervanta_chain::{Chain, ChainOptions, ChainWriter, load_final_state, open_chain};
 use dervanta_client::{Client, ClientConfig};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_storage::HeightLog;
+use dervanta_types::encoding::decode_versioned;
 use dervanta_types::*;
 
 use crate::support::Workspace;
@@ -16,8 +20,8 @@ const ACCOUNT_COUNT: u32 = 10;
 const PUBLIC_SEED: &str = "8f2c61d07b9a4e35a1c6f0d39e7b5248";
 const OPEN_DRAW: DrawId = DrawId(1);
 
-/// Leaves a settled draw, an open draw with one ticket left, a listing and a burned item.
-async fn run_previous_chain(workspace: &Workspace) -> Devnet {
+/// Executes each pair of a sender and an operation in a block of its own, and kills the nodes.
+async fn run_previous_chain(workspace: &Workspace, operations: Vec<(u32, Operation)>) -> Devnet {
     let mut devnet = Devnet::start(&DevnetOptions {
         directory: workspace.get_path("old"),
         chain: ChainFlags {
@@ -36,24 +40,7 @@ async fn run_previous_chain(workspace: &Workspace) -> Devnet {
     .unwrap();
     let manifest = devnet.get_manifest();
     let client = Client::connect(manifest.create_client_config()).await.unwrap();
-    let create_draw = |prizes| {
-        let (name, ticket_price) = ("draw".into(), Amount(3));
-        Operation::CreateDraw(Box::new(DrawTerms {
-            name,
-            ticket_price,
-            ticket_cap: 5,
-            close_time_ms: u64::MAX,
-            prizes,
-        }))
-    };
-    for (sender, operation) in [
-        (0, create_draw(vec![Prize::Coins(Amount(7))])),
-        (1, Operation::BuyTickets { draw: DrawId(0), ticket_count: 5 }),
-        (0, create_draw(vec![Prize::Item(ItemId(0)), Prize::Coins(Amount(900))])),
-        (2, Operation::BuyTickets { draw: OPEN_DRAW, ticket_count: 4 }),
-        (1, Operation::ListItem { item: ItemId(1), price: Amount(50) }),
-        (2, Operation::BurnItem { item: ItemId(2) }),
-    ] {
+    for (sender, operation) in operations {
         client
             .execute_operation(&manifest.create_signer(AccountId(sender)), operation)
             .await
@@ -61,6 +48,25 @@ async fn run_previous_chain(workspace: &Workspace) -> Devnet {
     }
     devnet.kill_nodes();
     devnet
+}
+
+fn create_draw(ticket_cap: u32, prizes: Vec<Prize>) -> Operation {
+    let (name, ticket_price, close_time_ms) = ("draw".into(), Amount(3), u64::MAX);
+    Operation::CreateDraw(
+        DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes }.into(),
+    )
+}
+
+/// They leave a settled draw, an open draw with one ticket left, a listing and a burned item.
+fn list_previous_operations() -> Vec<(u32, Operation)> {
+    vec![
+        (0, create_draw(5, vec![Prize::Coins(Amount(7))])),
+        (1, Operation::BuyTickets { draw: DrawId(0), ticket_count: 5 }),
+        (0, create_draw(5, vec![Prize::Item(ItemId(0)), Prize::Coins(Amount(900))])),
+        (2, Operation::BuyTickets { draw: OPEN_DRAW, ticket_count: 4 }),
+        (1, Operation::ListItem { item: ItemId(1), price: Amount(50) }),
+        (2, Operation::BurnItem { item: ItemId(2) }),
+    ]
 }
 
 fn format_previous_flags(index: usize) -> String {
@@ -136,7 +142,7 @@ fn run_ceremony(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     let workspace = Workspace::new();
-    let devnet = run_previous_chain(&workspace).await;
+    let devnet = run_previous_chain(&workspace, list_previous_operations()).await;
     let manifest = devnet.get_manifest();
     let previous_genesis = Genesis::open(&manifest.genesis_directory).unwrap();
     let (newest_index, previous) = (manifest.nodes.iter())
@@ -196,4 +202,98 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     let expected = [(2, 4), (3, 1)]
         .map(|(buyer, ticket_count)| Purchase { buyer: AccountId(buyer), ticket_count });
     assert_eq!((draw.purchases, draw.winners.len()), (expected.to_vec(), 2));
+}
+
+/// Opens the data directory that `format_previous_flags(index)` names.
+fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, ChainWriter) {
+    let genesis = Genesis::open(&workspace.get_path("old/genesis")).unwrap();
+    let options = ChainOptions {
+        rules: Default::default(),
+        data_directory: workspace.get_path(&format!("old/nodes/{index}/data")),
+        is_archive: true,
+        snapshot_interval: 0,
+        retained_block_count: 0,
+        verification_pool: rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().into(),
+    };
+    std::fs::create_dir_all(&options.data_directory).unwrap();
+    open_chain(Arc::new(genesis), options, Box::new(drop)).unwrap()
+}
+
+/// Two further directories receive a devnet's blocks up to the one that closes a draw, and one of
+/// them also the next beacon. The genesis must pay what the devnet's next block paid.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
+    let workspace = Workspace::new();
+    // A buyer's balance identifies its prizes.
+    let prizes = (0..10).map(|exponent| Prize::Coins(Amount(1 << exponent))).collect();
+    let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 20 };
+    let operations = vec![
+        (0, create_draw(40, prizes)),
+        (1, purchase.clone()),
+        (2, purchase),
+        (3, Operation::BurnItem { item: ItemId(3) }),
+    ];
+    let devnet = run_previous_chain(&workspace, operations).await;
+    let blocks = (devnet.get_manifest().nodes.iter())
+        .map(|node| HeightLog::open_read_only(node.data_directory.join("blocks")).unwrap())
+        .max_by_key(|log| log.get_range().map(|range| *range.end()))
+        .unwrap();
+    let read_next_block = |chain: &Chain| -> FinalBlock {
+        let height = chain.read_state().tip.height.get_next();
+        decode_versioned(&blocks.read(height.0).unwrap().unwrap()).unwrap()
+    };
+    let (index_with_beacon, index_without_beacon) = (NODE_COUNT as usize, NODE_COUNT as usize + 1);
+    let [chain, _] = [index_with_beacon, index_without_beacon].map(|index| {
+        let (chain, mut writer) = open_previous_chain(&workspace, index);
+        while chain.read_state().ledger.iter_closed_draws().next().is_none() {
+            writer.apply_block(&read_next_block(&chain)).unwrap();
+        }
+        chain
+    });
+    let (previous, next_block) = (chain.read_state(), read_next_block(&chain));
+    let beacon = next_block.block.header.beacon;
+    chain.publish_beacon(next_block.get_height(), beacon).unwrap();
+    let served_winners = chain.read_winners(DrawId(0), Access::Disk).unwrap().winners;
+    drop(chain);
+
+    run_ceremony(&workspace, &devnet, &previous, index_with_beacon);
+    // It succeeds only if it computes the genesis that the ceremony has written.
+    workspace
+        .run_command(&format!("genesis finish {}", format_previous_flags(index_without_beacon)));
+
+    let format_plan = |index, flags: &str| {
+        let previous_flags = format_previous_flags(index);
+        format!("genesis plan --key-directory keys-0 --network second {previous_flags}{flags}")
+    };
+    let wrong_flag = format!(" --previous-beacon {}", previous.tip.beacon.unwrap());
+    for (index, flags, expected_text) in [
+        (index_without_beacon, "", "lacks the beacon"),
+        (index_without_beacon, &wrong_flag, "is not the previous chain's beacon"),
+        (index_with_beacon, " --previous-beacon none", "the plan omits the beacon"),
+    ] {
+        workspace.assert_failure(&format_plan(index, flags), expected_text);
+    }
+    assert_eq!(
+        workspace.run_command(&format_plan(
+            index_without_beacon,
+            &format!(" --previous-beacon {beacon}")
+        )),
+        workspace.run_command(&format_plan(index_with_beacon, ""))
+    );
+    std::fs::remove_file(workspace.get_path("ceremony/plan.json")).unwrap();
+    let flags = format!(" --previous-beacon none --public-seed {PUBLIC_SEED}");
+    workspace.run_command(&format_plan(index_without_beacon, &flags));
+    workspace.assert_failure(
+        &format!("genesis finish {}", format_previous_flags(index_with_beacon)),
+        &format!("--previous-beacon {beacon}"),
+    );
+
+    let (chain, mut writer) = open_previous_chain(&workspace, index_with_beacon);
+    assert_eq!(chain.read_winners(DrawId(0), Access::Disk).unwrap().winners, served_winners);
+    writer.apply_block(&next_block).unwrap();
+    let state = Genesis::open(&workspace.get_path("genesis")).unwrap().load_state().unwrap();
+    for id in (0..3).map(AccountId) {
+        assert_eq!(state.ledger.get_account(id), chain.read_state().ledger.get_account(id));
+    }
+    assert_eq!(state.ledger.iter_closed_draws().count(), 0);
 }
