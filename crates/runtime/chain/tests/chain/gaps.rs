@@ -173,6 +173,17 @@ async fn keeps_every_intact_record_and_restores_the_others_under_seeded_faults()
                 _ => fs::remove_file(path).unwrap(),
             }
         }
+        // Without segment 97, segment 65 is the last one, so the node starts only once it is readable.
+        for log_name in LOG_NAMES {
+            let [path, last_path] =
+                [65, 97].map(|height| archive.get_segment_path(log_name, height));
+            if path.is_symlink() && !last_path.exists() {
+                let message = fixture.get_open_error().to_string();
+                assert!(message.contains(path.to_str().unwrap()), "{context}: {message}");
+                fs::remove_file(&path).unwrap();
+                fs::write(&path, &archive.files[&path]).unwrap();
+            }
+        }
         let intact_records = read_records(fixture);
 
         // A directory at a temporary file's path makes the repair of that segment fail.
