@@ -286,6 +286,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [receipt-reads-missed-the-archive](receipt-reads-missed-the-archive.md): A pruning node's `unknown` no longer counts as a denial.
 - [history-ended-at-a-shorter-index](history-ended-at-a-shorter-index.md): The last page of a history comes from the longest index.
 - [one-endpoint-blocked-a-read](one-endpoint-blocked-a-read.md): Statements, account searches and waits survive a lying or dead endpoint.
+- [relaunch-keeps-winners](relaunch-keeps-winners.md): Nodes store a beacon before they serve it, and a relaunch pays its winners.
 - [draw-closed-at-a-relaunch](draw-closed-at-a-relaunch.md): The beacon of height 1 needs no history entry in a draw proof.
 - [old-draws-over-a-long-link](old-draws-over-a-long-link.md): A download of version 1 headers has no total timeout.
 - [quotes-from-genesis-parameters](quotes-from-genesis-parameters.md): No version changes a parameter that a quote uses, so the code stays.
@@ -302,7 +303,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [genesis-checks](genesis-checks.md): Checks that passed a damaged genesis.
 - [launch-procedure-errors](launch-procedure-errors.md): Six errors in launching, relaunching and moving a node.
 - [ignored-options](ignored-options.md): An expired checkpoint and an old seed address each hid a current one.
-- [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead, and on draws that a relaunch repeats.
+- [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
 - [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): Open: four small blocks after a restart of all validators.
 - [forged-data-after-a-change-of-options](forged-data-after-a-change-of-options.md): A pruning node's forged blocks and index rows outlived a snapshot.
