@@ -8,12 +8,16 @@ A stored change now also counts as applied in two cases:
 - A command has seen it applied, and has left a marker beside the wallets.
 - The account has the key that it assigns, and no other change beside that wallet can have assigned it. The check leaves the marker then too, since the next change of the key removes that evidence.
 
+The second rule was too wide at first. A model testing it delayed `change-key first.json`, signed a recovery to the same wallet, and let the key change execute. The pending recovery passed for applied, and later undid the next one.
+The key change lay only beside `first.json`, which the next recovery does not open. A recovery now copies such changes to its signers' wallets, and a key that the account had at the signing height is no evidence.
+Asking a node whether it retains the receipt was rejected, because the node that withholds the recovery can deny that.
+
 Skipping the check on a chain of version 3 looked simpler. But no state proves the version, and the node that withholds a transaction could claim it.
 
 ## Limits
 
 If another machine sent the change, and the key changed again before any check, the refusal remains. Its error now names an archive and `--no-precheck`.
-If a copy of the wallet assigned the same key, a change that is still pending passes for applied. That matters only on a chain of version 2.
+If a copy of the wallet assigns the same key after the signature, a change that is still pending passes for applied. That matters only on a chain of version 2.
 
-`applied_recovery_without_a_receipt_blocks_no_later_change` covers both cases.
+`applied_recovery_without_a_receipt_blocks_no_later_change` covers both cases, and `pending_recovery_is_not_taken_for_applied_after_another_change_to_its_key` the correction.
 On real nodes, the finder's second recovery now applies.

@@ -42,7 +42,9 @@ impl StoredChange {
                 *operation == SetRecoveryKey { recovery_key: keys.recovery_key }
             }
             (_, operation) => {
+                let signing_height = change.body.get_explicit_sequence().map(get_signing_height);
                 operation.get_assigned_key() == Some(record.public_key)
+                    && signing_height < Some(keys.height)
                     && change.body.expiry >= keys.height
             }
         };
@@ -77,6 +79,25 @@ pub fn store_key_change_or_warn(wallet_path: &Path, chain_id: &ChainId, transact
     if let Err(error) = store_key_change(wallet_path, chain_id, transaction) {
         eprintln!("warning: {error:#}");
     }
+}
+
+/// Returns the changes beside the wallet that assign a key which `body` assigns too. Whoever stores
+/// `body` needs them, or would take their effect for that of `body`.
+pub fn list_equivalent_changes(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    body: &TransactionBody,
+) -> Result<Vec<Transaction>> {
+    let mut transactions = Vec::new();
+    for (account, operation) in iter_key_steps(body) {
+        let Some(key) = operation.get_assigned_key() else { continue };
+        for change in load_changes(wallet_path, chain_id, account)? {
+            if change.body != *body && change.operation.get_assigned_key() == Some(key) {
+                transactions.push(load_transaction(&change.path, chain_id)?);
+            }
+        }
+    }
+    Ok(transactions)
 }
 
 /// Records beside each of `wallet_paths` that `body` is applied, if it changes a key. Nodes may

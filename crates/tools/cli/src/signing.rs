@@ -11,7 +11,8 @@ use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Operation, Transactio
 
 use crate::address::AccountArgument;
 use crate::key_changes::{
-    check_key_change_order, mark_key_change_applied, store_key_change, store_key_change_or_warn,
+    check_key_change_order, list_equivalent_changes, mark_key_change_applied, store_key_change,
+    store_key_change_or_warn,
 };
 use crate::options::GlobalOptions;
 use crate::send::{WaitOptions, report_precheck};
@@ -174,11 +175,15 @@ impl TransactionOptions {
         chain_id: &ChainId,
         transaction: &Transaction,
     ) -> Result<()> {
+        let mut equivalent_changes = Vec::new();
         if let Some(path) = &self.new_wallet_path {
+            equivalent_changes = list_equivalent_changes(path, chain_id, &transaction.body)?;
             store_key_change(path, chain_id, transaction)?;
         }
         for path in self.list_signer_paths(options) {
-            store_key_change_or_warn(path, chain_id, transaction);
+            for change in equivalent_changes.iter().chain([transaction]) {
+                store_key_change_or_warn(path, chain_id, change);
+            }
         }
         Ok(())
     }

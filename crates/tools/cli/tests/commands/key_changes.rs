@@ -179,6 +179,30 @@ fn applied_recovery_without_a_receipt_blocks_no_later_change() {
 }
 
 #[test]
+fn pending_recovery_is_not_taken_for_applied_after_another_change_to_its_key() {
+    for is_change_delayed in [true, false] {
+        let fixture = create_protected_fixture();
+        let signers = "--wallet 2.json --cosigner recovery.json";
+        // A change through a copy of the new wallet leaves nothing beside the original.
+        fixture.write_file("copy.json", &fixture.read_file("first.json"));
+        let new_wallet = if is_change_delayed { "first.json" } else { "copy.json" };
+        let resend_change = delay_command(&fixture, &format!("account change-key {new_wallet}"));
+        if !is_change_delayed {
+            fixture.run_command(&resend_change, 0);
+        }
+        delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
+        fixture.run_command(&resend_change, 0);
+
+        let endpoint = fixture.start_node(Fault::DropUnknown);
+        fixture.assert_error(
+            &format!("account recover 1 second.json {signers} --timeout 1s --endpoint {endpoint}"),
+            1,
+            "would undo this one",
+        );
+    }
+}
+
+#[test]
 fn signs_no_recovery_that_a_later_one_could_not_revoke() {
     let fixture = create_protected_fixture();
     let request = fixture
