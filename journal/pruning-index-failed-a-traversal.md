@@ -8,6 +8,7 @@ A model testing proofs iterated slowly over a history of one correct node with `
 
 **The first fix was too wide.** It also replaced the test of one URL with a test of two. A model testing histories then put an archive and a pruning index behind nginx: 28 and 33 of 60 traversals ended
 with 3 of 6 entries and no error. A URL that has once stated `first_height` 1 now keeps that claim, and the removed test is back.
+The next tester added a second endpoint, and 10 of 100 traversals ended early again: the search for older entries still dropped the claim at any answer. Only a complete answer does so now.
 
 **Cost.** A traversal fails if an index drops its very first partition meanwhile. Two pruning indexes behind one URL still look like one that prunes.
 A traversal that only ever reaches the shorter index ends at its `first_height`: 9 of 60 behind nginx, where 45 now fail and 6 are complete.

@@ -27,8 +27,9 @@ export function createHistoryList<T extends { height: number }>(
 
 class HistoryTraversal<T extends { height: number }> {
   /**
-   * The latest `firstHeight` of each node that has served a page, or 1 if it has ever stated that,
-   * until the node answers the last survey.
+   * The latest `firstHeight` of each node that has served a page, until it answers the last survey.
+   * Only a complete answer replaces the value 1: a proxy can alternate between an archive and a
+   * shorter index.
    */
   readonly #firstHeights = new Map<Endpoint, number>();
 
@@ -47,7 +48,6 @@ class HistoryTraversal<T extends { height: number }> {
       }),
       { signal, needsIndex: true },
     );
-    // A proxy can pass the pages of one URL to an archive and to a shorter index.
     if (this.#firstHeights.get(node) !== 1) this.#firstHeights.set(node, getFirstHeight(page));
     const maxHeight = Math.min(getFirstHeight(page) - 1, page.height);
     if (page.nextCursor !== null || maxHeight <= 0) return page;
@@ -85,12 +85,13 @@ class HistoryTraversal<T extends { height: number }> {
     const { results, isTimedOut } = await endpoints.surveyOtherIndexes(
       firstNode,
       async (node, signal) => {
+        const wasComplete = this.#firstHeights.get(node) === 1;
         const page = await this.fetchPage(node, query, signal).catch((error: unknown) => {
-          if (error instanceof ResponseError && error.code === 'pruned')
+          if (!wasComplete && error instanceof ResponseError && error.code === 'pruned')
             this.#firstHeights.delete(node);
           throw error;
         });
-        this.#firstHeights.delete(node);
+        if (!wasComplete || getFirstHeight(page) === 1) this.#firstHeights.delete(node);
         return page;
       },
       isSufficient,

@@ -91,6 +91,22 @@ test('a traversal fails if the longer index of an earlier page is down for the l
   await expect(listHeights(list)).rejects.toMatchObject({ code: 'pruned' });
 });
 
+test.each([30, 50])(
+  'a traversal fails if the URL of a complete index passes the search to one from height %i',
+  async (firstHeight) => {
+    let proxy: Endpoint | undefined;
+    const fetchPage = (node: Endpoint, query: Query, signal: AbortSignal) => {
+      proxy ??= node;
+      if (node !== proxy) return createIndex(50)(query, signal);
+      if (query.cursor === null) return createIndex(1)(query, signal);
+      if (query.cursor.endsWith('ffffffff')) return createIndex(firstHeight)(query, signal);
+      return Promise.reject(new NodeError('connect', 'set by the test'));
+    };
+    const list = createHistoryList(createEndpoints(2), fetchPage, { limit: 2 });
+    await expect(listHeights(list)).rejects.toMatchObject({ code: 'pruned' });
+  },
+);
+
 test.each([
   [30_000, HEIGHTS],
   [1000, 'timeout'],
