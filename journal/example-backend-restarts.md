@@ -8,4 +8,7 @@ The outbox now discards every transaction that is proven to have had no effect, 
 
 Nodes' refusals no longer end a send, so a hopeless job would expire and be signed again for ever. The first attempt checked every new transaction with `predictFailure`. On a busy machine that took the giveaway from 2.2 s to between 16 and 19 s. The cause was first taken to be signature checks in JavaScript, but native ones did not help. Now only a replacement is checked.
 
+A model that tested this fix killed it a second time, after the season had recovered a player's account. Each start signed that player's failed purchase again with the replaced key, and stopped at `invalid_signature`.
+The backend now stores that a draw's sales have ended. Storing every failure was rejected, because a job that lacked coins must run again.
+
 `finishes a season whose draws closed while the game was down` in `web/sdk/test/package.test.ts` fails on the released example. Both original kills were run again on real processes, and the first restart finished the season.

@@ -146,12 +146,10 @@ test(
       ['transaction/draw/Weekly lottery', formatTransaction(client.chainId, lateLottery)],
     ];
     await writeFile(join(projectDirectory, 'late.jsonl'), `${JSON.stringify(entries)}\n`);
-    const output = await runProgram(
-      process.execPath,
-      'dist/main.js',
-      devnet.directory,
-      'late.jsonl',
-    );
-    expect(output).toContain('1000 statements with 1000 rows are exact');
+    const runGame = () =>
+      runProgram(process.execPath, 'dist/main.js', devnet.directory, 'late.jsonl');
+    expect(await runGame()).toContain('1000 statements with 1000 rows are exact');
+    // The season has replaced the key of a player whose purchase failed.
+    expect(await runGame()).toContain('1000 statements with 1000 rows are exact');
   },
 );

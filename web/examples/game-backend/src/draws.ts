@@ -89,12 +89,14 @@ async function createDraw(
 
 /** Each of `buyers` signs for one ticket at `total`, and the studio pays the fee, until the sales end. */
 async function buyTickets(
-  { client, outbox, studio }: Game,
+  { client, outbox, store, studio }: Game,
   draw: number,
   buyers: Player[],
   total: bigint,
   cosigners: Wallet[],
 ): Promise<void> {
+  // After a restart, a buyer whose purchase failed may have another key.
+  if (store.getValue(`sales-end/${draw}`)) return;
   // Once the client knows the close time, a late purchase expires within a few blocks.
   await client.getDraw(draw);
   const jobs = buyers.map(({ name, wallet }) => ({
@@ -111,6 +113,7 @@ async function buyTickets(
   } catch (error) {
     // The sales may have ended while this process was down.
     if (!(error instanceof JobError && SALES_END_CODES.includes(error.code))) throw error;
+    store.putEntries([[`sales-end/${draw}`, error.code]]);
     console.log(`  ${error.message}`);
   }
 }

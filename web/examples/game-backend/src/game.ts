@@ -10,6 +10,7 @@ import { Store } from './store.js';
 export interface Game {
   client: Client;
   outbox: Outbox;
+  store: Store;
   /** The studio's funded account. It pays every fee. */
   studio: Signer;
   /** Returns the wallet with `name`, which has the same key after a restart. */
@@ -39,6 +40,7 @@ export async function openGame(devnetDirectory: string, storePath: string): Prom
   return {
     client,
     outbox: new Outbox(client, store),
+    store,
     studio: (await Wallet.importFile(await readText('wallets/account-0.json'))).createSigner(),
     deriveWallet: (name, account) =>
       Wallet.importSeed(createHmac('sha256', secret).update(name).digest('hex'), account),
