@@ -49,6 +49,7 @@ RESPONSE_RULES = {
     ),
     "absent records": ResponseRule(ResponseChecks.check_absence, RECORD_ROUTES, status=404),
     "freshness": ResponseRule(ResponseChecks.check_freshness, ("status", *STATE_ROUTES)),
+    "freshness of absence": ResponseRule(ResponseChecks.check_freshness, RECORD_ROUTES, status=404),
     "tickets": ResponseRule(ResponseChecks.check_tickets, ("draws/N/tickets",)),
     "ticket proofs": ResponseRule(
         ResponseChecks.check_ticket_proof, ("draws/N/ticket-proof",), includes_byzantine_nodes=True

@@ -168,6 +168,8 @@ def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     yield create_mutation("stale read", "freshness", "is stale", delay_exchange(read, 60_000))
     changed = replace(read, target=f"accounts/{read.index}?min_height={height + 1}")
     yield create_mutation("ignored min_height", "freshness", "below min_height", changed)
+    changed = replace(changed, status=404)
+    yield create_mutation("early denial", "freshness of absence", "below min_height", changed)
     changed = delay_exchange(change_response(read, "height", height - 1), 60_000)
     yield create_mutation("decreasing height", "read order", "is below", read, changed)
 
