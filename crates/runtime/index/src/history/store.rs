@@ -75,6 +75,10 @@ impl HistoryStore {
             partitions.extend(Partition::open(&database, &name, chain_id)?);
         }
         partitions.sort_by_key(|stored| stored.partition.base_height);
+        // The replayed clear of a reused keyspace has deleted its tables.
+        for stored in &partitions {
+            flush_memtables(&database, &stored.partition.keyspace)?;
+        }
         let mut store = Self::from_partitions(database, partitions.into());
         Ok(store.skip_to_later_run(Height(u64::MAX)).then_some(store))
     }

@@ -277,6 +277,22 @@ fn damaged_journal_keeps_the_tables_of_reused_partitions() {
 }
 
 #[test]
+fn journal_that_is_damaged_after_a_restart_keeps_reused_partitions() {
+    let scenario = Scenario { chain: TestChain::new(5), directory: TempDir::new().unwrap() };
+    let node =
+        Node::start_with_retention(&scenario.chain, scenario.directory.path(), NonZeroU64::new(16));
+    node.execute_random_blocks(25);
+    node.check_history(Height(9));
+    drop(node);
+    scenario.chain.availability.lock().base_height = Height(25);
+    scenario.check_restart(Height(9));
+    let journal = scenario.get_path("0.jnl");
+    let last_offset = *list_batch_offsets(&fs::read(&journal).unwrap()).last().unwrap();
+    flip_bit(&journal, last_offset, 1);
+    assert_eq!(scenario.check_remaining_history(), Height(9));
+}
+
+#[test]
 fn extends_the_history_to_genesis_once_the_chain_has_every_block() {
     let scenario = Scenario { chain: TestChain::new(5), directory: TempDir::new().unwrap() };
     scenario.chain.execute_random_blocks(16);
