@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::allocation::read_allocation;
 use super::dkg::GroupFiles;
 use super::files::{Problem, PublicDirectory};
-use super::inputs::read_parameters;
+use super::inputs::check_parameters;
 use super::plan::{Operator, OperatorOptions, VerifiedPlan};
 use super::predecessor::PreviousChainOptions;
 use crate::output::merge_objects;
@@ -99,12 +99,7 @@ impl Assembly {
         problems: &mut Vec<Problem>,
     ) -> Result<Self> {
         let inputs = &verified_plan.plan.inputs;
-        let parameters = read_parameters(&options.parameters)?;
-        ensure!(
-            parameters == inputs.parameters,
-            "--parameters gives {parameters:?}, but the plan has {:?}",
-            inputs.parameters
-        );
+        check_parameters(&options.parameters, &inputs.parameters)?;
         let bonded_coins = verified_plan.ceremony.compute_bonded_coins();
         let ledger = match &inputs.predecessor {
             Some(predecessor) => (options.previous_chain.load_state()?)
@@ -117,7 +112,7 @@ impl Assembly {
                     .context("the plan is not a relaunch; pass --allocation")?,
                 &inputs.assign_owner_accounts(),
                 bonded_coins,
-                &parameters,
+                &inputs.parameters,
             )?,
         };
         // A group that fails does not end the loop, so that one run names every problem.

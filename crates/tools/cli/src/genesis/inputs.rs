@@ -91,8 +91,34 @@ impl Inputs {
 
 /// Reads a JSON object of [`Parameters`], in which an absent field takes its default.
 pub fn read_parameters(path: &Path) -> Result<Parameters> {
-    (read_text_file(path, MAX_PARAMETERS_FILE_BYTES).and_then(|text| parse_parameters(&text)))
+    parse_parameters_file(path, parse_parameters)
+}
+
+/// Fails unless the file at `path` gives the `planned` parameters.
+pub fn check_parameters(path: &Path, planned: &Parameters) -> Result<()> {
+    parse_parameters_file(path, |text| compare_parameters(text, planned))
+}
+
+fn parse_parameters_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    (read_text_file(path, MAX_PARAMETERS_FILE_BYTES).and_then(|text| parse_text(&text)))
         .with_context(|| format!("--parameters {}", path.display()))
+}
+
+fn compare_parameters(text: &str, planned: &Parameters) -> Result<()> {
+    let mut parameters = parse_parameters(text)?;
+    // In a plan by the release of version 2, the default penalty does not follow the bond.
+    if planned.ejection_penalty == Parameters::default().ejection_penalty
+        && serde_json::from_str::<Value>(text)?.get("ejection_penalty").is_none()
+    {
+        parameters.ejection_penalty = planned.ejection_penalty;
+    }
+    let (values, planned_values) =
+        (serde_json::to_value(parameters)?, serde_json::to_value(planned)?);
+    for (name, value) in values.as_object().context("the parameters are not an object")? {
+        let planned_value = &planned_values[name];
+        ensure!(value == planned_value, "{name} is {value}, but the plan has {planned_value}");
+    }
+    Ok(())
 }
 
 fn parse_parameters(text: &str) -> Result<Parameters> {
@@ -137,6 +163,19 @@ mod tests {
         let get_penalty = |text| parse_parameters(text).unwrap().ejection_penalty.0;
         assert_eq!(get_penalty(r#"{"bond": "200000"}"#), 10);
         assert_eq!(get_penalty(r#"{"ejection_penalty": "7", "bond": "200000"}"#), 7);
+    }
+
+    #[test]
+    fn accepts_the_default_penalty_of_version_2_in_a_plan() {
+        let mut planned = parse_parameters(r#"{"bond": "200000"}"#).unwrap();
+        compare_parameters(r#"{"bond": "200000"}"#, &planned).unwrap();
+        planned.ejection_penalty.0 = 50_000;
+        compare_parameters(r#"{"bond": "200000"}"#, &planned).unwrap();
+        let error = compare_parameters(r#"{"bond": "200000", "ejection_penalty": "7"}"#, &planned);
+        let expected = r#"ejection_penalty is "7", but the plan has "50000""#;
+        assert_eq!(error.unwrap_err().to_string(), expected);
+        planned.ejection_penalty.0 = 49_999;
+        assert!(compare_parameters(r#"{"bond": "200000"}"#, &planned).is_err());
     }
 
     #[test]
