@@ -46,7 +46,8 @@ installation recovers the snapshot as soon as that is durable, and a node that l
 This change caused a regression, which a model testing storage found by killing a pruning node between the publication of a downloaded snapshot and the removal of its logs. Recovery recorded the skipped heights as lost.
 No peer had them, so the index waited for their repair, and pruning waited for the index, for up to 8,192 heights.
 
-Recovery now finishes the installation if all three logs of a pruning node end below its newest snapshot. A node syncs them before a snapshot of its own, so damage to one or two logs still deletes nothing.
+Recovery now finishes the installation if all three logs of a pruning node end below its newest snapshot, and `installed-snapshot` names that height.
+The first version lacked that file. It therefore deleted the intact logs and the older snapshot of a directory whose three logs were all short, as in a copy of a running node: `keeps_logs_that_all_end_below_a_snapshot_of_the_node_itself`.
 Letting a pruning node's index skip a gap after 60 s, as an archive's does, was rejected: a partition of that length would cost it its history for good.
 `crash_during_installation_recovers_the_old_tip_or_the_snapshot` now also requires that no gap remains.
 In the tester's script the index continued after the restart (one run).

@@ -13,7 +13,7 @@ A node whose tip has expired exchanges no consensus message except statuses and 
 
 - An unexpired checkpoint lies above its tip.
 - Its operator has run `confirm-checkpoint`.
-- Its checkpoint URLs have only expired checkpoints, and the highest is at or above its tip. The chain must then contain that one, but it proves no snapshot.
+- On a devnet or testnet, its checkpoint URLs have stopped at or above its tip. At first [every URL counted](restart-after-a-reported-pause.md).
 
 To consensus this is a partition, which it already tolerates, so no voting rule changed. The replica's thread reads the clock itself, since a machine that wakes from a long suspension could otherwise accept a block before the sync thread notices.
 
@@ -21,13 +21,11 @@ To consensus this is a partition, which it already tolerates, so no voting rule 
 | --- | --- |
 | Refuse to start | It misses a running node that was cut off. And in a real pause, operators read the checkpoint that they confirm from a running node. |
 | Block the executor | The replica would already have accepted the forged block, and voted for it. |
-| Always require a confirmation | Every devnet that was stopped for a week, and every testnet with its fixed old genesis, would need one for each node. A URL is already trusted completely. |
 
 ## Cost and limits
 
-- After a pause of over 7 days, a validator without a URL waits for its operator. It used to resume unaided.
-- A URL whose node was itself cut off for 7 days reports a pause wrongly. The manual says to use one that does not share the node's outages. At first [a restart made that error permanent](restart-after-a-reported-pause.md).
-- Below an unexpired checkpoint, old validators can still supply blocks that the node executes before it detects the fork and exits. It is not synced meanwhile, but `/v1/blocks` serves them: `known_issue_serves_a_block_below_an_unreached_checkpoint`.
+- After a pause of over 7 days, a validator waits for its operator. It used to resume unaided.
+- Below an unexpired checkpoint, old validators can still supply blocks that the node executes before it detects the fork and exits. It [serves none of them](unverified-blocks-were-served.md).
 
 ## Evidence
 

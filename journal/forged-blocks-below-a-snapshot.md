@@ -24,5 +24,5 @@ If the source of its blocks disappears and no peer retains the history records, 
 
 `archive_distrusts_the_blocks_above_its_expired_tip_until_it_reaches_a_checkpoint` and `downloads_a_snapshot_above_an_unverified_tip_only_with_a_proof_of_that_tip`.
 The tester's script needs forgers of the previous release, which cannot run a new chain of version 3, so I ran a copy that creates the devnet with that release.
-The archive took no snapshot and stayed unsynced, also after a restart; without forgers it synced (one run each). While unsynced it still serves the forged block: `known_issue_serves_a_block_below_an_unreached_checkpoint`.
+The archive took no snapshot and stayed unsynced, also after a restart; without forgers it synced (one run each). While unsynced it still served the forged block, until [a later fix](unverified-blocks-were-served.md).
 No run on real processes had a peer that could prove the tip.

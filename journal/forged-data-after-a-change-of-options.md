@@ -25,11 +25,7 @@ An indexed node with such blocks no longer recovers by a snapshot alone. It exit
 `pruning_node_records_its_expired_tip_and_distrusts_it_with_an_index`. In both of the tester's scripts the node now logs `snapshot_unverifiable` and stays unsynced.
 The second script therefore times out in its set-up, which expects a synced node; its control without forgers syncs and passes. No other tester has tried this fix.
 
-## Not tested
-
-- An archive that executed forged blocks under release `d33159a` has no `expired-height`.
-- One damaged block just above an expired tip lowers the tip to the recorded height, while later forged blocks stay stored.
-- `pruned-roots` may keep forged roots below a snapshot.
+The tester's [further leads](unverified-blocks-were-served.md#related-defects) were real too.
 
 ## The audit
 

@@ -61,4 +61,10 @@ pub enum CheckpointError {
         tip.height
     )]
     ExpiredTip { tip: Checkpoint },
+    #[error(
+        "no checkpoint has verified the blocks above the expired tip of height {height}; pass a \
+         current --checkpoint, --checkpoint-file or --checkpoint-url. If the chain is paused, run \
+         `dervanta confirm-checkpoint` with the checkpoint of a node at its tip"
+    )]
+    UnverifiedBlocks { height: Height },
 }

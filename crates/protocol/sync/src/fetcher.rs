@@ -3,7 +3,7 @@
 //! A peer's claim to be ahead starts only a survey, and only while the local tip is stale. A
 //! download needs a final anchor above the tip, so no peer can move a node backwards. Consensus
 //! keeps fetching blocks throughout, and blocks that arrive too slowly do not postpone a download,
-//! so no peer can stall a node here either.
+//! so no peer can stall a node here either. Only a tip that needs a proof is frozen during a download.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,6 +34,8 @@ const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// Covers a dial, a handshake and one round trip. It doubles while most answers come too late.
 const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
+/// A complete download waits this long for the proof of an unverified tip.
+const TIP_PROOF_TIMEOUT: Duration = Duration::from_secs(120);
 const HISTORY_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Few validators are archives, so each attempt asks several.
 const HISTORY_SAMPLE_SIZE: usize = 4;
@@ -84,9 +86,12 @@ pub struct Fetcher {
     block_progress: BlockProgress,
     pinned_block: Option<PinnedBlock>,
     unconfirmed_block: Option<PinnedBlock>,
-    /// The tip of [`Self::set_unverified_tip`], unless it is `proven_tip`.
+    /// The tip of [`Self::set_unverified_tip`].
     unverified_tip: Option<PinnedBlock>,
     proven_tip: Option<PinnedBlock>,
+    /// When the complete download is discarded, unless the tip is proven.
+    tip_proof_deadline: Option<Duration>,
+    min_snapshot_height: Height,
     height: Height,
     progress_time: Duration,
     has_claim: bool,
@@ -122,6 +127,8 @@ impl Fetcher {
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
             unverified_tip: None,
             proven_tip: None,
+            tip_proof_deadline: None,
+            min_snapshot_height: Height(0),
             height: config.height,
             progress_time: Duration::ZERO,
             has_claim: false,
@@ -144,12 +151,27 @@ impl Fetcher {
     /// Requires a peer's proof of `tip` before any snapshot. An archive or an index would otherwise
     /// keep forged data below a true snapshot.
     pub fn set_unverified_tip(&mut self, tip: Option<PinnedBlock>) {
-        self.unverified_tip = tip.filter(|&tip| self.proven_tip != Some(tip));
+        self.unverified_tip = tip;
     }
 
     /// Returns whether the tip of [`Self::set_unverified_tip`] still lacks its proof.
     pub fn has_unverified_tip(&self) -> bool {
-        self.unverified_tip.is_some()
+        self.find_unproven_tip().is_some()
+    }
+
+    /// Returns whether the host must accept no block, since each would need another proof of the tip
+    /// before the current download can be installed.
+    pub fn needs_frozen_tip(&self) -> bool {
+        self.unverified_tip.is_some() && self.download.is_some()
+    }
+
+    /// Ignores the offers of snapshots below `height`.
+    pub fn set_min_snapshot_height(&mut self, height: Height) {
+        self.min_snapshot_height = height;
+    }
+
+    fn find_unproven_tip(&self) -> Option<PinnedBlock> {
+        self.unverified_tip.filter(|&tip| self.proven_tip != Some(tip))
     }
 
     /// Handles a response, and ignores an unsolicited one.
@@ -258,7 +280,7 @@ impl Fetcher {
         {
             self.next_survey_time = now + SURVEY_INTERVAL;
             let trusted_height = verifier.select_root();
-            let block = self.unconfirmed_block.or(self.unverified_tip).or(self.pinned_block);
+            let block = self.unconfirmed_block.or(self.find_unproven_tip()).or(self.pinned_block);
             self.survey = Some(Survey::start(&mut self.env, block, self.height, trusted_height));
         }
         let mut heights = local.damaged_heights;
@@ -293,7 +315,6 @@ impl Fetcher {
             return Err(CheckpointError::ForgedTip { height: block.height });
         }
         self.proven_tip = Some(block);
-        self.set_unverified_tip(self.unverified_tip);
         Ok(())
     }
 
@@ -313,13 +334,17 @@ impl Fetcher {
         if let Some((block, block_id)) = survey.pinned_block.zip(survey.pinned_block_id) {
             self.apply_block_proof(block, block_id)?;
         }
-        if let Some(tip) = self.unverified_tip
-            && !std::mem::take(&mut survey.candidates).is_empty()
-        {
+        // The proof of an earlier tip starts a download, during which the tip is frozen.
+        let is_provable = !self.has_unverified_tip()
+            || (survey.pinned_block_id.is_some() && survey.pinned_block != self.pinned_block);
+        let had_candidates = !survey.candidates.is_empty();
+        (survey.candidates)
+            .retain(|candidate| is_provable && candidate.offer.height >= self.min_snapshot_height);
+        if had_candidates && survey.candidates.is_empty() {
             tracing::info!(
                 event = "snapshot_unverifiable",
-                tip_height = tip.height.0,
-                "ignoring snapshots until a peer proves the local tip, which extends an expired one"
+                tip_height = self.height.0,
+                "ignoring snapshots until the stored blocks above the expired tip are executed and proven"
             );
         }
         for candidate in &survey.candidates {
@@ -333,7 +358,7 @@ impl Fetcher {
         });
         if let Some(download) = &mut self.download {
             download.apply_survey(&self.env, &survey);
-            if download.is_confirmed(now) {
+            if download.is_confirmed(now) && !self.has_unverified_tip() {
                 self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
             }
         }
@@ -347,7 +372,7 @@ impl Fetcher {
             None => self.is_download_due(&survey, best),
         };
         if is_due {
-            self.has_unfinished_download = true;
+            (self.has_unfinished_download, self.tip_proof_deadline) = (true, None);
             let download = self.download.insert(Download::start(&mut self.env, best.clone()));
             download.apply_survey(&self.env, &survey);
         }
@@ -375,9 +400,17 @@ impl Fetcher {
 
     fn advance_download(&mut self) {
         let Some(mut download) = self.download.take() else { return };
-        let env = &mut self.env;
+        let (awaits_proof, env) = (self.has_unverified_tip(), &mut self.env);
         if download.offer.height <= self.height {
             return env.effects.push(Effect::DiscardDownload);
+        }
+        if download.is_complete() && awaits_proof {
+            self.next_survey_time = self.next_survey_time.min(env.now + SURVEY_INTERVAL);
+            if env.now >= *self.tip_proof_deadline.get_or_insert(env.now + TIP_PROOF_TIMEOUT) {
+                return env.effects.push(Effect::DiscardDownload);
+            }
+            self.download = Some(download);
+            return;
         }
         if download.is_complete() {
             (self.has_downloaded, self.has_unfinished_download) = (true, false);

@@ -14,7 +14,25 @@ use super::{Chain, views};
 impl Backend for Chain {
     fn get_status(&self) -> StatusResponse {
         let (oldest_height, protocol) = (self.get_oldest_height(), self.get_protocol_status());
-        self.head.lock().get_status(&self.genesis, oldest_height, protocol)
+        let status = self.head.lock().get_status(&self.genesis, oldest_height, protocol);
+        match *self.store.expired_tip.lock() {
+            Some((expired_height, statement)) if expired_height < status.height => {
+                let StateStatement { height, block_id, timestamp_ms, state_root } = statement;
+                StatusResponse {
+                    height,
+                    block_id,
+                    timestamp_ms,
+                    state_root,
+                    synced: false,
+                    ..status
+                }
+            }
+            _ => status,
+        }
+    }
+
+    fn has_unverified_blocks(&self) -> bool {
+        self.get_expired_height().is_some_and(|height| height < self.get_stored_height())
     }
 
     fn get_diagnosis(&self) -> DiagnosisResponse {

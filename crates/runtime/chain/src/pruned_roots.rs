@@ -28,8 +28,13 @@ impl Chain {
     }
 
     /// Makes the digests of the retained heights below `end_height` durable, before they are pruned.
+    ///
+    /// It omits unverified heights, whose digests would outlast a snapshot of the true chain.
     pub(super) fn store_pruned_roots(&self, end_height: Height) -> io::Result<()> {
         let Some(range) = self.store.history.log.get_range() else { return Ok(()) };
+        let end_height = self
+            .get_expired_height()
+            .map_or(end_height, |height| end_height.min(height.get_next()));
         let first_height = end_height.0.saturating_sub(self.get_ring_length()).max(*range.start());
         let path = self.get_ring_path();
         let file = File::options().write(true).create(true).truncate(false).open(path)?;

@@ -66,12 +66,11 @@ pub(super) fn recover_state(
     Ok(state)
 }
 
-/// Returns whether a pruning node's newest snapshot, of `height`, is above all of its logs. They are
-/// durable before a snapshot of its own, so that one is a peer's.
+/// Returns whether a pruning node's newest snapshot, of `height`, is a peer's and above all of its logs.
 fn is_installation_unfinished(store: &Store, height: Height) -> bool {
-    let logs = [&store.blocks, &store.results, &store.history.log];
-    let last_height = logs.into_iter().filter_map(|log| Some(*log.get_range()?.end())).max();
-    !store.is_archive() && last_height.is_some_and(|last_height| last_height < height.0)
+    !store.is_archive()
+        && store.read_installed_height() == Some(height)
+        && store.get_last_height().is_some_and(|last_height| last_height < height)
 }
 
 /// Returns the state after the newest stored block or snapshot, and writes nothing.

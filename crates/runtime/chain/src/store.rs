@@ -15,7 +15,7 @@ use dervanta_transfer::erase_lane_signatures;
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
-use dervanta_types::{BlockResults, ChainId, FinalBlock, Height, History};
+use dervanta_types::{BlockResults, ChainId, FinalBlock, Height, History, StateStatement};
 use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
@@ -30,6 +30,8 @@ use super::{AppliedBlock, ChainError};
 const DIRECTORY_VERSION: u8 = 2;
 /// Holds [`DIRECTORY_VERSION`] and the chain ID, followed by their SHA-256.
 const MARKER_FILE_NAME: &str = "chain-id";
+/// Holds the height of the last snapshot that a peer has supplied, in decimal.
+const INSTALLATION_FILE_NAME: &str = "installed-snapshot";
 /// A directory counts as an archive's from this height, at which pruning can first remove a segment.
 const MIN_ARCHIVE_HEIGHT: u64 = 33;
 /// Number of older history records that a pruning node keeps for peers: 23 hours of 5 s rounds. The
@@ -57,9 +59,12 @@ pub(super) struct Store {
     pub unavailable_height: AtomicU64,
     /// Pruning keeps the history records from this height, since the index serves their states.
     pub min_provable_height: AtomicU64,
+    /// The height above which no checkpoint has verified the records, and a state that is not above it.
+    pub expired_tip: Mutex<Option<(Height, StateStatement)>>,
     /// Held while pruning, and by a repair between its range check and its write.
     pub pruning_lock: Mutex<()>,
     marker_path: PathBuf,
+    installation_path: PathBuf,
     _lock: DirectoryLock,
 }
 
@@ -115,7 +120,9 @@ impl Store {
             lowest_requested_height: AtomicU64::new(u64::MAX),
             unavailable_height: AtomicU64::new(0),
             min_provable_height: AtomicU64::new(u64::MAX),
+            expired_tip: Mutex::default(),
             pruning_lock: Mutex::default(),
+            installation_path: directory.join(INSTALLATION_FILE_NAME),
             marker_path: directory.join(MARKER_FILE_NAME),
             _lock: lock,
         })
@@ -123,6 +130,22 @@ impl Store {
 
     pub fn is_archive(&self) -> bool {
         self.results_digests.is_some()
+    }
+
+    /// Returns the highest height in any of the logs.
+    pub fn get_last_height(&self) -> Option<Height> {
+        let logs = [&self.blocks, &self.results, &self.history.log];
+        logs.into_iter().filter_map(|log| Some(Height(*log.get_range()?.end()))).max()
+    }
+
+    /// Records durably that the snapshot of `height`, which is about to be published, is a peer's.
+    pub fn record_installation(&self, height: Height) -> Result<(), ChainError> {
+        Ok(write_file_atomically(&self.installation_path, height.to_string().as_bytes(), 0o644)?)
+    }
+
+    /// Returns the `height` of the last call of [`Self::record_installation`].
+    pub fn read_installed_height(&self) -> Option<Height> {
+        fs::read_to_string(&self.installation_path).ok()?.parse().ok()
     }
 
     /// Stores `block` at its height, without the signatures of its lane batches.

@@ -7,7 +7,9 @@ use dervanta_api::Access;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_state::State;
 use dervanta_sync::{LocalChain, TipTrust};
-use dervanta_types::{Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
+use dervanta_types::{
+    BlockId, Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest, StateStatement,
+};
 
 use super::Chain;
 
@@ -15,6 +17,38 @@ impl Chain {
     /// Applies the verdict of the operator's checkpoints.
     pub fn set_tip_trust(&self, trust: TipTrust) {
         self.head.lock().set_tip_trust(trust);
+    }
+
+    /// Sets the height of the expired tip that the node extends on its way to a checkpoint. Validators
+    /// without a bond may have signed the blocks above it.
+    pub fn set_expired_height(&self, height: Option<Height>) {
+        let tip = self.read_state().get_statement();
+        let mut expired_tip = self.store.expired_tip.lock();
+        *expired_tip = height.map(|height| {
+            let mut statements =
+                [tip].into_iter().chain(expired_tip.map(|(_, statement)| statement));
+            let statement = statements.find(|statement| statement.height <= height);
+            (height, statement.unwrap_or_else(|| self.create_genesis_statement()))
+        });
+    }
+
+    /// Returns the `height` of [`Self::set_expired_height`].
+    pub fn get_expired_height(&self) -> Option<Height> {
+        self.store.expired_tip.lock().map(|(height, _)| height)
+    }
+
+    /// Returns the highest height that has any record. It is above the tip after a damaged block.
+    pub fn get_stored_height(&self) -> Height {
+        self.store.get_last_height().unwrap_or_default().max(self.get_height())
+    }
+
+    fn create_genesis_statement(&self) -> StateStatement {
+        StateStatement {
+            height: Height(0),
+            block_id: BlockId(self.genesis.chain_id.0),
+            timestamp_ms: self.genesis.header.timestamp_ms,
+            state_root: self.genesis.header.state.compute_root(),
+        }
     }
 
     /// Returns whether the node may vote and accept blocks. Validators whose bonds have unlocked can

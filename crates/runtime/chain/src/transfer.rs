@@ -93,6 +93,7 @@ impl Chain {
         let (store, height) = (&self.store, snapshot.get_height());
         store.results.sync()?;
         store.history.sync_files()?;
+        store.record_installation(height)?;
         snapshot.download.finish()?;
         if self.is_archive()
             || store.blocks.get_range().is_some_and(|range| *range.end() > height.0)

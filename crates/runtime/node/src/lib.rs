@@ -37,5 +37,5 @@ pub use options::NodeOptions;
 pub use registry::{describe_peer, list_peers};
 pub use run::{run_node, run_node_with};
 pub use safety_log::{is_safety_log_copy, recover_safety_log};
-pub use sync::confirm_checkpoint;
+pub use sync::{PAUSE_REPORT_FRAGMENT, confirm_checkpoint};
 pub use wire::{PeerMessage, WIRE_VERSIONS};

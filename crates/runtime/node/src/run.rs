@@ -41,7 +41,7 @@ use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
 use crate::registry::{RegistryFollower, list_peers};
 use crate::safety_log::SafetyJournal;
-use crate::sync::start_sync;
+use crate::sync::{restore_tip_trust, start_sync};
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -79,6 +79,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let submit = create_submit_callback(lanes.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     chain.check_protocol_support()?;
+    restore_tip_trust(&chain, &options.data_directory);
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
         Arc::new(KeySetupHandle::new(genesis.chain_id, identity.clone(), &options.data_directory));

@@ -142,6 +142,10 @@ impl Backend for FaultyBackend {
         status
     }
 
+    fn has_unverified_blocks(&self) -> bool {
+        self.backend.has_unverified_blocks()
+    }
+
     fn get_diagnosis(&self) -> DiagnosisResponse {
         self.backend.get_diagnosis()
     }

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
-use dervanta_node::LogFormat;
+use dervanta_node::{LogFormat, PAUSE_REPORT_FRAGMENT};
 
 use super::configuration::Configuration;
 use super::layout::Layout;
@@ -70,7 +70,8 @@ impl CommandBuilder<'_> {
         for url in list_checkpoint_urls(configuration.get_node_count(), |node| {
             configuration.get_api_url(node)
         }) {
-            command.extend(["--checkpoint-url".to_owned(), url]);
+            // Whoever runs the network holds every key, so no former validator can forge a chain.
+            command.extend(["--checkpoint-url".to_owned(), url + PAUSE_REPORT_FRAGMENT]);
         }
         command.extend(configuration.is_wan.then(|| "--wan".to_owned()));
         if index < ARCHIVE_NODE_COUNT {

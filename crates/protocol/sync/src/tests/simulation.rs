@@ -68,8 +68,8 @@ impl FinalityVerifier for StubVerifier {
         true
     }
 
-    fn verify_block_proof(&self, _: Height, _: &BlockProof) -> Option<BlockId> {
-        None
+    fn verify_block_proof(&self, height: Height, _: &BlockProof) -> Option<BlockId> {
+        Some(create_block(height).block.header.compute_id())
     }
 
     fn find_stored_certificate(&self, _: &Header) -> Option<Certificate> {
@@ -96,6 +96,25 @@ pub fn create_manifest(is_true: bool, chunk_count: usize) -> Arc<SnapshotManifes
     Arc::new(SnapshotManifest {
         size_bytes: (chunk_count * SNAPSHOT_CHUNK_BYTES) as u64,
         chunk_hashes,
+    })
+}
+
+/// Returns a proof that [`StubVerifier`] accepts for any height.
+pub fn create_block_proof() -> Box<BlockProof> {
+    let mut history = History::default();
+    let root = history.get_root();
+    history.append_entry(HistoryEntry {
+        block: HistoryBlock::AncestorOf(Height(1)),
+        receipt_root: root,
+        retired_root: root,
+        draw_root: root,
+        activated_keys: Vec::new(),
+        retired_groups: Vec::new(),
+    });
+    let load_record = |height| history.get_record(height).cloned();
+    Box::new(BlockProof {
+        root,
+        entry: prove_history_entry(Height(1), Height(1), load_record).unwrap(),
     })
 }
 
@@ -129,6 +148,8 @@ pub struct Simulation {
     pub has_leases: bool,
     /// Time for which a chunk occupies the local node's downlink.
     pub chunk_duration: Duration,
+    /// What the peers send as the proof of any block.
+    pub block_proof: Option<Box<BlockProof>>,
     /// The local node's state.
     pub is_registered: bool,
     pub height: Height,
@@ -180,6 +201,7 @@ impl Simulation {
             // With these blocks, the snapshot is cheaper from 64 heights.
             skipped_bytes: Some(8 << 20),
             false_skipped_bytes: None,
+            block_proof: None,
             is_registered: true,
             height: Height(0),
             is_synced: false,
@@ -245,7 +267,7 @@ impl Simulation {
         }
     }
 
-    fn run_step(&mut self) -> Result<(), CheckpointError> {
+    pub fn run_step(&mut self) -> Result<(), CheckpointError> {
         self.now += STEP;
         self.fetcher.record_claim();
         while let Some(entry) =
@@ -386,7 +408,7 @@ impl Simulation {
                         .unwrap_or(self.oldest_height),
                     snapshots,
                     certification: None,
-                    pinned_proof: None,
+                    pinned_proof: self.block_proof.clone(),
                 })
             }
             SyncRequest::Chunk(id @ ChunkId { height, index }) => {

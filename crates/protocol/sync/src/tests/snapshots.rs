@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use dervanta_block_fixture::create_block;
 use dervanta_types::Height;
 
 use super::simulation::Behavior::*;
-use super::simulation::{Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_manifest};
+use super::simulation::{
+    Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_block_proof, create_manifest,
+};
+use crate::PinnedBlock;
 use crate::download::MAX_MINORITY_CHUNK_COUNT;
 use crate::message::SyncRequest;
 use crate::survey::FAR_BEHIND_HEIGHT_COUNT;
@@ -284,4 +288,35 @@ fn small_network_confirms_a_download_with_its_first_survey() {
     simulation.snapshot_height = Height(480);
     simulation.run_for(95).unwrap();
     simulation.run_until(|state| state.height == Height(240));
+}
+
+#[test]
+fn freezes_an_unverified_tip_that_advances_during_every_survey() {
+    for is_proof_repeated in [true, false] {
+        let mut simulation = Simulation::new(8, vec![Correct; 3]);
+        (simulation.snapshot_height, simulation.oldest_height) = (Height(6_000), Height(5_000));
+        simulation.block_proof = Some(create_block_proof());
+        while !simulation.fetcher.needs_frozen_tip() {
+            assert!(simulation.height < Height(600), "no download within 60 s");
+            let height = simulation.height.get_next();
+            let block_id = create_block(height).block.header.compute_id();
+            simulation.height = height;
+            simulation.fetcher.set_unverified_tip(Some(PinnedBlock { height, block_id }));
+            simulation.run_step().unwrap();
+        }
+        simulation.block_proof.take_if(|_| !is_proof_repeated);
+        simulation.run_for(150).unwrap();
+        assert_eq!(simulation.height == Height(6_000), is_proof_repeated);
+        assert!(!simulation.fetcher.needs_frozen_tip());
+    }
+}
+
+#[test]
+fn ignores_snapshots_below_the_minimum_height() {
+    for (min_height, expected_count) in [(240, 1), (241, 0)] {
+        let mut simulation = Simulation::new(8, vec![Correct; 3]);
+        simulation.fetcher.set_min_snapshot_height(Height(min_height));
+        simulation.run_for(20).unwrap();
+        assert_eq!(simulation.download_heights.len(), expected_count);
+    }
 }

@@ -15,10 +15,13 @@ use crate::{Access, Backend, ReadError};
 
 pub(super) fn build_block_router() -> ApiRouter {
     ApiRouter::new()
-        .routes(routes!(get_genesis))
         .routes(routes!(get_beacon))
         .routes(routes!(get_block))
         .routes(routes!(get_block_body))
+}
+
+pub(super) fn build_genesis_router() -> ApiRouter {
+    ApiRouter::new().routes(routes!(get_genesis))
 }
 
 /// Returns the preimage of the chain ID.

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::openapi::errors::{DrawProofErrors, HeightErrors};
+use super::openapi::errors::HeightErrors;
 use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
@@ -59,7 +59,7 @@ async fn get_history_entry(
     path = "/v1/history/draws/{index}",
     tag = "chain",
     params(("index" = DrawId, Path), RootOption),
-    responses((status = 200, body = HistoryResponse<FinishedDrawProof>), DrawProofErrors)
+    responses((status = 200, body = HistoryResponse<FinishedDrawProof>), HeightErrors)
 )]
 async fn get_finished_draw(
     State(context): ContextState,
@@ -76,7 +76,7 @@ async fn get_finished_draw(
     path = "/v1/draws/{index}/ticket-proof",
     tag = "chain",
     params(("index" = DrawId, Path), TicketProofQuery, RootOption),
-    responses((status = 200, body = HistoryResponse<TicketProof>), DrawProofErrors)
+    responses((status = 200, body = HistoryResponse<TicketProof>), HeightErrors)
 )]
 async fn get_ticket_proof(
     State(context): ContextState,

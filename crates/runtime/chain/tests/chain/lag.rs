@@ -126,3 +126,46 @@ async fn holds_a_transaction_for_the_free_validity_after_it_has_caught_up() {
         assert_eq!(node.api.get_receipts(&query, 0).await.results[0].status, expected);
     }
 }
+
+#[tokio::test]
+async fn serves_no_data_while_blocks_above_an_expired_tip_are_unverified() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    let expired_tip = node.get_statement();
+    node.chain.set_expired_height(Some(expired_tip.height));
+    let mut stream = node.api.build_get("/v1/events").send().await.unwrap();
+    assert_eq!(stream.status(), 200);
+    node.commit_empty_blocks(1);
+    while let Some(chunk) = stream.chunk().await.unwrap() {
+        assert!(!String::from_utf8_lossy(&chunk).contains("data:"), "{chunk:?}");
+    }
+    let paths = [
+        "/v1/blocks/2",
+        "/v1/beacons/2",
+        "/v1/history/blocks/2",
+        "/v1/state?allow_stale=true",
+        "/v1/accounts/0?allow_stale=true",
+        "/v1/validators?allow_stale=true",
+        "/v1/checkpoint?allow_stale=true",
+        &format!("/v1/receipts/{}?expiry=5", "11".repeat(32)),
+    ];
+    for path in paths.into_iter().chain(["/v1/events", "/v1/blocks/2/body", "/v1/listings"]) {
+        assert_eq!(node.api.get_refusal(path).await, (503, ErrorCode::NotSynced), "{path}");
+    }
+    let status: StatusResponse = node.api.get_json("/v1/status").await;
+    assert_eq!((status.height, status.block_id), (expired_tip.height, expired_tip.block_id));
+    node.api.get_json::<GenesisHeader>("/v1/genesis").await;
+
+    // After a restart, the state of the expired tip is no longer in memory.
+    node.chain.set_expired_height(None);
+    node.chain.set_expired_height(Some(expired_tip.height));
+    let (status, genesis_state) = (node.chain.get_status(), fixture.genesis.load_state().unwrap());
+    let tip = &genesis_state.tip;
+    assert_eq!((status.block_id, status.state_root), (tip.block_id, tip.state_root));
+
+    node.chain.set_expired_height(None);
+    for path in paths {
+        node.api.get_json::<serde_json::Value>(path).await;
+    }
+}

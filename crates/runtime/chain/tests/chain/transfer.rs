@@ -121,6 +121,7 @@ async fn installs_snapshot_once_and_continues_from_it() {
         assert_eq!(node.writer.install_snapshot(snapshot).unwrap(), expected_is_installed);
     }
     scenario.blocks[SNAPSHOT_HEIGHT.0 as usize..].iter().for_each(|block| node.apply_block(block));
+    assert_eq!(fs::read(scenario.fixture.get_data_path("installed-snapshot")).unwrap(), b"90");
     let statement = node.get_statement();
     node.stop_node().await;
     assert_eq!(scenario.fixture.start_node().await.get_statement(), statement);
@@ -134,6 +135,7 @@ async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
         let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
         let open_log = |name| HeightLog::open(fixture.get_data_path(name)).unwrap();
         let publish_snapshot = || {
+            fs::write(fixture.get_data_path("installed-snapshot"), "90").unwrap();
             let mut writer = snapshots.begin_snapshot(SNAPSHOT_HEIGHT.0)?;
             std::io::Write::write_all(&mut writer, &payload).unwrap();
             writer.finish()
@@ -156,4 +158,17 @@ async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
         assert_eq!(gaps, [], "write_count {write_count}");
         node.apply_block(&blocks[expected_height as usize]);
     }
+}
+
+/// A backup of a running node can copy the logs before the newest snapshot exists.
+#[tokio::test]
+async fn keeps_logs_that_all_end_below_a_snapshot_of_the_node_itself() {
+    let Scenario { fixture, .. } = Scenario::create().await;
+    for name in ["blocks", "results", "history"] {
+        HeightLog::open(fixture.get_data_path(name)).unwrap().truncate_after(35).unwrap();
+    }
+    let node = fixture.start_node().await;
+    assert!(node.chain.load_final_block(Height(35)).is_some());
+    assert_eq!(node.chain.list_snapshot_heights(), [Height(30), Height(40)]);
+    assert_eq!(node.chain.list_block_gaps(), [36..=40]);
 }

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use dervanta_chain::Chain;
 use dervanta_sync::{
-    CheckpointError, CheckpointSource, FinalityVerifier, PinnedBlock, RequiredCheckpoints,
-    TipTrust, TrustRoot,
+    CheckpointError, CheckpointSource, PinnedBlock, RequiredCheckpoints, TipTrust, TrustRoot,
 };
 use dervanta_types::{Checkpoint, Height, ValidatorId};
 use tracing::warn;
@@ -17,9 +16,13 @@ use super::checkpoint_urls::CheckpointUrls;
 use super::confirmation::load_confirmed_checkpoint;
 use super::expired_height::ExpiredHeight;
 use super::local_proof::prove_local_chain;
+use super::marker_file::MarkerFile;
 use super::verified_checkpoints::VerifiedCheckpoints;
 use crate::checkpoint_option::CheckpointOption;
 use crate::index;
+
+/// A data directory has this file once a release that records its expired tips has run on it.
+const TRACKING_FILE_NAME: &str = "expiry-tracked";
 
 /// The checkpoints in a node's options.
 #[derive(Default)]
@@ -36,6 +39,11 @@ pub(super) struct CheckpointSources {
     required: Arc<RequiredCheckpoints>,
     verified: VerifiedCheckpoints,
     expired_height: ExpiredHeight,
+    tracking_marker: MarkerFile,
+    /// Whether this run has had an unexpired checkpoint, or a trusted statement of a pause.
+    has_current_source: bool,
+    /// Whether the node accepts no block, so that a peer can prove its tip for a snapshot.
+    pub is_tip_frozen: bool,
     index_directory: PathBuf,
     configured_checkpoint: Option<Checkpoint>,
     confirmed_checkpoint: Option<Checkpoint>,
@@ -68,11 +76,14 @@ impl CheckpointSources {
         }
         Self {
             trust_root,
+            expired_height: ExpiredHeight::load(chain.clone(), data_directory),
             chain,
             urls,
             required,
             verified,
-            expired_height: ExpiredHeight::load(data_directory),
+            tracking_marker: MarkerFile::load(data_directory.join(TRACKING_FILE_NAME), true),
+            has_current_source: false,
+            is_tip_frozen: false,
             index_directory: data_directory.join(index::DIRECTORY_NAME),
             configured_checkpoint: checkpoint,
             confirmed_checkpoint: None,
@@ -111,6 +122,7 @@ impl CheckpointSources {
             Some(checkpoint) if !checkpoint.is_expired(genesis, now_ms) => {
                 self.urls.write_marker()?;
                 self.trust_root.add_checkpoint(checkpoint);
+                self.has_current_source = true;
             }
             Some(checkpoint) if checkpoint.height >= tip_height => {
                 self.urls.write_pause_marker()?;
@@ -124,21 +136,22 @@ impl CheckpointSources {
         let pending = self.required.list_pending();
         self.store_verified(|checkpoint| pending.iter().all(|(other, _)| other != checkpoint))?;
 
+        let is_paused =
+            self.confirmed_checkpoint.is_some() || self.urls.has_pause_report(tip_height);
+        self.has_current_source |= is_paused
+            || self.configured_checkpoint.is_some_and(|value| !value.is_expired(genesis, now_ms));
+        self.update_expired_height(tip_height, !pending.is_empty())?;
+
         let incomparable_error = self.find_incomparable_checkpoint(tip_height);
         let needs_checkpoint = self.trust_root.needs_checkpoint();
         self.schedule_download(needs_checkpoint, incomparable_error.is_some())?;
-        if self.trust_root.has_bonded_validators() {
-            self.expired_height.clear_height()?;
-        } else if self.trust_root.is_tip_expired() {
-            // Every node records it, because a later start can add `--archive` or `--index`.
-            self.expired_height.record_height(tip_height)?;
-        }
-        let awaits_url = self.urls.has_marker() && self.urls.is_download_required();
-        let is_paused = self.confirmed_checkpoint.is_some()
-            || self.urls.get_paused_height().is_some_and(|height| height >= tip_height);
+        let awaits_source = self.lacks_current_source()
+            || (self.urls.has_marker() && self.urls.is_download_required());
         chain.set_tip_trust(TipTrust {
-            is_unverified: !pending.is_empty() || self.is_pin_overdue(tip_height) || awaits_url,
-            is_suspended: incomparable_error.is_some() || (awaits_url && !is_paused),
+            is_unverified: !pending.is_empty() || self.is_pin_overdue(tip_height) || awaits_source,
+            is_suspended: incomparable_error.is_some()
+                || (awaits_source && !is_paused)
+                || self.is_tip_frozen,
             may_extend_expired_tip: is_paused
                 || self.required.has_current_target(genesis, tip_height, now_ms),
         });
@@ -150,15 +163,29 @@ impl CheckpointSources {
     /// an index would keep its data below a snapshot.
     pub fn find_unverified_tip(&self) -> Option<PinnedBlock> {
         let tip = &self.chain.read_state().tip;
-        let retains_history = || self.chain.is_archive() || self.index_directory.exists();
-        (self.expired_height.is_below(tip.height) && retains_history())
+        (self.expired_height.is_below(tip.height) && self.retains_history())
             .then_some(PinnedBlock { height: tip.height, block_id: tip.block_id })
+    }
+
+    /// Returns the lowest height of a snapshot that would leave no unverified record in the logs.
+    ///
+    /// A proof of the tip does not cover the records that recovery keeps above a damaged block.
+    pub fn get_min_snapshot_height(&self) -> Height {
+        let stored_height = self.chain.get_stored_height();
+        if stored_height <= self.chain.get_height() || !self.expired_height.is_below(stored_height)
+        {
+            return Height(0);
+        }
+        if self.retains_history() { Height(u64::MAX) } else { stored_height }
+    }
+
+    fn retains_history(&self) -> bool {
+        self.chain.is_archive() || self.index_directory.exists()
     }
 
     /// Records that the snapshot of `height` is about to replace the chain. While any checkpoint is
     /// pending, only a trusted checkpoint can have proven it.
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
-        self.expired_height.clear_height()?;
         if !self.trust_root.has_reached_checkpoints() {
             self.required.record_proven_height(height);
             self.store_verified(|checkpoint| checkpoint.height <= height)?;
@@ -166,6 +193,45 @@ impl CheckpointSources {
         // The fetcher jumps over a pinned block only once a peer has proven it.
         let block = self.pending_block.filter(|block| block.height <= height);
         block.map_or(Ok(()), |block| self.verified.insert_entry(CheckpointOption::Block(block)))
+    }
+
+    /// Records that the snapshot of `height` has replaced the chain. Call it before the next block.
+    pub fn finish_snapshot(&mut self, height: Height) -> Result<()> {
+        self.expired_height.clear_height()?;
+        if self.trust_root.is_tip_expired() {
+            self.expired_height.record_height(height)?;
+        }
+        Ok(())
+    }
+
+    /// Records the expired tip while `has_target`, and removes that record once the chain contains a
+    /// current checkpoint.
+    fn update_expired_height(&mut self, tip_height: Height, has_target: bool) -> Result<()> {
+        let is_expired = self.trust_root.is_tip_expired();
+        if has_target {
+            // Release d33159a extended an expired tip without a record. No peer can prove a tip of
+            // protocol version 1.
+            let is_untracked_archive = !self.tracking_marker.is_set()
+                && self.chain.is_archive()
+                && self.chain.read_state().tip.version > 1;
+            if is_untracked_archive && tip_height > Height(0) {
+                self.expired_height.record_height(Height(0))?;
+            } else if is_expired {
+                // Every node records it, because a later start can add `--archive` or `--index`.
+                self.expired_height.record_height(tip_height)?;
+            }
+        } else if !self.lacks_current_source() {
+            self.expired_height.clear_height()?;
+        }
+        if has_target || tip_height == Height(0) || !(is_expired || self.urls.has_marker()) {
+            self.tracking_marker.set_flag(true)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether an earlier run has left unverified blocks that nothing in this run can verify.
+    fn lacks_current_source(&self) -> bool {
+        !self.has_current_source && self.expired_height.is_below(self.chain.get_stored_height())
     }
 
     fn store_verified(&mut self, is_verified: impl Fn(&Checkpoint) -> bool) -> Result<()> {
@@ -225,8 +291,9 @@ impl CheckpointSources {
     }
 
     fn schedule_download(&mut self, needs_checkpoint: bool, is_incomparable: bool) -> Result<()> {
+        let lacks_source = self.lacks_current_source();
         let Self { trust_root, urls, has_reported_expiry, .. } = self;
-        if needs_checkpoint || is_incomparable {
+        if needs_checkpoint || is_incomparable || lacks_source {
             urls.require_download();
         }
         let lacks_root = trust_root.take_missing_root();
@@ -243,7 +310,9 @@ impl CheckpointSources {
                  --checkpoint-url, or run `dervanta confirm-checkpoint` if the chain is paused"
             );
         }
-        trust_root.set_download_pending(urls.is_download_required());
+        // Forged blocks can have made the tip recent.
+        let has_recent_unverified_tip = lacks_source && !needs_checkpoint;
+        trust_root.set_download_pending(urls.is_download_required() || has_recent_unverified_tip);
         // An expired tip needs no marker, because every start distrusts it.
         if needs_checkpoint || trust_root.has_reached_checkpoints() {
             urls.remove_marker()?;
@@ -253,10 +322,14 @@ impl CheckpointSources {
 
     /// Logs why the node has stopped following the chain, unless a URL is about to end that.
     fn report_suspension(&mut self, incomparable_error: Option<CheckpointError>) {
-        let is_following = self.chain.may_follow_chain() || self.urls.is_answer_expected();
+        let is_following =
+            self.chain.may_follow_chain() || self.urls.is_answer_expected() || self.is_tip_frozen;
         if std::mem::replace(&mut self.was_following, is_following) && !is_following {
             let tip = self.chain.read_state().create_checkpoint();
-            let error = incomparable_error.unwrap_or(CheckpointError::ExpiredTip { tip });
+            let error = incomparable_error.unwrap_or(match self.chain.get_expired_height() {
+                Some(height) if height < tip.height => CheckpointError::UnverifiedBlocks { height },
+                _ => CheckpointError::ExpiredTip { tip },
+            });
             warn!(event = "checkpoint_required", %error, "the node neither votes nor accepts blocks");
         }
     }

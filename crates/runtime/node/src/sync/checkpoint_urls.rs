@@ -13,9 +13,13 @@ use super::marker_file::MarkerFile;
 /// This file is in the data directory from the download of a checkpoint until the chain has
 /// reached it. Without it, a restart would trust a forged tip with a recent timestamp.
 const MARKER_FILE_NAME: &str = "checkpoint-required";
-/// This file is in the data directory from a URL's report of a pause until a URL supplies an
+/// This file is in the data directory from a URL's expired checkpoint until a URL supplies an
 /// unexpired checkpoint. The URL's node may merely have been behind, so a restart keeps asking.
 const PAUSE_MARKER_FILE_NAME: &str = "checkpoint-expected";
+
+/// Ends a URL whose node cannot be behind the chain, because one operator holds every validator's keys.
+/// The expired checkpoint of any other URL may only show that its node has been cut off too.
+pub const PAUSE_REPORT_FRAGMENT: &str = "#reports-pause";
 
 /// The interval between two requests doubles from the minimum to the maximum.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,10 +72,16 @@ impl CheckpointUrls {
         self.marker.is_set()
     }
 
-    /// Returns the height at which the chain is paused according to the URLs, whose checkpoints have
-    /// all expired.
+    /// Returns the highest height at which the URLs' nodes have stopped, if their checkpoints have all
+    /// expired.
     pub fn get_paused_height(&self) -> Option<Height> {
         self.paused_height
+    }
+
+    /// Returns whether URLs with [`PAUSE_REPORT_FRAGMENT`] have stopped at or above `tip_height`.
+    pub fn has_pause_report(&self, tip_height: Height) -> bool {
+        self.get_paused_height().is_some_and(|height| height >= tip_height)
+            && self.urls.iter().all(|url| url.ends_with(PAUSE_REPORT_FRAGMENT))
     }
 
     /// Returns whether a download is required, and too few requests have failed for a warning.

@@ -4,9 +4,11 @@
 //! archive's blocks nor an index's rows.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use dervanta_chain::Chain;
 use dervanta_storage::write_file_atomically;
 use dervanta_types::Height;
 
@@ -15,37 +17,39 @@ const FILE_NAME: &str = "expired-height";
 
 pub(super) struct ExpiredHeight {
     path: PathBuf,
-    height: Option<Height>,
+    chain: Arc<Chain>,
 }
 
 impl ExpiredHeight {
-    /// An unreadable or damaged file leaves every block unverified.
-    pub fn load(data_directory: &Path) -> Self {
+    /// Passes the stored height to `chain`. An unreadable or damaged file leaves every block unverified.
+    pub fn load(chain: Arc<Chain>, data_directory: &Path) -> Self {
         let path = data_directory.join(FILE_NAME);
         let height = match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result.unwrap_or_default().parse().unwrap_or_default()),
         };
-        Self { path, height }
+        chain.set_expired_height(height);
+        Self { path, chain }
     }
 
     pub fn is_below(&self, tip_height: Height) -> bool {
-        self.height.is_some_and(|height| height < tip_height)
+        self.chain.get_expired_height().is_some_and(|height| height < tip_height)
     }
 
     /// Makes `tip_height` durable, unless it holds a lower height.
     pub fn record_height(&mut self, tip_height: Height) -> Result<()> {
-        if self.height.is_none_or(|height| tip_height < height) {
+        if self.chain.get_expired_height().is_none_or(|height| tip_height < height) {
             write_file_atomically(&self.path, tip_height.to_string().as_bytes(), 0o644)?;
-            self.height = Some(tip_height);
+            self.chain.set_expired_height(Some(tip_height));
         }
         Ok(())
     }
 
     pub fn clear_height(&mut self) -> Result<()> {
-        if self.height.take().is_some() {
+        if self.chain.get_expired_height().is_some() {
             fs::remove_file(&self.path)
                 .with_context(|| format!("cannot remove {:?}", self.path))?;
+            self.chain.set_expired_height(None);
         }
         Ok(())
     }

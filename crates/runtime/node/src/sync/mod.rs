@@ -18,20 +18,24 @@ mod tests;
 mod verified_checkpoints;
 mod worker;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use dervanta_chain::Chain;
 use dervanta_chain::genesis::Genesis;
 use dervanta_context::find_local_id;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
-use dervanta_sync::{Fetcher, FetcherConfig, RequestQueue};
+use dervanta_sync::{Fetcher, FetcherConfig, RequestQueue, TipTrust};
 use parking_lot::Mutex;
 
 use self::checkpoint_sources::{CheckpointConfig, CheckpointSources};
+pub use self::checkpoint_urls::PAUSE_REPORT_FRAGMENT;
 pub use self::confirmation::confirm_checkpoint;
+use self::expired_height::ExpiredHeight;
 use self::server::Server;
 use self::worker::Worker;
 use crate::NodeOptions;
@@ -39,6 +43,12 @@ use crate::executor::Executor;
 use crate::index::has_index_history;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
+
+/// Withholds what [`start_sync`] has yet to compare with the checkpoints. Call it before the API starts.
+pub(crate) fn restore_tip_trust(chain: &Arc<Chain>, data_directory: &Path) {
+    ExpiredHeight::load(chain.clone(), data_directory);
+    chain.set_tip_trust(TipTrust { is_unverified: true, ..TipTrust::default() });
+}
 
 /// Starts the synchronization, scrub and gap threads, which report a failure to the executor's mailbox.
 ///

@@ -49,12 +49,14 @@ impl Worker {
     /// Runs until a write fails or the chain contradicts the checkpoint.
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
+            self.checkpoints.is_tip_frozen = self.fetcher.needs_frozen_tip();
             self.checkpoints.poll_checkpoints()?;
             if let Some(certificate) = self.checkpoints.trust_root.take_verified_certificate() {
                 self.chain.publish_state_certificate(certificate)?;
             }
             self.chain.store_certified_states()?;
             self.fetcher.set_unverified_tip(self.checkpoints.find_unverified_tip());
+            self.fetcher.set_min_snapshot_height(self.checkpoints.get_min_snapshot_height());
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
             self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());
@@ -209,13 +211,15 @@ impl Worker {
                 // With the lock held, no block can overtake the snapshot after this check.
                 let mut executor = self.executor.lock();
                 self.fetcher.set_unverified_tip(self.checkpoints.find_unverified_tip());
-                if self.fetcher.has_unverified_tip() {
+                if self.fetcher.has_unverified_tip()
+                    || offer.height <= self.chain.get_height()
+                    || offer.height < self.checkpoints.get_min_snapshot_height()
+                {
                     return Ok(());
                 }
-                if offer.height > self.chain.get_height() {
-                    self.checkpoints.record_snapshot(offer.height)?;
-                }
-                executor.install_snapshot(snapshot)
+                self.checkpoints.record_snapshot(offer.height)?;
+                executor.install_snapshot(snapshot)?;
+                self.checkpoints.finish_snapshot(offer.height)
             }
             Err(error @ ChainError::InvalidSnapshot { .. }) => {
                 warn!(event = "snapshot_rejected", %error, "rejecting a downloaded snapshot");

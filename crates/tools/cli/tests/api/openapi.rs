@@ -14,6 +14,16 @@ use crate::scenario::*;
 /// with the document.
 const LATE_PRUNING_TEMPLATES: [&str; 3] =
     ["/v1/draws/{index}", "/v1/draws/{index}/winners", "/v1/key-path"];
+/// Their 503 needs a damaged store or unverified blocks, as in the chain's tests.
+const STORED_DATA_TEMPLATES: [&str; 7] = [
+    "/v1/beacons/{height}",
+    "/v1/blocks/{height}",
+    "/v1/blocks/{height}/body",
+    "/v1/events",
+    "/v1/history/blocks/{height}",
+    "/v1/receipts",
+    "/v1/receipts/{id}",
+];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_operation_and_status_matches_the_document() {
@@ -32,9 +42,10 @@ async fn every_operation_and_status_matches_the_document() {
     scenario.check_pruning().await;
     scenario.check_pause().await;
 
-    // A status whose only cause is `unavailable` needs a damaged store, as in the chain's tests.
     let missing_statuses: Vec<_> = (scenario.client.list_unobserved_statuses().into_iter())
-        .filter(|(operation, status)| operation.list_error_codes(*status) != ["unavailable"])
+        .filter(|(operation, status)| {
+            *status != 503 || !STORED_DATA_TEMPLATES.contains(&&*operation.template)
+        })
         .map(|(operation, status)| (operation.get_name(), status))
         .collect();
     let late_statuses = LATE_PRUNING_TEMPLATES.map(|template| (format!("GET {template}"), 410));

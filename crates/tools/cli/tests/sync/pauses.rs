@@ -134,7 +134,7 @@ async fn validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url
     cluster.devnet.kill_nodes();
     cluster.devnet.edit_node_command(3, |command| {
         command.retain(|argument| {
-            argument != "--checkpoint-url" && !argument.ends_with("/checkpoint")
+            argument != "--checkpoint-url" && !argument.contains("/v1/checkpoint")
         });
     });
     cluster.devnet.restart_node(3).unwrap();

@@ -36,12 +36,11 @@ macro_rules! define_errors {
 define_errors! {
     ReadinessErrors = [NotSynced];
     CapacityErrors = [Overloaded];
-    QueryErrors: CapacityErrors = [InvalidRequest, Unavailable];
+    QueryErrors: CapacityErrors = [InvalidRequest, Unavailable, NotSynced];
     EventErrors: QueryErrors = [Pruned, NotIndexed];
     HeightErrors: QueryErrors = [NotFound, NotFinal, Pruned];
-    DrawProofErrors: HeightErrors = [NotSynced];
-    KeyPathErrors: DrawProofErrors = [HeightNotReached];
-    StateErrors: QueryErrors = [NotSynced, HeightNotReached];
+    KeyPathErrors: HeightErrors = [HeightNotReached];
+    StateErrors: QueryErrors = [HeightNotReached];
     RecordErrors: StateErrors = [NotFound];
     DrawErrors: RecordErrors = [Pruned];
     WinnerErrors: DrawErrors = [NotFinal];
@@ -59,7 +58,6 @@ define_errors! {
         InsufficientFee,
         FeeTooLow,
         DrawClosed,
-        NotSynced,
     ];
 }
 

@@ -14,6 +14,7 @@ use dervanta_types::{Checkpoint, Header, Height, ValidatorId};
 
 use super::trust::{Fixture, YEAR_MS, is_accepted};
 use crate::logging::capture::capture_events;
+use crate::sync::PAUSE_REPORT_FRAGMENT;
 use crate::sync::checkpoint_sources::CheckpointSources;
 
 pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -140,7 +141,8 @@ fn warns_of_an_expired_checkpoint_url_only_once_the_chain_has_advanced() {
     let mut fixture = Fixture::new(YEAR_MS);
     let request_count = Arc::new(AtomicUsize::new(0));
     let genesis_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
-    let url = serve_and_count_requests(genesis_checkpoint, request_count.clone());
+    let url =
+        serve_and_count_requests(genesis_checkpoint, request_count.clone()) + PAUSE_REPORT_FRAGMENT;
     let mut sources = fixture.create_sources_with(None, vec![url], Arc::default());
     let mut send_six_requests = || {
         let deadline = Instant::now() + DOWNLOAD_TIMEOUT;

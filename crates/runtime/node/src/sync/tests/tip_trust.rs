@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use dervanta_api::{Access, Backend};
+use dervanta_api::Backend;
 use dervanta_crypto::Hash;
-use dervanta_sync::{CheckpointError, CheckpointSource, PinnedBlock};
+use dervanta_storage::HeightLog;
+use dervanta_sync::{CheckpointError, CheckpointSource, FinalityVerifier, PinnedBlock};
+use dervanta_transfer::{BlockPiece, BlockRequest};
 use dervanta_types::api::CheckpointResponse;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
@@ -15,8 +17,9 @@ use super::checkpoints::{DOWNLOAD_TIMEOUT, serve_checkpoint, wait_for_verdict};
 use super::trust::{Fixture, YEAR_MS};
 use crate::checkpoint_option::check_checkpoint_file;
 use crate::keys::{KeyDirectory, SigningHistory};
+use crate::sync::block_cache::BlockCache;
 use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
-use crate::sync::confirm_checkpoint;
+use crate::sync::{PAUSE_REPORT_FRAGMENT, confirm_checkpoint, restore_tip_trust};
 
 const OTHER_CHAIN_ID: ChainId = ChainId([7; 32]);
 
@@ -128,7 +131,7 @@ fn verifies_an_unexpired_checkpoint_without_its_history_root_by_a_state_certific
 fn compares_its_chain_with_a_url_that_reported_a_pause_before_a_restart() {
     let (mut fixture, paused_checkpoint, _) = create_node(YEAR_MS);
     let configure_url = |checkpoint| CheckpointConfig {
-        urls: vec![serve_checkpoint(checkpoint)],
+        urls: vec![serve_checkpoint(checkpoint) + PAUSE_REPORT_FRAGMENT],
         ..CheckpointConfig::default()
     };
     let mut sources = start_sources(&fixture, configure_url(paused_checkpoint)).unwrap();
@@ -211,8 +214,10 @@ fn extends_an_expired_tip_only_if_its_url_has_stopped_there_too() {
     let (fixture, checkpoint, _) = create_node(YEAR_MS);
     let lower_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
     for (url_checkpoint, expected) in [(lower_checkpoint, false), (checkpoint, true)] {
-        let config =
-            CheckpointConfig { urls: vec![serve_checkpoint(url_checkpoint)], ..Default::default() };
+        let config = CheckpointConfig {
+            urls: vec![serve_checkpoint(url_checkpoint) + PAUSE_REPORT_FRAGMENT],
+            ..Default::default()
+        };
         let mut sources = start_sources(&fixture, config).unwrap();
         assert!(!fixture.chain.may_follow_chain());
         poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
@@ -251,33 +256,98 @@ fn pruning_node_records_its_expired_tip_and_distrusts_it_with_an_index() {
     assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(1)));
 }
 
-/// Validators without a bond may have signed the block, which only the checkpoint's height reveals.
-#[test]
-#[should_panic(expected = "known issue: serves a block below an unreached checkpoint")]
-fn known_issue_serves_a_block_below_an_unreached_checkpoint() {
-    let (mut fixture, ..) = create_node(YEAR_MS);
+/// Returns a node that has executed block 2 on its expired tip, below a current checkpoint.
+fn extend_expired_tip(is_archive: bool) -> (Fixture, CheckpointSources) {
+    let mut fixture = Fixture::with_options(YEAR_MS, is_archive);
+    fixture.create_sources(None).poll_checkpoints().unwrap();
+    fixture.apply_block(fixture.genesis.header.timestamp_ms + 1);
     let checkpoint = fixture.create_current_checkpoint();
     let mut sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+    assert!(!fixture.chain.has_unverified_blocks());
     fixture.apply_block(checkpoint.timestamp_ms);
+    assert!(fixture.chain.has_unverified_blocks());
     sources.poll_checkpoints().unwrap();
-    assert!(
-        fixture.chain.read_block(Height(2), Access::Disk).is_err(),
-        "known issue: serves a block below an unreached checkpoint"
-    );
+    (fixture, sources)
 }
 
-/// The URL's node has the same expired tip, but the chain has advanced without both.
+/// Validators without a bond may have signed the block, which only the checkpoint's height reveals.
 #[test]
-#[should_panic(expected = "known issue: lagging URL counts as a pause")]
-fn known_issue_lagging_url_counts_as_a_pause() {
-    let (mut fixture, checkpoint, _) = create_node(YEAR_MS);
+fn withholds_a_block_above_an_expired_tip_until_a_current_checkpoint_verifies_it() {
+    let (fixture, _) = extend_expired_tip(false);
+    let check_withholding = |fixture: &Fixture, expected: bool| {
+        let (chain, request) = (&fixture.chain, BlockRequest::Outline(Height(2)));
+        let (piece, _) = BlockCache::default().answer_request(chain, Duration::ZERO, request);
+        assert_eq!(matches!(piece, BlockPiece::Unavailable(_)), expected);
+        assert_eq!(chain.has_unverified_blocks(), expected);
+    };
+    check_withholding(&fixture, true);
+    let fixture = fixture.restart_node(|_| {});
+    restore_tip_trust(&fixture.chain, &fixture.get_path("data"));
+    check_withholding(&fixture, true);
+
+    // The block's timestamp is recent, and this start has no checkpoint.
+    let sources = start_sources(&fixture, CheckpointConfig::default()).unwrap();
+    check_withholding(&fixture, true);
+    assert!(!fixture.chain.may_follow_chain() && !sources.trust_root.has_bonded_validators());
+
+    let checkpoint = fixture.chain.read_state().create_checkpoint();
+    start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+    check_withholding(&fixture, false);
+    assert!(fixture.chain.may_follow_chain());
+}
+
+/// The URL's node has the same expired tip, but the chain may have advanced without both.
+#[test]
+fn expired_checkpoint_of_a_url_does_not_replace_a_confirmation() {
+    let (fixture, checkpoint, _) = create_node(YEAR_MS);
     let config =
         CheckpointConfig { urls: vec![serve_checkpoint(checkpoint)], ..Default::default() };
     let mut sources = start_sources(&fixture, config).unwrap();
     poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
-    fixture.apply_block(get_unix_time_ms());
+    assert!(!fixture.chain.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
+
+    create_key_directory(&fixture);
+    confirm_checkpoint(&fixture.get_path("keys"), checkpoint, None, get_unix_time_ms()).unwrap();
     sources.poll_checkpoints().unwrap();
-    assert!(fixture.chain.read_checkpoint().is_err(), "known issue: lagging URL counts as a pause");
+    assert!(fixture.chain.may_follow_chain());
+}
+
+#[test]
+fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
+    for (is_archive, expected_height) in [(true, u64::MAX), (false, 2)] {
+        let (mut fixture, sources) = extend_expired_tip(is_archive);
+        // The next block makes the writer store the results of block 2.
+        fixture.apply_block(get_unix_time_ms() + 1);
+        assert_eq!(sources.get_min_snapshot_height(), Height(0));
+        drop(sources);
+        let fixture = fixture.restart_node(|directory| {
+            HeightLog::open(directory.join("blocks")).unwrap().truncate_after(1).unwrap();
+        });
+        let config = configure_checkpoint(fixture.create_current_checkpoint());
+        let sources = start_sources(&fixture, config).unwrap();
+        assert_eq!((fixture.chain.get_height(), sources.find_unverified_tip()), (Height(1), None));
+        assert_eq!(sources.get_min_snapshot_height(), Height(expected_height));
+        assert!(fixture.chain.has_unverified_blocks());
+    }
+}
+
+#[test]
+fn keeps_no_pruned_root_of_an_unverified_block() {
+    let (mut fixture, _) = extend_expired_tip(false);
+    fixture.prune_tip();
+    let has_root = |height| fixture.chain.load_height_digests(Height(height)).is_some();
+    assert_eq!([1, 2].map(has_root), [true, false]);
+}
+
+#[test]
+fn archive_of_the_previous_release_distrusts_its_tip_below_a_checkpoint() {
+    let mut fixture = Fixture::with_options(YEAR_MS, true);
+    let checkpoint = fixture.create_current_checkpoint();
+    fixture.apply_block(checkpoint.timestamp_ms);
+    for _ in 0..2 {
+        let sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+        assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(1)));
+    }
 }
 
 #[test]

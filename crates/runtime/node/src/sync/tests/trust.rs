@@ -70,6 +70,16 @@ impl Fixture {
         Self { identities, genesis, chain, writer, directory }
     }
 
+    /// Closes the data directory, passes it to `edit_directory`, and recovers the chain from it.
+    pub fn restart_node(self, edit_directory: impl FnOnce(&Path)) -> Self {
+        let (path, is_archive) = (self.get_path("data"), self.chain.is_archive());
+        let Self { identities, genesis, chain, writer, directory } = self;
+        drop((writer, chain));
+        edit_directory(&path);
+        let (chain, writer) = open_data_directory(&genesis, &path, is_archive);
+        Self { identities, genesis, chain, writer, directory }
+    }
+
     pub fn create_sources(&self, checkpoint: Option<Checkpoint>) -> CheckpointSources {
         self.create_sources_with(checkpoint, Vec::new(), Arc::default())
     }
