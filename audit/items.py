@@ -67,6 +67,8 @@ def set_listing(
         fail_unless(sequence < limit, "stale_listing")
         is_explicit = transaction.get_extension("listing_sequence", None) is not None
         min_sequence += is_explicit and item["price"] is not None
+    elif state.version >= 3 and item["price"] is not None and sequence >= 1 << 52:
+        min_sequence += 1 << 52
     is_repeated = state.version >= 3 and ("item", item_id) in state.ordered_records
     fail_unless(is_repeated or sequence >= min_sequence, "stale_listing")
     state.ordered_records.add(("item", item_id))

@@ -25,7 +25,7 @@ validity. `sign` therefore needs a node, or `--height`. The first version exempt
 
 ## Cost and limits
 
-A delayed cancellation removes a later listing, and a listing that is signed before a cancellation's block fails. Neither loses an item. A listing costs one read.
+A delayed cancellation removed a later listing, until it [got a bound](listing-ties.md#a-delayed-cancellation), and a listing that is signed before a cancellation's block fails. Neither loses an item. A listing costs one read.
 Two listings from different machines are still ordered by height and clock, and the order still restarts with a new owner.
 
 ## Evidence

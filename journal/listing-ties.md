@@ -26,5 +26,18 @@ A listing from the future fails. A cancellation stores its number plus 1. Of two
 
 ## A delayed cancellation
 
-A model testing version 3 delayed a cancellation, which then removed a later final listing. A cancellation has the highest number so that it revokes listings that its signer has not seen, and that number states no signing height.
-Ordering it by a height would let such a listing survive, which loses an item instead of a listing. `known_issue_delayed_cancellation_removes_a_later_listing` records it.
+A model testing version 3 delayed a cancellation, which then removed a later final listing. A cancellation had the highest number so that it revokes listings that its signer has not seen, and that number states no signing time.
+
+Its number is now `2^52` plus a bound on the listings that can exist when it is signed, from the known height and the rounds since. Version 3 fails it if the item has a listing above the bound. Version 2 still sees a number above every listing's.
+The bound decides only whether the cancellation applies. An applied one stores its block's limit as before, so a wrong bound gives a failure receipt, and never a listing that survives a confirmed cancellation. A cancellation costs one more read.
+
+| Rejected option | Flaw |
+| --- | --- |
+| The signer's known height | A cancellation through a lagging node fails. |
+| The bound as a plain number, without a ledger rule | With a low bound, the cancellation applies and a pending listing then sells the item. |
+| Milliseconds, compared with the listing's offset | A difference between two clocks alone fails a cancellation. With heights, it takes both a lagging state and a slow clock. |
+
+**A window stays open.** A cancellation from height `h` and a listing from `h + 1` have the same bytes in either order of signing, if the node and the clock of the first may lag by a round. Any rule must choose for both orders, and this one removes the listing, which loses no item.
+The same holds at any distance for an offline signer, and a pause widens the window by its length. `known_issue_delayed_cancellation_removes_a_listing_of_the_next_height` records it.
+
+`cancellation_removes_only_a_listing_up_to_its_height_bound` and `delayed_cancellation_keeps_a_later_listing_from_version_3` run under both versions.

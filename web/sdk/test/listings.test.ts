@@ -45,6 +45,20 @@ test('a cancellation from an old state revokes a listing that another process si
   expect(relisting.status).toBe('applied');
 });
 
+test('a delayed cancellation does not remove a later listing', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Bow' });
+  const cancellation = await client.signOperation(
+    seller,
+    { type: 'cancel_listing', item },
+    { validForMs: 3_600_000 },
+  );
+  while (getFirstSequence(client.highestHeight) <= getSequence(cancellation) - 2 ** 52)
+    await applyOperation(seller, TRANSFER);
+  await applyOperation(seller, { type: 'list_item', item, price: 5n });
+  expect(await client.predictFailure(cancellation)).toMatchObject({ code: 'stale_listing' });
+  expect(await client.sendTransaction(cancellation)).toMatchObject({ failure: 'stale_listing' });
+});
+
 test('a listing is ordered by the current state, and not by the cached one', async () => {
   const idleClient = await connectIdleClient();
   const oldHeight = idleClient.highestHeight;

@@ -33,8 +33,16 @@ impl Ledger {
             {
                 return Err(Failure::StaleListing);
             }
-            let wins_tie = is_strict && price.is_none();
-            row.listing_sequence = sequence.saturating_add(wins_tie.into()).min(limit);
+            let is_strict_cancellation = is_strict && price.is_none();
+            if is_strict_cancellation
+                && row.price.is_some()
+                && is_cancellation_superseded(sequence, row.listing_sequence)
+            {
+                return Err(Failure::StaleListing);
+            }
+            // A cancellation wins a tie.
+            row.listing_sequence =
+                sequence.saturating_add(is_strict_cancellation.into()).min(limit);
             row.price = price;
             Ok(())
         })?

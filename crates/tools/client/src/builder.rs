@@ -81,7 +81,7 @@ impl TransactionBuilder {
 
     /// Returns whether an operation is ordered by the height of the transaction's quote.
     pub fn needs_signing_height(&self) -> bool {
-        self.iter_operations().any(Operation::needs_signing_height)
+        self.iter_operations().any(Operation::needs_sequence)
     }
 
     /// Returns a well-formed transaction with a new ID and no signature.

@@ -160,7 +160,7 @@ impl Client {
     }
 
     /// Performs [`Self::get_quote`], but reads the state in any case if `needs_signing_height`: the
-    /// height of a quote orders its listings and recoveries among those of other processes.
+    /// height of a quote orders its listings, cancellations and recoveries among those of other processes.
     pub async fn select_quote(&self, needs_signing_height: bool) -> Result<Quote, ClientError> {
         if needs_signing_height {
             return Ok(self.create_quote(&self.get_state().await?.value));
@@ -193,7 +193,7 @@ impl Client {
         operation: Operation,
     ) -> Result<Transaction, ClientError> {
         operation.check_form()?;
-        let quote = self.select_quote(operation.needs_signing_height()).await?;
+        let quote = self.select_quote(operation.needs_sequence()).await?;
         let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
         Ok(signer.sign_body(&self.config.chain_id, body))
     }

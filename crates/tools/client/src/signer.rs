@@ -18,8 +18,8 @@ const STATE_PRICE_MARGIN: u64 = 2;
 /// Number of blocks for which a purchase stays valid after the last one that can apply it. One block
 /// retires all IDs with one expiry, so a random choice spreads the purchases of a popular draw.
 const PURCHASE_MARGINS: RangeInclusive<u64> = 3..=6;
-/// The highest sequence number. The ledger stores the first one of the including block instead, so
-/// a cancellation revokes every listing signed before that block, whatever its own signer knew.
+/// The highest sequence number, for a cancellation whose signer cannot bound the final height. It
+/// revokes every listing signed before its block.
 const CANCELLATION_SEQUENCE: u64 = (1 << SALT_BIT_COUNT) - 1;
 
 /// Stands for the signature of a party that has yet to sign.
@@ -131,7 +131,7 @@ impl Quote {
     }
 
     /// Returns a body with a new ID and the default maximum fee. A listing takes precedence over those
-    /// that were created before it, and a cancellation over those created before its block. A
+    /// that were created before it, and so does a cancellation. A
     /// recovery or a change of the recovery key fails after another one above the quote's height.
     pub fn create_body(
         &self,
@@ -158,7 +158,7 @@ impl Quote {
         } else {
             body.iter_operations()
                 .any(Operation::is_listing_change)
-                .then_some(CANCELLATION_SEQUENCE)
+                .then(|| self.select_cancellation_sequence())
         };
         body.extensions.splice(..0, sequence.map(TransactionExtension::ListingSequence));
         body.max_fee = Some(self.compute_max_fee(&body));
@@ -167,6 +167,16 @@ impl Quote {
 
     fn measure_usage(&self, body: &TransactionBody) -> Usage {
         body.measure_usage(&self.parameters, self.height.get_next())
+    }
+
+    /// Block timestamps are at least a round interval apart, so the age of the quote bounds the final
+    /// height even if the quote lags. One more round allows for a slow clock.
+    fn select_cancellation_sequence(&self) -> u64 {
+        let age_ms = get_unix_time_ms().checked_sub(self.timestamp_ms);
+        age_ms.map_or(CANCELLATION_SEQUENCE, |age_ms| {
+            let round_count = age_ms / self.parameters.round_interval_ms.max(1) + 1;
+            compute_cancellation_sequence(Height(self.height.0.saturating_add(round_count)))
+        })
     }
 
     /// The height orders listings without a clock. Within one height, the time since the block

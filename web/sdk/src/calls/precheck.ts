@@ -90,7 +90,7 @@ async function simulateCurrentVersion(
   { signal }: CallOptions,
 ): Promise<SimulatedFailure | undefined> {
   const failure = simulate(3);
-  if (failure?.code !== 'royalty_bypassed') return failure;
+  if (failure?.code !== 'royalty_bypassed' && failure?.code !== 'stale_listing') return failure;
   if (simulate(2)?.operationIndex === failure.operationIndex) return failure;
   const { protocol } = await reader.readWithFailover(
     ({ node, signal }) => node.fetchJson(NODE_STATUS, { path: 'status' }, signal),

@@ -21,7 +21,9 @@ import {
 import {
   generateListingSequence,
   getFirstSequence,
+  hasOperation,
   needsSigningHeight,
+  selectCancellationSequence,
 } from '../transaction/listing-order.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
@@ -150,7 +152,7 @@ export class Sender {
 
   async #createBody(steps: readonly GroupStep[], options: SignOptions) {
     const plan = createPlan(steps, options);
-    const isOrdered = needsSigningHeight(plan);
+    const isOrdered = needsSigningHeight(plan) || hasOperation(plan, 'cancel_listing');
     // A cached state could order this transaction before one that another client signed earlier.
     if (isOrdered) await this.reader.getState(options);
     // The expiry counts from the state's height, so the age of that state shortens the validity.
@@ -159,12 +161,16 @@ export class Sender {
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
     const maxAgeMs = isOrdered ? Infinity : validityMs / MIN_VALIDITY_TO_AGE_RATIO;
     const context = await this.reader.getRecentContext(options, maxAgeMs);
-    const listingSequence = isOrdered
+    const listingSequence = needsSigningHeight(plan)
       ? generateListingSequence(this.reader.view.keys.chainId, context, this.isSequenceStored)
       : undefined;
+    const sequences = {
+      listingSequence,
+      cancellationSequence: selectCancellationSequence(context),
+    };
     // The caller may change its operations during the precheck.
     return {
-      body: structuredClone(createBody(plan, { ...context, listingSequence }, options)),
+      body: structuredClone(createBody(plan, { ...context, ...sequences }, options)),
       context,
     };
   }

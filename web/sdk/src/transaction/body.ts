@@ -31,8 +31,14 @@ export interface BodyOptions {
   memo?: string;
 }
 
-/** Without `listingSequence`, a listing or a use of the recovery key is ordered by its expiry. */
-export type BodyContext = PriceContext & { listingSequence?: number };
+/**
+ * Without `listingSequence`, a listing or a use of the recovery key is ordered by its expiry. Without
+ * `cancellationSequence`, a cancellation has the highest number.
+ */
+export type BodyContext = PriceContext & {
+  listingSequence?: number;
+  cancellationSequence?: number;
+};
 
 /** Returns the body that requests `plan` after the block of `context`. */
 export function createBody(
@@ -48,7 +54,7 @@ export function createBody(
   const sequence = needsSigningHeight(plan)
     ? context.listingSequence
     : hasOperation(plan, 'cancel_listing')
-      ? MAX_LISTING_SEQUENCE
+      ? (context.cancellationSequence ?? MAX_LISTING_SEQUENCE)
       : undefined;
   if (sequence !== undefined) extensions.push({ type: 'listing_sequence', sequence });
   if (options.memo !== undefined)

@@ -1,8 +1,8 @@
 /**
  * The sequence numbers that order the listings and cancellations of an item.
  *
- * The ledger stores a number only up to the first of its block's height. So a cancellation with the
- * maximum revokes every listing that was signed before its block, and no cancellation revokes a
+ * The ledger stores a number only up to the first of its block's height. So an applied cancellation
+ * revokes every listing that was signed before its block, and no cancellation revokes a
  * listing whose number is that of a future height.
  */
 
@@ -14,6 +14,8 @@ import { FORMAT_1_EXPIRY_DISTANCE } from './fees.js';
 import { areSignersEqual, describeBody, type Plan, SEQUENCES_PER_HEIGHT } from './group.js';
 
 export const MAX_LISTING_SEQUENCE = Number.MAX_SAFE_INTEGER;
+/** A cancellation's excess over this value is the highest number of a listing that it removes. */
+const CANCELLATION_SEQUENCE_BASE = 2 ** 52;
 /**
  * A current state trails the chain by less than this. A stored number from further ahead belongs to
  * another copy of the chain, such as one before a restore.
@@ -77,6 +79,28 @@ export function generateListingSequence(
   lastSequences.set(chainId, sequence);
   if (isStored) storeSequence(chainId, sequence);
   return sequence;
+}
+
+/**
+ * Returns the number of a cancellation. Block timestamps are at least a round interval apart, so the
+ * age of a block bounds the final height even if the block lags. One more round allows for a slow clock.
+ */
+export function selectCancellationSequence({
+  height,
+  timestampMs,
+  roundIntervalMs,
+}: Omit<ChainPosition, 'nowMs'>): number {
+  const ageMs = Date.now() - timestampMs;
+  if (ageMs < 0) return MAX_LISTING_SEQUENCE;
+  const maxHeight = height + Math.floor(ageMs / roundIntervalMs) + 1;
+  const bound = Math.min(getFirstSequence(maxHeight + 1), CANCELLATION_SEQUENCE_BASE) - 1;
+  return CANCELLATION_SEQUENCE_BASE + bound;
+}
+
+/** Returns whether a cancellation's `sequence` states that it precedes the item's current listing. */
+export function isCancellationSuperseded(sequence: number, listingSequence: number): boolean {
+  const bound = sequence - CANCELLATION_SEQUENCE_BASE;
+  return bound >= 0 && bound < listingSequence;
 }
 
 /**

@@ -13,6 +13,7 @@ import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
 import { measureReservedState } from './fees.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
+import { isCancellationSuperseded } from './listing-order.js';
 import { packReferences } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
 
@@ -72,7 +73,7 @@ export class Simulation {
         const { operation, referenceMask } = packReferences(step.operation);
         if (step.signer.type === 'key' || referenceMask !== 0) return undefined;
         operationIndex = index;
-        this.#applyOperation(step.signer.id, operation);
+        this.#applyOperation(step.signer.id, operation, version);
         this.#checkRoyalties(version);
       }
       this.isComplete = true;
@@ -83,7 +84,7 @@ export class Simulation {
     }
   }
 
-  #applyOperation(signer: number, operation: Operation): void {
+  #applyOperation(signer: number, operation: Operation, version: number): void {
     const account = this.#getRecord('account', signer);
     switch (operation.type) {
       case 'create_account':
@@ -108,6 +109,7 @@ export class Simulation {
         this.#setListing(signer, operation.item, operation.price);
         break;
       case 'cancel_listing':
+        if (version >= 3) this.#checkCancellation(signer, operation.item);
         this.#setListing(signer, operation.item, null);
         break;
       case 'burn_item':
@@ -136,6 +138,12 @@ export class Simulation {
         this.#mintEditions(signer, operation);
         break;
     }
+  }
+
+  #checkCancellation(owner: number, id: number): void {
+    const [item, { listingSequence = 0 }] = [this.#getOwnedItem(owner, id), this.description];
+    if (item.price !== null && isCancellationSuperseded(listingSequence, item.listingSequence))
+      throw new Rejection('stale_listing', `item ${id} has a later listing`);
   }
 
   #setListing(owner: number, id: number, price: bigint | null): void {

@@ -134,19 +134,32 @@ fn operations_of_one_group_do_not_revoke_each_other() {
     assert_eq!(fixture.get_item(0).price, Some(Amount(2)));
 }
 
-/// The SDKs give each cancellation the highest number, which states no signing height.
 #[test]
-#[should_panic(expected = "known issue: a delayed cancellation removes a later listing")]
-fn known_issue_delayed_cancellation_removes_a_later_listing() {
-    let mut fixture = Fixture::new();
-    let cancellation = add_sequence(0, (1 << SALT_BIT_COUNT) - 1, CANCELLATION);
-    fixture.execute_block(&[]);
-    let listing = add_sequence(0, get_first_listing_sequence(Height(1)), build_listing(0, 5_000));
-    assert_eq!(fixture.execute_transactions(&[listing]), [APPLIED]);
-    fixture.execute_block(&[cancellation]);
-    assert_eq!(
-        fixture.get_item(0).price,
-        Some(Amount(5_000)),
-        "known issue: a delayed cancellation removes a later listing"
-    );
+fn cancellation_removes_only_a_listing_up_to_its_height_bound() {
+    for (version, max_height, expected_outcome, expected_price) in
+        [(3, 0, STALE, Some(Amount(5_000))), (3, 1, APPLIED, None), (2, 0, APPLIED, None)]
+    {
+        let mut fixture = Fixture { version, ..Fixture::new() };
+        fixture.execute_block(&[]);
+        let sequence = get_first_listing_sequence(Height(1));
+        fixture.execute_block(&[add_sequence(0, sequence, build_listing(0, 5_000))]);
+        let cancellation =
+            add_sequence(0, compute_cancellation_sequence(Height(max_height)), CANCELLATION);
+        assert_eq!(fixture.execute_transactions(&[cancellation]), [expected_outcome]);
+        assert_eq!(fixture.get_item(0).price, expected_price);
+    }
+}
+
+#[test]
+fn applied_cancellation_revokes_a_pending_listing_above_its_height_bound() {
+    for version in [2, 3] {
+        let mut fixture = Fixture { version, ..Fixture::new() };
+        let [earlier, later] = [0, 1].map(|offset| {
+            add_sequence(0, compute_cancellation_sequence(Height(0)) - offset, CANCELLATION)
+        });
+        fixture.execute_block(&[earlier]);
+        let listing =
+            add_sequence(0, get_first_listing_sequence(Height(2)) - 1, build_listing(0, 1));
+        assert_eq!(fixture.execute_transactions(&[later, listing]), [APPLIED, STALE]);
+    }
 }

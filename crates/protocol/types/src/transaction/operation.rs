@@ -154,6 +154,11 @@ impl Operation {
         )
     }
 
+    /// Returns whether the sequence number of its transaction orders the operation.
+    pub fn needs_sequence(&self) -> bool {
+        self.needs_signing_height() || self.is_listing_change()
+    }
+
     /// Returns the draw and the ticket count, if the operation buys tickets.
     pub fn get_purchase(&self) -> Option<(DrawId, u32)> {
         match *self {

@@ -134,7 +134,8 @@ impl Client {
         records: Records,
     ) -> Result<Option<PredictedFailure>, ClientError> {
         let result = simulate_body(body, quote, records.clone(), PROTOCOL_VERSION).err();
-        if result.as_ref().is_none_or(|result| result.failure != Failure::RoyaltyBypassed)
+        let versioned_failures = [Failure::RoyaltyBypassed, Failure::StaleListing];
+        if result.as_ref().is_none_or(|result| !versioned_failures.contains(&result.failure))
             || result == simulate_body(body, quote, records.clone(), 2).err()
         {
             return Ok(result);

@@ -57,7 +57,7 @@ pub(super) fn simulate_body(
         height: quote.height,
     };
     let (mut simulation, mut guard) =
-        (Simulation { body, quote, records }, RoyaltyGuard::default());
+        (Simulation { body, quote, records, version }, RoyaltyGuard::default());
     simulation.charge_fee().map_err(|cause| describe_failure(None, cause))?;
     (0..).zip(iter_independent_operations(body)).try_for_each(|(index, (signer, operation))| {
         guard.record_operation(&simulation.records, signer, operation);
@@ -72,6 +72,7 @@ struct Simulation<'a> {
     body: &'a TransactionBody,
     quote: &'a Quote,
     records: Records,
+    version: u32,
 }
 
 impl Simulation<'_> {
@@ -112,7 +113,19 @@ impl Simulation<'_> {
                 self.move_item(item, signer, recipient, Amount(0))?;
             }
             ListItem { item, price } => records.get_owned_item(signer, item)?.price = Some(price),
-            CancelListing { item } => records.get_owned_item(signer, item)?.price = None,
+            CancelListing { item: id } => {
+                let item = records.get_owned_item(signer, id)?;
+                let is_superseded = item.price.take().is_some()
+                    && is_cancellation_superseded(
+                        self.body.get_listing_sequence(),
+                        item.listing_sequence,
+                    );
+                reject_unless!(
+                    self.version < 3 || !is_superseded,
+                    StaleListing,
+                    "item {id} has a later listing"
+                );
+            }
             BurnItem { item } => *records.get_owned_item(signer, item)? = Item::BURNED,
             BuyItem { item, price } => self.buy_item(signer, item, price)?,
             CreateDraw(ref terms) => self.create_draw(signer, terms, &[])?,

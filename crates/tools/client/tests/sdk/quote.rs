@@ -88,6 +88,63 @@ async fn signer_with_an_old_state_replaces_a_delayed_listing() {
     }
 }
 
+/// Signs a cancellation from a quote that is `age_round_count` rounds old, and executes it after a
+/// listing that is signed `height_distance` above that quote. Returns whether the listing remains.
+async fn execute_cancellation_after_listing(
+    version: u32,
+    age_round_count: i64,
+    height_distance: u64,
+) -> bool {
+    const ROUND_INTERVAL_MS: i64 = 600_000;
+    let (chain, signer, item) =
+        (create_chain(ROUND_INTERVAL_MS as u64), create_signer(1), ItemId(0));
+    chain.lock().version = version;
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    chain.lock().produce_block(&[mint.unwrap()]);
+    let mut quote = client.select_quote(true).await.unwrap();
+    quote.timestamp_ms =
+        quote.timestamp_ms.saturating_add_signed(-age_round_count * ROUND_INTERVAL_MS);
+    let body = quote.create_body(AccountId(1), Height(50), Operation::CancelListing { item });
+    (0..height_distance).for_each(|_| chain.lock().produce_block(&[]));
+    let listing =
+        client.sign_operation(&signer, Operation::ListItem { item, price: Amount(7) }).await;
+    chain.lock().produce_block(&[listing.unwrap()]);
+
+    let prediction = client.predict_failure(&body).await.unwrap();
+    chain.lock().produce_block(&[signer.sign_body(&client.get_chain_id(), body)]);
+    let is_listed = client.get_item(item).await.unwrap().value.price.is_some();
+    assert_eq!(
+        prediction.map(|prediction| prediction.failure),
+        is_listed.then_some(Failure::StaleListing)
+    );
+    is_listed
+}
+
+#[tokio::test]
+async fn delayed_cancellation_keeps_a_later_listing_from_version_3() {
+    assert!(execute_cancellation_after_listing(3, 0, 2).await);
+    assert!(!execute_cancellation_after_listing(2, 0, 2).await);
+}
+
+#[tokio::test]
+async fn cancellation_from_a_lagging_state_or_a_slow_clock_removes_the_listing() {
+    assert!(!execute_cancellation_after_listing(3, 10, 11).await);
+    assert!(!execute_cancellation_after_listing(3, -1, 11).await);
+}
+
+/// An earlier listing has the same number if the node and the clock of the cancellation lag slightly.
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: a delayed cancellation removes a listing of the next height"
+)]
+async fn known_issue_delayed_cancellation_removes_a_listing_of_the_next_height() {
+    assert!(
+        execute_cancellation_after_listing(3, 0, 1).await,
+        "known issue: a delayed cancellation removes a listing of the next height"
+    );
+}
+
 #[tokio::test]
 async fn offline_listing_with_the_greatest_expiry_follows_a_final_cancellation() {
     let (chain, signer, item) = (create_chain(60_000), create_signer(1), ItemId(0));

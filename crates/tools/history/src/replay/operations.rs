@@ -196,6 +196,9 @@ impl Model {
             let is_tie = is_explicit && item.price.is_some() && sequence == item.listing_sequence;
             require(sequence < max_sequence && (is_repeated || !is_tie), StaleListing)?;
         } else if self.version >= 3 {
+            if item.price.is_some() && sequence >= 1 << 52 {
+                require(sequence - (1 << 52) >= item.listing_sequence, StaleListing)?;
+            }
             sequence += 1;
         }
         self.ordered_records.push(RecordId::Item(id));

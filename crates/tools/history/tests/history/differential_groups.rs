@@ -180,7 +180,10 @@ fn sample_ordered_body(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Tran
     let expiry = Height(height + rng.random_range(9..16));
     let mut body = TransactionBody::new(sender, expiry, 0, Amount(u64::MAX), operation);
     let signing_height = Height((height + 1).saturating_sub(rng.random_range(0..4)));
-    let sequence = get_first_listing_sequence(signing_height) + rng.random_range(0..2);
+    let mut sequence = get_first_listing_sequence(signing_height) + rng.random_range(0..2);
+    if matches!(body.operation, Operation::CancelListing { .. }) && expiry.0.is_multiple_of(2) {
+        sequence += CANCELLATION_SEQUENCE_BASE;
+    }
     body.extensions
         .extend(rng.random_bool(0.7).then_some(TransactionExtension::ListingSequence(sequence)));
     let accounts = (1..ACCOUNT_COUNT).map(|offset| AccountId((sender.0 + offset) % ACCOUNT_COUNT));
