@@ -79,14 +79,27 @@ def set_status(state: State, draw_id: int, status: Json) -> None:
     state.results.draw_changes.append(change)
 
 
+def measure_unused_bytes(terms: Json, rules: list[Json], purchase_count: int) -> int:
+    """Returns the part of a draw's reservation that `purchase_count` purchases leave unused."""
+    purchase_bytes = 34 if "account_limit" in index_rules(rules) else 10
+    return purchase_bytes * (min(int(terms["ticket_cap"]), 10_000_000) - purchase_count)
+
+
 def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> int:
     fail_unless(terms["close_time_ms"] > state.timestamp_ms, "close_time_passed")
     item_ids = [prize["item"] for prize in terms["prizes"] if "item" in prize]
     for index, item_id in enumerate(item_ids):
         get_owned_item(state, item_id, creator)
         fail_unless(item_id not in item_ids[:index], "not_item_owner")
-    ticket_bytes = 34 if "account_limit" in index_rules(rules) else 10
-    deposit = ticket_bytes * terms["ticket_cap"] * state.state_price
+    reserved_bytes = measure_unused_bytes(terms, rules, 0)
+    if state.version >= 3 and reserved_bytes > state.max_state_bytes >> 16:
+        unused_bytes = sum(
+            measure_unused_bytes(draw["terms"], draw["rules"], draw["purchase_count"])
+            for draw in state.draws
+            if split_variant(draw["status"])[0] in ("open", "closed")
+        )
+        fail_unless(unused_bytes + reserved_bytes <= state.max_state_bytes // 2, "state_full")
+    deposit = reserved_bytes * state.state_price
     draw_id = len(state.draws)
     state.change_balance(creator, -sum_prize_coins(terms, rules), "draw_escrow", draw=draw_id)
     state.change_balance(creator, -deposit, "draw_deposit", draw=draw_id)

@@ -48,6 +48,7 @@ class State:
     def __init__(self, parameters: Json, accounts: list[Json], items: list[Json]) -> None:
         self.space_price = int(parameters["transaction_fee"])
         self.state_price = int(parameters["state_byte_price"])
+        self.max_state_bytes = int(parameters["max_state_bytes"])
         self.close_tolerance_ms = min(6 * parameters["network_delay_ms"], 30_000)
         self.recent_draw_bytes = parameters["recent_draw_bytes"]
         self.accounts, self.items = list(accounts), list(items)

@@ -208,7 +208,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [delayed-key-operations](delayed-key-operations.md): Version 3 orders recoveries by a signing height, and a replaced key cannot return for a day.
 - [listing-ties](listing-ties.md): A cancellation wins a tie, and a listing from the future fails.
 - [disguised-sales](disguised-sales.md): One group can no longer hide a sale behind another item or a ticket; why the rest cannot be closed.
-- [unsold-reservations](unsold-reservations.md): Unsold tickets still fill the state, because both simple rules are unsound.
+- [unsold-reservations](unsold-reservations.md): Unsold tickets get half of the state, and no longer raise the price of records.
 - [version-3-rollout](version-3-rollout.md): New chains start with version 3 behind a genesis header of version 2, and no node signals by default.
 - [applied-recovery-blocked-the-next](applied-recovery-blocked-the-next.md): The command line took a pruned receipt for a pending recovery.
 - [recoveries-without-a-signing-height](recoveries-without-a-signing-height.md): Offline signers stated no height, and cosigners accepted any.

@@ -1,16 +1,29 @@
-# Unsold tickets fill the state
+# Unsold tickets filled the state
 
 ## Problem
 
-A model testing capacity opened 169 draws with a cap of 10 million tickets, and sold none. Their reservations filled the state, no further one opened, and a mint cost 3,670 times as much. **This is still open.**
+A model testing capacity opened 169 draws with a cap of 10 million tickets, and sold none. Their reservations filled the state, no further one opened, and a mint cost 3,670 times as much.
 
-## Why version 3 leaves it
+## Rule of version 3
 
-| Option | Flaw |
+Large draws can leave at most half of `max_state_bytes` reserved and unused. The price of records [leaves those bytes out](../docs/spec/prices.md#state) of both the state and the capacity. It still reaches its maximum when the state is full,
+and it is unchanged without reservations. `state_bytes` and its limit are unchanged too, so memory has the same bound, and no purchase fails for lack of state. The unused bytes follow from the draws' records, so no summary or snapshot has a new field.
+
+A deposit keeps version 2's price, which the SDKs now compute from the certified `state_bytes`. A released client quotes it from `state_byte`, which gives as little as a quarter, or a seventh after rounding. Its fees are exact, and the deposit returns.
+
+| Rejected option | Flaw |
 | --- | --- |
-| Leave reservations out of the price of state | They still use the capacity. The rest would then sell at the base price, and a full state fails every mint and key change. |
+| Leave reservations out of the state's size only | They still use the capacity. The rest would then sell at the base price, and a full state fails every mint and key change. |
 | Reserve as tickets sell | A purchase in an open draw could fail in a full state, so whoever fills the state could end a draw's sales and fix the odds. |
+| Price deposits by the free part of their half | No client could quote that price without a new summary field, which released clients cannot verify. |
+| Limit small draws too | Refundable deposits of about 13 bonds would block every new draw. |
 
-A sound rule needs a separate capacity for ticket lists, with its own price and a new parameter. Neither option was implemented or measured.
+## Cost and limits
 
-`known_issue_unsold_tickets_raise_the_price_of_state` fails once this is fixed.
+- 85 unsold draws of 10 million tickets fit, instead of 171. Some such bound is necessary if memory is bounded and every reserved ticket can be sold.
+- Deposits of about 13 bonds block new draws of over 26,214 tickets for as long as they are locked. In version 2 they made those, and every record, 4 times as expensive instead.
+- Small draws beyond the half count toward the price. It takes about 10,000 of the largest of them to double it.
+
+## Evidence
+
+`unsold_tickets_neither_raise_the_price_of_records_nor_block_a_small_draw` runs under both versions. `agrees_with_ledger_on_unused_reservations_across_the_upgrade_to_version_3` compares the ledger with the replay.

@@ -3,6 +3,7 @@
 import { expect, test } from 'vitest';
 
 import { computeOddsAtCap, type Draw, isDrawActive } from '../src/index.js';
+import { computeDepositBytePrice } from '../src/transaction/fees.js';
 
 const DRAW: Draw = {
   creator: 0,
@@ -74,4 +75,10 @@ test('a prize of 0 coins is not a win', () => {
 test('the probability is 1 only if a loss is impossible', () => {
   expect(computeTierOdds(200, 59, 1n, 140).winProbability).toBeLessThan(1);
   expect(computeTierOdds(200, 59, 1n, 141).winProbability).toBe(1);
+});
+
+test('the price of a deposit follows the size of the state', () => {
+  const parameters = { stateBytePrice: 3n, maxStateBytes: 1000n };
+  const prices = [0, 500, 999, 1001].map((bytes) => computeDepositBytePrice(bytes, parameters));
+  expect(prices).toEqual([3n, 12n, 196_608n, 196_608n]);
 });

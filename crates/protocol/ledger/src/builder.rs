@@ -89,7 +89,8 @@ impl LedgerBuilder {
         draws.commit_changes();
         ledger.draws = Draws::new(draws);
         ledger.replay_set.commit_ids(None);
-        ledger.prices = compute_prices(parameters, 0, ledger.get_state_bytes());
+        // A genesis state is the same in every protocol version, so it excludes no reservation.
+        ledger.prices = compute_prices(parameters, 0, ledger.get_state_bytes(), 0);
         ledger.check_invariants()?;
         Ok(ledger)
     }

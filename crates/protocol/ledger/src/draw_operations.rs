@@ -5,7 +5,7 @@ use dervanta_types::*;
 
 use crate::balances::Counterparty;
 use crate::execution::BlockScope;
-use crate::prices::compute_state_price;
+use crate::prices::is_reservation_allowed;
 use crate::{BlockContext, Ledger};
 
 impl Ledger {
@@ -31,7 +31,13 @@ impl Ledger {
         let reserved_bytes = terms.get_reserved_bytes(rules);
         let new_bytes = terms.get_record_bytes(rules) + reserved_bytes;
         let state_bytes = self.check_capacity(context.parameters, new_bytes)?;
-        let price = compute_state_price(context.parameters, state_bytes);
+        let unused_bytes = self.draws.get_table().get_unused_bytes();
+        if context.version >= 3
+            && !is_reservation_allowed(context.parameters, unused_bytes, reserved_bytes)
+        {
+            return Err(Failure::StateFull);
+        }
+        let price = context.parameters.compute_state_price(state_bytes, 0);
         self.escrow_coins(creator, terms.sum_coin_prizes(rules), BalanceCause::DrawEscrow, id)?;
         let deposit = u128::from(price.0) * u128::from(reserved_bytes);
         let deposit = self.escrow_coins(creator, deposit, BalanceCause::DrawDeposit, id)?;

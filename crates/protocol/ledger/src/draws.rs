@@ -58,6 +58,12 @@ impl Layout for DrawLayout {
         record.terms.get_record_bytes(&record.rules) + list_bytes
     }
 
+    fn measure_unused_bytes(row: &Self::Row) -> u64 {
+        (row.as_deref().map(|draw| &draw.record))
+            .filter(|record| !record.is_finished() && record.open_time_ms > 0)
+            .map_or(0, |record| record.terms.get_unused_bytes(&record.rules, record.purchase_count))
+    }
+
     fn write_row(leaves: &mut Self::Leaves, child: usize, _: usize, row: Self::Row) {
         leaves[child] = row;
     }

@@ -170,7 +170,10 @@ impl Ledger {
         self.commit_changes();
         self.height = height;
         self.congestion = scope.fees.adjust_congestion(parameters, self.congestion);
-        self.prices = compute_prices(parameters, self.congestion, self.get_state_bytes());
+        let unused_bytes =
+            if context.version >= 3 { self.draws.get_table().get_unused_bytes() } else { 0 };
+        self.prices =
+            compute_prices(parameters, self.congestion, self.get_state_bytes(), unused_bytes);
         ExecutedBlock {
             receipt_tree: results.build_receipt_tree(),
             retired_tree: RetiredTree::from_ids(&results.retired_ids),

@@ -45,7 +45,6 @@ pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::InvariantError;
 pub use keys::KeyRecords;
 pub use ledger::Ledger;
-pub use prices::MAX_PRICE_MULTIPLIER;
 pub use results_size::compute_max_results_bytes;
 pub use retired_tree::RetiredTree;
 pub use snapshot::{LedgerSnapshotError, SNAPSHOT_VERSION};

@@ -1,32 +1,44 @@
 //! How prices follow the use of blocks and of the state, and who receives the fees.
 
-use dervanta_types::{Amount, Parameters, Prices, Usage};
+use dervanta_types::{Amount, MAX_PRICE_MULTIPLIER, Parameters, Prices, Usage};
 
 /// The congestion that adds the base price once.
 const CONGESTION_UNIT: u32 = 1024;
-/// Neither price exceeds this multiple of its base.
-pub const MAX_PRICE_MULTIPLIER: u32 = 1 << 16;
 /// A full block raises the price of space, and an empty one lowers it, by the ratio of the round
 /// interval to this time, at most a half.
 const ADJUSTMENT_TIME_MS: u64 = 20_000;
+/// A reservation of at most `max_state_bytes` over this value is exempt from the limit on unused ones,
+/// so that large draws cannot block small ones.
+const SMALL_RESERVATION_DIVISOR: u64 = 1 << 16;
 
-/// Returns the prices of the block after a state with `congestion` and `state_bytes`.
-pub(crate) fn compute_prices(parameters: &Parameters, congestion: u32, state_bytes: u64) -> Prices {
+/// Returns the prices of the block after a state with `congestion` and `state_bytes`, of which
+/// `unused_bytes` are unused reservations.
+pub(crate) fn compute_prices(
+    parameters: &Parameters,
+    congestion: u32,
+    state_bytes: u64,
+    unused_bytes: u64,
+) -> Prices {
     let multiplier = u64::from(1 + congestion / CONGESTION_UNIT);
+    let excluded_bytes = unused_bytes.min(get_max_unused_bytes(parameters));
     Prices {
         space_unit: Amount(parameters.transaction_fee.0.saturating_mul(multiplier)),
-        state_byte: compute_state_price(parameters, state_bytes),
+        state_byte: parameters.compute_state_price(state_bytes, excluded_bytes),
     }
 }
 
-/// Returns the price of a byte in a state of `state_bytes`: the base, divided by the square of the
-/// free fraction and rounded down to a multiple of the base.
-pub(crate) fn compute_state_price(parameters: &Parameters, state_bytes: u64) -> Amount {
-    let max_bytes = u128::from(parameters.max_state_bytes);
-    let free_bytes = max_bytes.saturating_sub(state_bytes.into());
-    let multiplier = max_bytes.pow(2).checked_div(free_bytes.pow(2)).unwrap_or(u128::MAX);
-    let multiplier = multiplier.min(MAX_PRICE_MULTIPLIER.into()) as u64;
-    Amount(parameters.state_byte_price.0.saturating_mul(multiplier))
+/// Returns whether a new draw may reserve `reserved_bytes` beside unused reservations of `unused_bytes`.
+pub(crate) fn is_reservation_allowed(
+    parameters: &Parameters,
+    unused_bytes: u64,
+    reserved_bytes: u64,
+) -> bool {
+    unused_bytes + reserved_bytes <= get_max_unused_bytes(parameters)
+        || reserved_bytes <= parameters.max_state_bytes / SMALL_RESERVATION_DIVISOR
+}
+
+fn get_max_unused_bytes(parameters: &Parameters) -> u64 {
+    parameters.max_state_bytes / 2
 }
 
 /// The fees of one block.

@@ -38,6 +38,11 @@ pub(crate) trait Layout: Clone + Default {
     /// Returns the size of `row` in the state, which is 0 exactly if it has been removed.
     fn measure_row(&self, row: &Self::Row) -> u64;
 
+    /// Returns the part of [`Self::measure_row`] that `row` reserves and does not use.
+    fn measure_unused_bytes(_row: &Self::Row) -> u64 {
+        0
+    }
+
     /// Sets the row at `offset` in the leaf at `child` of `leaves`.
     fn write_row(leaves: &mut Self::Leaves, child: usize, offset: usize, row: Self::Row);
 
@@ -81,7 +86,7 @@ impl<L: Layout> Table<L> {
     /// Returns a table of `row_count` rows in empty leaves, for [`Self::load_leaves`].
     pub fn with_row_count(row_count: u64) -> Self {
         let tree = Tree::with_empty_leaves(row_count.div_ceil(Self::ROWS_PER_LEAF));
-        Self { tree, extent: Extent { row_count, state_bytes: 0 }, ..Self::default() }
+        Self { tree, extent: Extent { row_count, ..Extent::default() }, ..Self::default() }
     }
 
     pub fn get_layout(&self) -> &L {
@@ -106,6 +111,10 @@ impl<L: Layout> Table<L> {
 
     pub fn get_state_bytes(&self) -> u64 {
         self.extent.state_bytes
+    }
+
+    pub fn get_unused_bytes(&self) -> u64 {
+        self.extent.unused_bytes
     }
 
     /// Returns the row at `index`, if that ID has been assigned.
@@ -265,14 +274,17 @@ impl<L: Layout> Table<L> {
         assert!(index < self.extent.row_count, "index {index} has not been assigned");
         let row = self.write_set.edit_row(index, is_logged, || Self::load_row(&self.tree, index));
         self.extent.state_bytes -= self.layout.measure_row(row);
+        self.extent.unused_bytes -= L::measure_unused_bytes(row);
         let result = edit(row);
         self.extent.state_bytes += self.layout.measure_row(row);
+        self.extent.unused_bytes += L::measure_unused_bytes(row);
         result
     }
 
     fn add_record(&mut self, index: u64, record: L::Record) -> L::Row {
         let row = self.layout.create_row(index, record);
         self.extent.state_bytes += self.layout.measure_row(&row);
+        self.extent.unused_bytes += L::measure_unused_bytes(&row);
         row
     }
 }

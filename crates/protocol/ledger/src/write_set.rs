@@ -12,6 +12,8 @@ pub(crate) struct Extent {
     pub row_count: u64,
     /// Sum of the rows' sizes in the state.
     pub state_bytes: u64,
+    /// The part of `state_bytes` that rows reserve and do not use.
+    pub unused_bytes: u64,
 }
 
 /// The sizes at the start of an inner set.

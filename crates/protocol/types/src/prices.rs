@@ -9,6 +9,8 @@ use crate::{
     MAX_PURCHASE_COUNT, Operation, Parameters, TransactionBody, find_account_limit,
 };
 
+/// Neither price exceeds this multiple of its base.
+pub const MAX_PRICE_MULTIPLIER: u32 = 1 << 16;
 /// Block space is sold in units of this size. A purchase, trade or transfer takes one.
 pub const SPACE_UNIT_BYTES: u64 = 128;
 /// Size of an account in the state.
@@ -127,8 +129,14 @@ impl DrawTerms {
 
     /// Returns the size of the longest ticket list of a draw with `rules`. The deposit reserves it.
     pub fn get_reserved_bytes(&self, rules: &[DrawRule]) -> u64 {
+        self.get_unused_bytes(rules, 0)
+    }
+
+    /// Returns the part of [`Self::get_reserved_bytes`] that `purchase_count` purchases leave unused.
+    pub fn get_unused_bytes(&self, rules: &[DrawRule], purchase_count: u32) -> u64 {
         let holding_bytes = find_account_limit(rules).map_or(0, |_| HOLDING_STATE_BYTES);
-        (PURCHASE_STATE_BYTES + holding_bytes) * u64::from(self.ticket_cap.min(MAX_PURCHASE_COUNT))
+        let unused_count = self.ticket_cap.min(MAX_PURCHASE_COUNT).saturating_sub(purchase_count);
+        (PURCHASE_STATE_BYTES + holding_bytes) * u64::from(unused_count)
     }
 }
 
@@ -136,6 +144,17 @@ impl Parameters {
     /// Returns the prices of an uncongested chain with a small state.
     pub fn get_base_prices(&self) -> Prices {
         Prices { space_unit: self.transaction_fee, state_byte: self.state_byte_price }
+    }
+
+    /// Returns the price of a byte in a state of `state_bytes`: the base, divided by the square of the
+    /// free fraction and rounded down to a multiple of the base. `excluded_bytes` of `state_bytes`
+    /// count toward neither the state nor its capacity.
+    pub fn compute_state_price(&self, state_bytes: u64, excluded_bytes: u64) -> Amount {
+        let [max_bytes, free_bytes] = [excluded_bytes, state_bytes]
+            .map(|bytes| u128::from(self.max_state_bytes.saturating_sub(bytes)));
+        let multiplier = max_bytes.pow(2).checked_div(free_bytes.pow(2)).unwrap_or(u128::MAX);
+        let multiplier = multiplier.min(MAX_PRICE_MULTIPLIER.into()) as u64;
+        Amount(self.state_byte_price.0.saturating_mul(multiplier))
     }
 
     /// Returns the distance from a final height to the default expiry: about a minute.

@@ -176,7 +176,8 @@ impl Client {
     fn create_quote(&self, state: &VerifiedState) -> Quote {
         let StateStatement { height, timestamp_ms, .. } = *state.get_statement();
         let parameters = self.get_genesis().parameters.clone();
-        Quote { height, timestamp_ms, prices: state.get_ledger().prices, parameters }
+        let (prices, state_bytes) = (state.get_ledger().prices, state.get_ledger().state_bytes);
+        Quote { height, timestamp_ms, prices, state_bytes, parameters }
     }
 
     /// Returns the expiry of a new transaction that stays valid for about a minute, and for at most

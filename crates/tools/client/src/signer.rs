@@ -91,6 +91,8 @@ pub struct Quote {
     pub timestamp_ms: u64,
     /// The prices of the next block.
     pub prices: Prices,
+    /// Size of the state after the block, which sets the price of a deposit.
+    pub state_bytes: u64,
     /// The parameters of the chain.
     pub parameters: Parameters,
 }
@@ -113,9 +115,10 @@ impl Quote {
         Height((self.height.0 + rand::random_range(PURCHASE_MARGINS)).saturating_add(round_count))
     }
 
-    /// Returns the deposit of a new draw at the current price of state, which the draw itself raises.
+    /// Returns the deposit of a new draw at the current size of the state, which the draw itself raises.
     pub fn compute_min_deposit(&self, terms: &DrawTerms, rules: &[DrawRule]) -> Amount {
-        Amount(terms.get_reserved_bytes(rules).saturating_mul(self.prices.state_byte.0))
+        let price = self.parameters.compute_state_price(self.state_bytes, 0);
+        Amount(terms.get_reserved_bytes(rules).saturating_mul(price.0))
     }
 
     /// Returns the fee that `body` pays if the next block applies it.
@@ -265,6 +268,7 @@ impl Signer {
             height: expiry,
             timestamp_ms: 0,
             prices: parameters.get_base_prices(),
+            state_bytes: 0,
             parameters,
         };
         let mut body = TransactionBody::new(

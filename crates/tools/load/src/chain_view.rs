@@ -25,10 +25,12 @@ pub(crate) struct ChainView {
 impl ChainView {
     /// Takes a `history` that has replayed no block.
     pub fn new(genesis: &GenesisHeader, history: Arc<History>, keyring: Keyring) -> Self {
+        let state_bytes = history.read_model().state_bytes;
         let quote = Quote {
             height: Height(0),
             timestamp_ms: genesis.timestamp_ms,
             prices: history.read_model().prices,
+            state_bytes,
             parameters: genesis.parameters.clone(),
         };
         let (workload, usages) = Default::default();
@@ -41,6 +43,7 @@ impl ChainView {
             let mut quote = self.quote.lock();
             quote.height = model.get_height();
             quote.timestamp_ms = model.get_timestamp_ms(quote.height).expect("it is replayed");
+            quote.state_bytes = model.state_bytes;
             std::mem::replace(&mut quote.prices, model.prices)
         };
         let usage = BlockUsage::measure_block(block, charged_prices);

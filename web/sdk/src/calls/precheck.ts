@@ -72,7 +72,7 @@ export async function predictFailure(
       isSimulated ? description : { ...description, steps: [] },
       structuredClone(records),
       context.timestampMs,
-      context.prices.stateByte,
+      context.depositBytePrice,
     ).findFailure(quoteBody(body, context).fee, version);
   // A local clock that is ahead must not end the sales early.
   const timeMs = Math.min(view.nowMs, context.timestampMs + roundIntervalMs);
@@ -109,11 +109,11 @@ export async function predictEffect(
   const description = describeBody(body);
   const signers = [...description.signers, { type: 'account', id: account } as const];
   const records = await fetchRecords(reader, { ...description, signers }, options);
-  const { timestampMs, prices } = await reader.getRecentContext(options);
+  const { timestampMs, depositBytePrice } = await reader.getRecentContext(options);
   return computeEffect(
     description,
     records,
-    { timestampMs, stateBytePrice: prices.stateByte },
+    { timestampMs, stateBytePrice: depositBytePrice },
     account,
   );
 }

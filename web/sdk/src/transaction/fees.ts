@@ -32,12 +32,15 @@ const STATE_BYTES = {
 };
 /** Factors by which the prices may rise before the default maximum fee is too low. */
 const PRICE_MARGINS: Prices = { spaceUnit: 4n, stateByte: 2n };
+const MAX_PRICE_MULTIPLIER = 65_536n;
 
 /** The newest known block, with the prices of the next. */
 export interface PriceContext {
   height: number;
   roundIntervalMs: number;
   prices: Prices;
+  /** The price of a byte that a new draw reserves. Default: `prices.stateByte`. */
+  depositBytePrice?: bigint;
 }
 
 /** What an operation costs, besides the amounts that it names. */
@@ -61,15 +64,31 @@ export function getMaxExpiryDistance(roundIntervalMs: number): number {
   return Math.max(Math.ceil(MAX_VALIDITY_MS / roundIntervalMs), FORMAT_1_EXPIRY_DISTANCE);
 }
 
+/**
+ * Returns the price of a reserved byte in a state of `stateBytes`. Unlike that of records, it counts
+ * unused reservations. The defaults are the parameters of a chain with a genesis of version 1.
+ */
+export function computeDepositBytePrice(
+  stateBytes: number,
+  {
+    stateBytePrice = 1n,
+    maxStateBytes = 16n << 30n,
+  }: { stateBytePrice?: bigint; maxStateBytes?: bigint },
+): bigint {
+  const freeBytes = maxStateBytes - BigInt(stateBytes);
+  const multiplier = freeBytes > 0n ? maxStateBytes ** 2n / freeBytes ** 2n : MAX_PRICE_MULTIPLIER;
+  return stateBytePrice * (multiplier < MAX_PRICE_MULTIPLIER ? multiplier : MAX_PRICE_MULTIPLIER);
+}
+
 /** Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is. */
 export function quoteBody(body: TransactionBody, context: PriceContext): Quote {
-  const { prices } = context;
+  const { prices, depositBytePrice = prices.stateByte } = context;
   const maxPrices = {
     spaceUnit: PRICE_MARGINS.spaceUnit * prices.spaceUnit,
     stateByte: PRICE_MARGINS.stateByte * prices.stateByte,
   };
   const maxFee = computeFee({ ...body, maxFee: MAX_U64 }, { ...context, prices: maxPrices });
-  const deposit = BigInt(sumOverOperations(body, measureReservedState)) * prices.stateByte;
+  const deposit = BigInt(sumOverOperations(body, measureReservedState)) * depositBytePrice;
   return { fee: computeFee({ ...body, maxFee }, context), maxFee, deposit };
 }
 

@@ -43,7 +43,7 @@ fn full_state_refuses_creation_and_still_serves_purchases_and_trades() {
     while !fixture.execute_operations(&vec![mint.clone(); 100]).contains(&state_full) {
         prices.push(fixture.ledger.get_summary().prices.state_byte.0);
     }
-    assert_eq!(prices, [1, 2, 4, 9, 34, 8_264]);
+    assert_eq!(prices, [1, 2, 3, 8, 30, 7_458]);
 
     let state_bytes = get_state_bytes(&fixture);
     let long_lived = build_transaction(0, 9_999, 0, build_transfer(1, 1));
@@ -72,16 +72,20 @@ fn deposit_has_the_price_after_its_reservation_and_returns_in_full() {
         max_state_bytes: 4_010_000,
         ..build_parameters()
     };
-    let mut fixture = Fixture::create_funded(parameters);
-    let outcomes =
-        fixture.execute_operations(&vec![(0, build_draw(0, 100_000, 2, &[FREE_PRIZE])); 5]);
-    assert_eq!(outcomes[4], Outcome::Failed(Failure::StateFull));
-    let deposits = [0, 1, 2, 3].map(|id| fixture.ledger.get_draw(DrawId(id)).unwrap().deposit.0);
-    assert_eq!(deposits, [1, 3, 15, 65_536].map(|price| price * 1_000_000));
+    for (version, expected_prices) in [(2, &[1, 3, 15, 65_536][..]), (3, &[1, 3])] {
+        let mut fixture = Fixture { version, ..Fixture::create_funded(parameters.clone()) };
+        let outcomes =
+            fixture.execute_operations(&vec![(0, build_draw(0, 100_000, 2, &[FREE_PRIZE])); 5]);
+        assert_eq!(outcomes[expected_prices.len()], Outcome::Failed(Failure::StateFull));
+        for (id, price) in (0..).map(DrawId).zip(expected_prices) {
+            assert_eq!(fixture.ledger.get_draw(id).unwrap().deposit.0, price * 1_000_000);
+        }
 
-    fixture.execute_operations(&[(1, build_ticket_purchase(0, 1))]);
-    fixture.execute_block(&[]);
-    assert_eq!(fixture.get_balance(0), LARGE_BALANCE - 5 * FEE - 4 * (512 + 4 + 24));
+        fixture.execute_operations(&[(1, build_ticket_purchase(0, 1))]);
+        fixture.execute_block(&[]);
+        let record_fee = expected_prices.len() as u64 * (512 + 4 + 24);
+        assert_eq!(fixture.get_balance(0), LARGE_BALANCE - 5 * FEE - record_fee);
+    }
 }
 
 #[test]

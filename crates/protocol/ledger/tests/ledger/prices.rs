@@ -1,7 +1,7 @@
 //! Fees, and the price of block space.
 
 use dervanta_crypto::ed25519::SigningKey;
-use dervanta_ledger::{Charge, MAX_PRICE_MULTIPLIER, Refusal};
+use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::*;
 
@@ -159,8 +159,11 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
         initial.execute_operations(&[(0, creation.clone()), (0, build_listing(0, 0))]);
         if multiplier > 1 {
             initial.parameters.max_state_bytes = 10_010_000;
+            // Only version 2 lets one reservation fill the state.
+            let version = std::mem::replace(&mut initial.version, 2);
             initial
                 .execute_operations(&[(1, build_draw(0, 1_000_000, 999, &[Prize::Coins(amount)]))]);
+            initial.version = version;
         }
         raise_space_price(&mut initial, multiplier);
         assert_eq!(get_prices(&initial).state_byte, Amount(multiplier));
@@ -201,16 +204,48 @@ fn failed_creation_pays_for_no_state() {
     assert_eq!(fixture.get_balance(0), LARGE_BALANCE - FEE);
 }
 
+fn build_draw_with_cap(ticket_cap: u32) -> (u32, Operation) {
+    (0, build_draw(1, ticket_cap, 999, &[Prize::Coins(Amount(1))]))
+}
+
 #[test]
-#[should_panic(expected = "known issue: unsold tickets raise the price of state")]
-fn known_issue_unsold_tickets_raise_the_price_of_state() {
-    let mut fixture = Fixture::create_funded(Parameters::default());
-    let draw = build_draw(1, MAX_PURCHASE_COUNT, 999, &[Prize::Coins(Amount(1))]);
-    let outcomes = fixture.execute_operations(&vec![(0, draw); 160]);
-    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Applied(_))));
+fn unsold_tickets_neither_raise_the_price_of_records_nor_block_a_small_draw() {
+    for (version, expected_count, expected_price) in [(2, 160, 248), (3, 85, 1)] {
+        let mut fixture = Fixture { version, ..Fixture::create_funded(Parameters::default()) };
+        fixture.execute_operations(&vec![build_draw_with_cap(MAX_PURCHASE_COUNT); 160]);
+        assert_eq!(fixture.ledger.get_summary().draw_count, expected_count);
+
+        fixture.ledger = restore_snapshot(&fixture.ledger);
+        let outcomes =
+            fixture.execute_operations(&[8_990_000, 26_215, 26_214].map(build_draw_with_cap));
+        let refusals =
+            outcomes.iter().map(|&outcome| outcome == Outcome::Failed(Failure::StateFull));
+        assert!(refusals.eq([false, version == 3, false]), "{outcomes:?}");
+        assert_eq!(get_prices(&fixture).state_byte, Amount(expected_price));
+    }
+}
+
+#[test]
+fn purchases_and_cancellations_release_unused_reservations() {
+    let parameters = Parameters { max_state_bytes: 40_000, ..build_parameters() };
+    let mut fixture = Fixture::create_funded(parameters);
+    let failed_group =
+        GroupBuilder::new(0, build_draw_with_cap(2_000).1).add_operation(0, build_transfer(99, 0));
     assert_eq!(
-        fixture.ledger.get_summary().prices.state_byte,
-        fixture.parameters.state_byte_price,
-        "known issue: unsold tickets raise the price of state"
+        fixture.execute_group(failed_group).outcome,
+        Outcome::Failed(Failure::UnknownAccount)
     );
+    for (operation, is_applied) in [
+        (build_draw_with_cap(1_000), true),
+        (build_draw_with_cap(1_000), true),
+        (build_draw_with_cap(1), false),
+        ((1, build_ticket_purchase(0, 1)), true),
+        (build_draw_with_cap(1), true),
+        ((0, Operation::CancelDraw { draw: DrawId(1) }), true),
+        (build_draw_with_cap(1_001), false),
+        (build_draw_with_cap(1_000), true),
+    ] {
+        let outcome = fixture.execute_operations(std::slice::from_ref(&operation))[0];
+        assert_eq!(matches!(outcome, Outcome::Applied(_)), is_applied, "{operation:?}");
+    }
 }

@@ -12,8 +12,13 @@ use crate::send::TRANSFER;
 #[test]
 fn maximum_fee_follows_the_quoted_prices_and_the_validity() {
     let prices = Prices { space_unit: Amount(7), state_byte: Amount(3) };
-    let quote =
-        Quote { height: Height(100), timestamp_ms: 0, prices, parameters: Parameters::default() };
+    let quote = Quote {
+        height: Height(100),
+        timestamp_ms: 0,
+        prices,
+        state_bytes: 0,
+        parameters: Parameters::default(),
+    };
     assert_eq!(quote.get_default_expiry(), Height(112));
     for (expiry, operation, state_bytes) in [
         (112, TRANSFER, 0),
@@ -24,6 +29,21 @@ fn maximum_fee_follows_the_quoted_prices_and_the_validity() {
         assert_eq!(quote.compute_fee(&body), Amount(7 + 3 * state_bytes));
         assert_eq!(body.max_fee, Some(Amount(4 * 7 + 2 * 3 * state_bytes)));
     }
+}
+
+#[test]
+fn deposit_follows_the_size_of_the_state_at_the_base_price_of_records() {
+    let parameters = Parameters::default();
+    let (prices, state_bytes) = (parameters.get_base_prices(), parameters.max_state_bytes / 2);
+    let quote = Quote { height: Height(1), timestamp_ms: 0, prices, state_bytes, parameters };
+    let terms = DrawTerms {
+        name: String::new(),
+        ticket_price: Amount(1),
+        ticket_cap: 100,
+        close_time_ms: 1,
+        prizes: Vec::new(),
+    };
+    assert_eq!(quote.compute_min_deposit(&terms, &[]), Amount(4 * 1_000));
 }
 
 #[tokio::test]
@@ -48,6 +68,7 @@ fn listings_with_one_sequence_number_have_distinct_ids() {
         height: Height(1),
         timestamp_ms: 0,
         prices: parameters.get_base_prices(),
+        state_bytes: 0,
         parameters,
     };
     let item = ItemId(0);

@@ -5,7 +5,7 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use super::model::Model;
-use super::sizes::measure_operation;
+use super::sizes::{measure_operation, measure_purchase, measure_reservation};
 
 impl Model {
     /// Executes `body`, which is not a replay. Returns its receipt, or `None` for a no-op.
@@ -102,10 +102,20 @@ impl Model {
         is_admitted.then_some(if is_free { 0 } else { REPLAY_STATE_BYTES })
     }
 
-    /// Returns the price of a byte in a state of `state_bytes`.
-    pub(super) fn get_byte_price(&self, state_bytes: u64) -> Amount {
-        let limit = u128::from(self.parameters.max_state_bytes);
-        let multiplier = match limit.saturating_sub(state_bytes.into()) {
+    /// Returns the bytes that unfinished draws reserve and their purchases do not use.
+    pub(super) fn sum_unused_bytes(&self) -> u64 {
+        let measure_unused_bytes = |id: &DrawId| {
+            let Draw { terms, rules, purchase_count, .. } =
+                &self.draws.get_records()[id.to_index()];
+            measure_reservation(terms, rules) - u64::from(*purchase_count) * measure_purchase(rules)
+        };
+        self.ticket_lists.keys().map(measure_unused_bytes).sum()
+    }
+
+    /// Returns the price of a byte in a state of `state_bytes`, without `excluded_bytes` of them.
+    pub(super) fn get_byte_price(&self, state_bytes: u64, excluded_bytes: u64) -> Amount {
+        let limit = u128::from(self.parameters.max_state_bytes - excluded_bytes);
+        let multiplier = match limit.saturating_sub((state_bytes - excluded_bytes).into()) {
             free_bytes if 256 * free_bytes <= limit => 65_536,
             free_bytes => limit * limit / (free_bytes * free_bytes),
         };
@@ -125,7 +135,10 @@ impl Model {
             (self.congestion + increase as u64).saturating_sub(decrease as u64).min(65_535 * 1024);
         let space_unit =
             self.parameters.transaction_fee.0.saturating_mul(1 + self.congestion / 1024);
-        let state_byte = self.get_byte_price(self.state_bytes);
+        let max_excluded_bytes =
+            if self.version >= 3 { self.parameters.max_state_bytes / 2 } else { 0 };
+        let state_byte =
+            self.get_byte_price(self.state_bytes, self.sum_unused_bytes().min(max_excluded_bytes));
         self.prices = Prices { space_unit: Amount(space_unit), state_byte };
     }
 }

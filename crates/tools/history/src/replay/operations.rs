@@ -225,8 +225,13 @@ impl Model {
         }
         let reserved_bytes = measure_reservation(terms, rules);
         let state_bytes = self.state_bytes + measure_draw(terms, rules) + reserved_bytes;
-        require(state_bytes <= self.parameters.max_state_bytes, StateFull)?;
-        let deposit = u128::from(reserved_bytes) * u128::from(self.get_byte_price(state_bytes).0);
+        let max_bytes = self.parameters.max_state_bytes;
+        require(state_bytes <= max_bytes, StateFull)?;
+        if self.version >= 3 && reserved_bytes > max_bytes / 65_536 {
+            require(self.sum_unused_bytes() + reserved_bytes <= max_bytes / 2, StateFull)?;
+        }
+        let deposit =
+            u128::from(reserved_bytes) * u128::from(self.get_byte_price(state_bytes, 0).0);
         self.debit_account(creator, sum_coin_prizes(terms, rules) + deposit)?;
         self.state_bytes += reserved_bytes;
         let id = DrawId(self.draws.push_record(Draw {

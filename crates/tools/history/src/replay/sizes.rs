@@ -26,8 +26,11 @@ pub(super) fn measure_draw(terms: &DrawTerms, rules: &[DrawRule]) -> u64 {
 }
 
 pub(super) fn measure_reservation(terms: &DrawTerms, rules: &[DrawRule]) -> u64 {
-    let has_limit = rules.iter().any(|rule| matches!(rule, DrawRule::AccountLimit(_)));
-    u64::from(terms.ticket_cap.min(MAX_PURCHASE_COUNT)) * if has_limit { 34 } else { 10 }
+    u64::from(terms.ticket_cap.min(MAX_PURCHASE_COUNT)) * measure_purchase(rules)
+}
+
+pub(super) fn measure_purchase(rules: &[DrawRule]) -> u64 {
+    if rules.iter().any(|rule| matches!(rule, DrawRule::AccountLimit(_))) { 34 } else { 10 }
 }
 
 /// Returns the bytes of state that `operation` pays for.

@@ -230,6 +230,38 @@ fn agrees_with_ledger_on_order_and_royalties_across_the_upgrade_to_version_3() {
 }
 
 #[test]
+fn agrees_with_ledger_on_unused_reservations_across_the_upgrade_to_version_3() {
+    let parameters =
+        Parameters { max_state_bytes: 1 << 20, network_delay_ms: 0, ..Parameters::default() };
+    let mut chain = TestChain::with_parameters(ACCOUNT_COUNT, 0, 1 << 50, parameters);
+    let (mut rng, mut refusal_count) = (ChaCha8Rng::seed_from_u64(0), 0);
+    for height in 1..300 {
+        chain.version = if height < 50 { 2 } else { 3 };
+        let terms = DrawTerms {
+            name: String::new(),
+            ticket_price: Amount(1),
+            ticket_cap: *[1, 9, 3_000, 9_000].choose(&mut rng).unwrap(),
+            close_time_ms: GENESIS_TIME_MS + height + 30,
+            prizes: vec![Prize::Coins(Amount(1))],
+        };
+        let draw = DrawId((chain.model.draws.get_records().len() as u64).saturating_sub(1));
+        let bodies = [
+            Operation::CreateDrawWithRules { terms: terms.into(), rules: sample_rules(&mut rng) },
+            Operation::BuyTickets { draw, ticket_count: 2 },
+        ]
+        .map(|operation| {
+            TransactionBody::new(AccountId(0), Height(height), 0, Amount(u64::MAX), operation)
+        });
+        for (_, receipt) in chain.execute_block(GENESIS_TIME_MS + height, &bodies).executions {
+            refusal_count += usize::from(
+                chain.version == 3 && receipt.outcome == Outcome::Failed(Failure::StateFull),
+            );
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+#[test]
 fn agrees_with_ledger_and_conserves_coins_and_items() {
     let (mut failures, mut applied_kinds) = (HashSet::new(), HashSet::new());
     let [mut royalty_count, mut refund_count, mut share_count, mut rollback_count] = [0; 4];
