@@ -18,10 +18,16 @@ The cost is that a private bundle of several collections, or of a collection's i
 The ledger sees neither that two accounts have one owner, nor that two transactions are one deal. A payment to the seller's second account looks like a marketplace's commission, a separate payment like any transfer, and an existing draw with one ticket like any small
 draw. Closing those would mean forbidding gifts, swaps and prizes.
 
-## What the rule misses
+## Prizes and other royalties
 
 A model testing version 3 paid the seller's own account in one group in two more ways: by the coin prize of a new draw whose only ticket the seller buys, and by the royalty of the buyer's purchase from itself in a collection that the seller issued.
-The guard tracks neither coin prizes nor issuers. `known_issue_coin_prize_pays_a_seller_without_the_royalty` and `known_issue_other_royalty_pays_a_seller_without_the_royalty` record both.
+The guard tracked neither coin prizes nor issuers. Both are payments now, and so is a revenue share, which the report did not name. That covers every credit that a group's own operations direct to another existing account:
+a transfer, a price, a royalty, ticket revenue and a prize. Refunds and deposits only return an account's own coins, and `CreateAccount` pays a second account.
+
+The cost is that an issuer cannot sell another collection's item privately in a group that also resells one of its own collection. A ticket of an existing draw is no payment, or a seller could not spend its proceeds on a public draw.
+A draw that the parties prepared is a second transaction, which could as well have been a transfer.
+
+`group_cannot_pay_the_seller_through_a_coin_prize` and `group_cannot_pay_the_seller_through_another_royalty` run under both versions.
 
 ## Evidence
 

@@ -29,6 +29,12 @@ const [{ created }] = await Promise.all([
 ]);
 assert(created.type === 'items');
 const item = created.firstItem;
+const { created: sellerEditions } = await applyOperation(buyer, {
+  ...MINT,
+  collection: await createRecord(buyer, describeCollection(2)),
+  recipient: seller.account,
+});
+assert(sellerEditions.type === 'items');
 
 const PURCHASE = { type: 'buy_tickets', draw: limitedDraw, ticketCount: 1 } as const;
 const LISTING = { type: 'list_item', item, price: 100n } as const;
@@ -80,6 +86,18 @@ const CASES: [Failure, ...[Signer, Operation][]][] = [
     [buyer, { type: 'transfer_item', item: 1, recipient: player.account }],
     [player, { ...LISTING, item: 1 }],
     [buyer, { ...SALE, item: 1 }],
+  ],
+  [
+    'royalty_bypassed',
+    [player, { type: 'transfer_item', item, recipient: 1 }],
+    [seller, describeDraw(5)],
+    [player, PURCHASE],
+  ],
+  [
+    'royalty_bypassed',
+    [seller, { type: 'transfer_item', item: sellerEditions.firstItem, recipient: 1 }],
+    [player, LISTING],
+    [buyer, SALE],
   ],
   ['not_collection_issuer', [buyer, MINT]],
   ['supply_cap_exceeded', [seller, { ...MINT, count: 1 }], [seller, { ...MINT, count: 3 }]],

@@ -13,6 +13,10 @@ impl RoyaltyRecords for Ledger {
         Some((seller, edition.filter(|_| has_royalty).map(|edition| edition.collection)))
     }
 
+    fn find_issuer(&self, collection: CollectionId) -> Option<AccountId> {
+        Some(self.collections.get_collection(collection)?.issuer)
+    }
+
     fn find_ticket_seller(&self, draw: DrawId) -> Option<(AccountId, Amount)> {
         let record = &self.draws.get_draw(draw).ok()?.record;
         Some((record.creator, record.terms.ticket_price))

@@ -8,6 +8,9 @@ pub trait RoyaltyRecords {
     /// royalty.
     fn find_seller(&self, item: ItemId) -> Option<(AccountId, Option<CollectionId>)>;
 
+    /// Returns the issuer of `collection`.
+    fn find_issuer(&self, collection: CollectionId) -> Option<AccountId>;
+
     /// Returns the creator and the ticket price of `draw`.
     fn find_ticket_seller(&self, draw: DrawId) -> Option<(AccountId, Amount)>;
 }
@@ -22,6 +25,8 @@ pub struct RoyaltyGuard {
     listed_items: Vec<ItemId>,
     /// The creator and the collection of each prize with a royalty in a new draw.
     prizes: Vec<(AccountId, CollectionId)>,
+    /// The creators of new draws with a coin prize.
+    coin_prize_creators: Vec<AccountId>,
     /// The owner and the collection of each item with a royalty that left on the group's own terms.
     private_sales: Vec<(AccountId, CollectionId)>,
     /// The recipient of each payment, and the collection to which that pays a royalty.
@@ -52,6 +57,9 @@ impl RoyaltyGuard {
             Operation::BuyItem { item, price } => {
                 let Some((seller, collection)) = records.find_seller(item) else { return };
                 self.sellers.extend(collection.map(|_| seller));
+                let issuer = collection.and_then(|id| records.find_issuer(id));
+                let paid_issuer = issuer.filter(|&issuer| issuer != signer && price.0 > 0);
+                self.payments.extend(paid_issuer.map(|issuer| (issuer, None)));
                 if seller != signer {
                     let private_collection =
                         collection.filter(|_| self.listed_items.contains(&item));
@@ -66,12 +74,17 @@ impl RoyaltyGuard {
                 self.prizes.extend(find_royalty_seller(item));
             }
         }
+        if operation.get_draw_terms().is_some_and(|(terms, rules)| terms.has_coin_prize(rules)) {
+            self.coin_prize_creators.push(signer);
+        }
         if let Some((draw, _)) = operation.get_purchase()
             && let Some((creator, price)) = records.find_ticket_seller(draw)
             && creator != signer
         {
             self.private_sales.extend(self.prizes.extract_if(.., |prize| prize.0 == creator));
             self.payments.extend((price.0 > 0).then_some((creator, None)));
+            self.payments
+                .extend(self.coin_prize_creators.contains(&creator).then_some((signer, None)));
         }
     }
 

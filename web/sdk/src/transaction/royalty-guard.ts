@@ -14,6 +14,8 @@ export class RoyaltyGuard {
   readonly #listedItems = new Set<number>();
   /** The item prizes of new draws. */
   readonly #prizes: Sale[] = [];
+  /** The creators of new draws with a coin prize. */
+  readonly #coinPrizeCreators = new Set<number>();
   /** The items that left their owners on the group's own terms. */
   readonly #privateSales: Sale[] = [];
   readonly #payments: Sale[] = [];
@@ -40,6 +42,15 @@ export class RoyaltyGuard {
     if (price > 0n) this.#payments.push(sale);
   }
 
+  recordRoyalty({ collection }: Sale, issuer: number, buyer: number, price: bigint): void {
+    if (collection !== undefined && issuer !== buyer && price > 0n)
+      this.#payments.push({ seller: issuer, collection: undefined });
+  }
+
+  recordCoinPrize(creator: number): void {
+    this.#coinPrizeCreators.add(creator);
+  }
+
   recordPrize(sale: Sale): void {
     this.#prizes.push(sale);
   }
@@ -47,6 +58,8 @@ export class RoyaltyGuard {
   recordTickets(creator: number, buyer: number, cost: bigint): void {
     if (buyer === creator) return;
     this.#privateSales.push(...this.#prizes.filter(({ seller }) => seller === creator));
+    if (this.#coinPrizeCreators.has(creator))
+      this.#payments.push({ seller: buyer, collection: undefined });
     if (cost > 0n) this.#payments.push({ seller: creator, collection: undefined });
   }
 

@@ -164,7 +164,9 @@ export class Simulation {
     const seller = item.owner.id;
     if (!this.listedItems.has(id)) this.publicSellers.add(seller);
     const royalty = computeShare(price, this.getRoyaltyPpm(item, seller));
-    this.#royaltyGuard.recordPurchase(this.#describeSale(item, seller), buyer, id, price);
+    const sale = this.#describeSale(item, seller);
+    this.#royaltyGuard.recordPurchase(sale, buyer, id, price);
+    this.#royaltyGuard.recordRoyalty(sale, item.issuer, buyer, price);
     this.#moveItem(item, seller, buyer);
     this.#debitCoins(buyer, price);
     this.#creditCoins(item.issuer, royalty);
@@ -187,8 +189,11 @@ export class Simulation {
       // No check depends on the ID of the draw that holds an item.
       [item.owner, item.price] = [{ type: 'draw', id: 0 }, null];
     }
+    const escrow = computeEscrow(prizes, rules);
+    if (escrow > 0n || filterRules(rules, 'prize_tier').some((tier) => tier.revenueSharePpm > 0))
+      this.#royaltyGuard.recordCoinPrize(creator);
     const deposit = BigInt(measureReservedState(operation)) * this.stateBytePrice;
-    this.#debitCoins(creator, computeEscrow(prizes, rules) + deposit);
+    this.#debitCoins(creator, escrow + deposit);
   }
 
   #buyTickets(buyer: number, { draw: id, ticketCount, total }: OperationOf<'buy_tickets'>): void {

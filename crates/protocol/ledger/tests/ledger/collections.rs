@@ -159,28 +159,50 @@ fn execute_gift_with_payment(fixture: &mut Fixture, payment: [(u32, Operation); 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a coin prize pays a seller without the royalty")]
-fn known_issue_coin_prize_pays_a_seller_without_the_royalty() {
-    let draw = build_draw(1, 1, 99, &[Prize::Coins(Amount(500))]);
-    let payment = [(2, draw), (1, build_ticket_purchase(0, 1))];
-    assert_eq!(
-        execute_gift_with_payment(&mut create_fixture(), payment),
-        Outcome::Failed(RoyaltyBypassed),
-        "known issue: a coin prize pays a seller without the royalty"
-    );
+fn group_cannot_pay_the_seller_through_a_coin_prize() {
+    let bypass = Outcome::Failed(RoyaltyBypassed);
+    let build_prize_draw = |amount| build_draw(1, 1, 99, &[Prize::Coins(Amount(amount))]);
+    let build_tier_draw = |amount, revenue_share_ppm| {
+        let Operation::CreateDraw(terms) = build_draw(1, 1, 99, &[]) else { unreachable!() };
+        let tier = PrizeTier { winner_count: 1, amount: Amount(amount), revenue_share_ppm };
+        Operation::CreateDrawWithRules { terms, rules: vec![DrawRule::PrizeTier(tier)] }
+    };
+    for (creator, draw, ticket_buyer, expected_outcome) in [
+        (2, build_prize_draw(500), 1, bypass),
+        (3, build_tier_draw(500, 0), 1, bypass),
+        (2, build_tier_draw(0, MAX_SHARE_PPM), 1, bypass),
+        (2, build_prize_draw(0), 1, APPLIED),
+        (2, build_prize_draw(500), 3, APPLIED),
+        (1, build_prize_draw(500), 1, APPLIED),
+    ] {
+        for (version, expected_outcome) in [(2, APPLIED), (3, expected_outcome)] {
+            let mut fixture = Fixture { version, ..create_fixture() };
+            let payment = [(creator, draw.clone()), (ticket_buyer, build_ticket_purchase(0, 1))];
+            assert_eq!(
+                execute_gift_with_payment(&mut fixture, payment),
+                expected_outcome,
+                "{draw:?}"
+            );
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: another royalty pays a seller without the royalty")]
-fn known_issue_other_royalty_pays_a_seller_without_the_royalty() {
-    let mut fixture = create_fixture();
-    let (collection, item) = (CollectionId(1), EDITION + 1);
-    let mint = Operation::MintEditions { collection, count: 1, recipient: AccountId(2) };
-    fixture.execute_operations(&[(1, build_collection(1)), (1, mint)]);
-    let purchase = Operation::BuyItem { item: ItemId(item), price: Amount(400) };
-    assert_eq!(
-        execute_gift_with_payment(&mut fixture, [(2, build_listing(item, 400)), (2, purchase)]),
-        Outcome::Failed(RoyaltyBypassed),
-        "known issue: another royalty pays a seller without the royalty"
-    );
+fn group_cannot_pay_the_seller_through_another_royalty() {
+    let bypass = Outcome::Failed(RoyaltyBypassed);
+    for (version, buyer, price, expected_outcome) in [
+        (3, 2, 400, bypass),
+        (3, 3, 400, bypass),
+        (3, 1, 400, APPLIED),
+        (3, 2, 0, APPLIED),
+        (2, 2, 400, APPLIED),
+    ] {
+        let mut fixture = Fixture { version, ..create_fixture() };
+        let (collection, item) = (CollectionId(1), EDITION + 1);
+        let mint = Operation::MintEditions { collection, count: 1, recipient: AccountId(2) };
+        fixture.execute_operations(&[(1, build_collection(1)), (1, mint)]);
+        let purchase = Operation::BuyItem { item: ItemId(item), price: Amount(price) };
+        let payment = [(2, build_listing(item, price)), (buyer, purchase)];
+        assert_eq!(execute_gift_with_payment(&mut fixture, payment), expected_outcome);
+    }
 }

@@ -74,6 +74,11 @@ impl DrawTerms {
         amounts.chain(tier_amounts).sum()
     }
 
+    /// Returns whether a draw with `rules` has a coin prize or a share of its revenue as a prize.
+    pub(crate) fn has_coin_prize(&self, rules: &[DrawRule]) -> bool {
+        self.sum_coin_prizes(rules) > 0 || iter_tiers(rules).any(|tier| tier.revenue_share_ppm > 0)
+    }
+
     /// Returns the price of `ticket_count` tickets.
     pub fn compute_ticket_cost(&self, ticket_count: u32) -> u128 {
         u128::from(self.ticket_price.0) * u128::from(ticket_count)

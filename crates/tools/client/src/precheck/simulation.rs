@@ -273,6 +273,10 @@ impl RoyaltyRecords for Records {
         Some((seller, edition.map(|edition| edition.collection)))
     }
 
+    fn find_issuer(&self, collection: CollectionId) -> Option<AccountId> {
+        Some(self.collections.get(&collection)?.issuer)
+    }
+
     fn find_ticket_seller(&self, draw: DrawId) -> Option<(AccountId, Amount)> {
         self.draws.get(&draw).map(|draw| (draw.creator, draw.terms.ticket_price))
     }

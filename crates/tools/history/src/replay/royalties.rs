@@ -2,13 +2,14 @@
 
 use dervanta_types::*;
 
-use super::model::Model;
+use super::model::{Model, sum_coin_prizes};
 
 /// What an operation of a group does to one account. A collection is one with a royalty.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Trade {
     Listing(ItemId),
     Prize(CollectionId),
+    CoinPrize,
     Sale,
     PrivateSale(CollectionId),
     Transfer,
@@ -43,6 +44,10 @@ impl Model {
                 };
                 if let Some(id) = find_collection(item) {
                     trades.push((seller, Trade::Sale));
+                    let issuer = self.collections.get_records()[id.to_index()].issuer;
+                    if issuer != signer && price.0 > 0 {
+                        trades.push((issuer, Trade::Payment(None)));
+                    }
                     if seller != signer && trades.contains(&(seller, Trade::Listing(item))) {
                         trades.push((seller, Trade::PrivateSale(id)));
                     }
@@ -56,6 +61,10 @@ impl Model {
                     Prize::Item(item) => Some((signer, Trade::Prize(find_collection(item)?))),
                     Prize::Coins(_) => None,
                 }));
+                let rules = operation.get_draw_terms().map_or(&[][..], |(_, rules)| rules);
+                if sum_coin_prizes(terms, rules) > 0 || rules.iter().any(has_revenue_share) {
+                    trades.push((signer, Trade::CoinPrize));
+                }
             }
             Operation::BuyTickets { draw, .. } | Operation::BuyTicketsWithTotal { draw, .. } => {
                 let draw = self.draws.get_record(draw.to_index());
@@ -65,6 +74,9 @@ impl Model {
                         *trade = Trade::PrivateSale(id);
                     }
                 }
+                if trades.contains(&(draw.creator, Trade::CoinPrize)) {
+                    trades.push((signer, Trade::Payment(None)));
+                }
                 if draw.terms.ticket_price.0 > 0 {
                     trades.push((draw.creator, Trade::Payment(None)));
                 }
@@ -72,6 +84,10 @@ impl Model {
             _ => {}
         }
     }
+}
+
+fn has_revenue_share(rule: &DrawRule) -> bool {
+    matches!(rule, DrawRule::PrizeTier(tier) if tier.revenue_share_ppm > 0)
 }
 
 pub(super) fn is_royalty_bypassed(trades: &[(AccountId, Trade)], version: u32) -> bool {

@@ -230,6 +230,53 @@ fn agrees_with_ledger_on_order_and_royalties_across_the_upgrade_to_version_3() {
 }
 
 #[test]
+fn agrees_with_ledger_on_payments_by_a_coin_prize_or_another_royalty() {
+    let mut bypass_count = 0;
+    for (is_draw, signer_index) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let mut chain = TestChain::new(ACCOUNT_COUNT, 0, 1 << 40);
+        let create_body = |sender, operation| {
+            TransactionBody::new(AccountId(sender), Height(9), 0, Amount(u64::MAX), operation)
+        };
+        let setup = [0_u32, 1].map(|index| {
+            let (name, metadata) =
+                (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
+            let terms = CollectionTerms { name, supply_cap: 1, metadata, royalty_ppm: 100_000 };
+            let (collection, recipient) = (CollectionId(index.into()), AccountId(index));
+            let mint = Operation::MintEditions { collection, count: 1, recipient };
+            [Operation::CreateCollection(terms.into()), mint]
+                .map(|operation| create_body(1 - index, operation))
+        });
+        chain.execute_block(GENESIS_TIME_MS + 1, setup.as_flattened());
+        let (item, price, close_time_ms) = (ItemId(1), Amount(500), GENESIS_TIME_MS + 9);
+        let payment = if is_draw {
+            let (name, prizes) = (String::new(), vec![Prize::Coins(price)]);
+            let terms =
+                DrawTerms { name, ticket_price: Amount(0), ticket_cap: 1, close_time_ms, prizes };
+            [
+                Operation::CreateDraw(terms.into()),
+                Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 },
+            ]
+        } else {
+            [Operation::ListItem { item, price }, Operation::BuyItem { item, price }]
+        };
+        let operations = ([1, signer_index].into_iter().zip(payment))
+            .map(|(signer_index, operation)| GroupOperation {
+                signer_index,
+                operation,
+                reference_mask: 0,
+            })
+            .collect();
+        let cosigners = vec![Cosigner::Account(AccountId(1))];
+        let body =
+            create_body(0, Operation::TransferItem { item: ItemId(0), recipient: AccountId(1) })
+                .with_group(AtomicGroup { cosigners, payer_index: 0, operations });
+        let outcome = chain.execute_block(GENESIS_TIME_MS + 2, &[body]).executions[0].1.outcome;
+        bypass_count += usize::from(outcome == Outcome::Failed(Failure::RoyaltyBypassed));
+    }
+    assert_eq!(bypass_count, 2);
+}
+
+#[test]
 fn agrees_with_ledger_on_unused_reservations_across_the_upgrade_to_version_3() {
     let parameters =
         Parameters { max_state_bytes: 1 << 20, network_delay_ms: 0, ..Parameters::default() };
