@@ -33,3 +33,4 @@ A draw that the parties prepared is a second transaction, which could as well ha
 
 `group_cannot_pay_the_seller_through_another_item_or_a_ticket` has five disguises, which version 2 applies, and four groups that must still apply. The ledger and the Rust precheck share `RoyaltyGuard`.
 No state proves the protocol version, so a precheck asks a node for it, only if the two versions give different results. A lying node can then cause the refusal of such a group, and of no other.
+On a devnet, both groups applied before the change, and now fail with `royalty_bypassed`.

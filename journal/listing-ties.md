@@ -41,3 +41,4 @@ The bound decides only whether the cancellation applies. An applied one stores i
 The same holds at any distance for an offline signer, and a pause widens the window by its length. `known_issue_delayed_cancellation_removes_a_listing_of_the_next_height` records it.
 
 `cancellation_removes_only_a_listing_up_to_its_height_bound` and `delayed_cancellation_keeps_a_later_listing_from_version_3` run under both versions.
+On a devnet, a listing that was signed 6 blocks after a withheld cancellation now stays, and a cancellation still wins with a lagging node and with a slow clock.

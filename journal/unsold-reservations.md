@@ -21,9 +21,10 @@ A deposit keeps version 2's price, which the SDKs now compute from the certified
 ## Cost and limits
 
 - 85 unsold draws of 10 million tickets fit, instead of 171. Some such bound is necessary if memory is bounded and every reserved ticket can be sold.
-- Deposits of about 13 bonds block new draws of over 26,214 tickets for as long as they are locked. In version 2 they made those, and every record, 4 times as expensive instead.
+- Deposits of about 13 bonds block new draws of over 26,214 tickets for as long as they are locked. In version 2 they made those, and every record, 4 times as expensive instead. `known_issue_unsold_tickets_block_a_large_draw` records it.
 - Small draws beyond the half count toward the price. It takes about 10,000 of the largest of them to double it.
 
 ## Evidence
 
 `unsold_tickets_neither_raise_the_price_of_records_nor_block_a_small_draw` runs under both versions. `agrees_with_ledger_on_unused_reservations_across_the_upgrade_to_version_3` compares the ledger with the replay.
+On a devnet, 85 of the original 180 draws opened, the others failed with `state_full`, and the mint cost 38 coins instead of 75,703.

@@ -249,3 +249,14 @@ fn purchases_and_cancellations_release_unused_reservations() {
         assert_eq!(matches!(outcome, Outcome::Applied(_)), is_applied, "{operation:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: unsold tickets block a large draw")]
+fn known_issue_unsold_tickets_block_a_large_draw() {
+    let mut fixture = Fixture::create_funded(Parameters::default());
+    let outcomes = fixture.execute_operations(&vec![build_draw_with_cap(MAX_PURCHASE_COUNT); 86]);
+    assert!(
+        !outcomes.contains(&Outcome::Failed(Failure::StateFull)),
+        "known issue: unsold tickets block a large draw"
+    );
+}
