@@ -50,6 +50,5 @@ must now be 5 s older than its whole height has lasted, three times in a row. Th
 
 ## What remains
 
-A quorum that *starts* with clocks hours ahead still moves the chain's time, because nothing tells it from a long
-pause. If most validators are frozen together by a hypervisor that stops their monotonic clocks, the chain continues
-behind the true time until they restart; each one's diagnosis says so.
+Later entries cover [a quorum that starts with clocks ahead](clocks-ahead-at-a-start.md), and
+[a hypervisor that stops the monotonic clocks](paused-virtual-machines.md).

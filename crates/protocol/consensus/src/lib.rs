@@ -10,6 +10,7 @@
 
 mod aggregator;
 mod catch_up;
+mod clock_step;
 mod collector;
 mod context;
 mod deferred;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dervanta_types::Height;
 use dervanta_types::api::{DiagnosisResponse, NodeState};
 
-use dervanta_types::clock::ClockReading;
+use dervanta_types::clock::{CLOCK_OFFSET_FILE_NAME, ClockReading};
 
 /// A node that follows the chain starts a height at most this long after its proposer.
 const MAX_LAG_MS: i64 = 5000;
@@ -46,10 +46,12 @@ impl ClockCheck {
     }
 }
 
+/// The node cannot tell which of the two times is true, so the text blames neither.
 pub(super) fn describe_clock_error(error_ms: i64) -> String {
     let (seconds, relation) = describe_offset(error_ms);
     format!(
-        "This node's clock is about {seconds} s {relation} the chain's time, so it is not synced."
+        "This node's clock is about {seconds} s {relation} the chain's time, so it is not synced. \
+         Either this clock is wrong, or a quorum has finalized blocks with wrong clocks."
     )
 }
 
@@ -61,12 +63,24 @@ pub(super) fn describe_ignored_step(step_ms: i64) -> String {
 }
 
 pub(super) fn choose_clock_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
-    let advice = match (diagnosis.ignored_clock_step_ms, diagnosis.clock_error_ms) {
-        (Some(_), _) => "Correct the system clock. If it is correct, restart the node.",
-        (None, Some(_)) => "Correct the system clock. The node follows it without a restart.",
+    let alternative = match (diagnosis.ignored_clock_step_ms, diagnosis.clock_error_ms) {
+        (Some(1..), _) => &format!(
+            "and this lasts, stop the node, delete `{CLOCK_OFFSET_FILE_NAME}` in its data \
+             directory, and start it. Until then, the node may refuse current reads, and after a \
+             restart it may sign no block."
+        ),
+        (Some(_), _) => "already, restart the node.",
+        (None, Some(..0)) => {
+            "already, keep it: the validators must correct theirs and restart. The chain then \
+             pauses until the timestamp of its newest block, and resumes unaided."
+        }
+        (None, Some(_)) => "already, keep it: the validators must follow their own diagnoses.",
         (None, None) => return None,
     };
-    Some(advice.to_owned())
+    Some(format!(
+        "Correct the system clock if it is wrong, which needs no restart. If it is correct \
+         {alternative}"
+    ))
 }
 
 fn describe_offset(offset_ms: i64) -> (u64, &'static str) {

@@ -228,3 +228,13 @@ fn names_a_wrong_clock_but_not_fetched_blocks_or_slow_finality() {
     assert_eq!(diagnose(NodeState::Syncing, 30_000, 1).clock_error_ms, None);
     assert_eq!(diagnose(NodeState::Running, 9500, 10).clock_error_ms, None);
 }
+
+#[test]
+fn names_the_clocks_of_the_quorum_if_the_tip_is_in_the_future() {
+    let diagnosis = add_explanation(DiagnosisResponse {
+        clock_error_ms: Some(-7_200_000),
+        ..DiagnosisResponse::default()
+    });
+    assert!(diagnosis.message.contains("a quorum has finalized blocks with wrong clocks"));
+    assert!(diagnosis.advice.unwrap().contains("pauses until the timestamp of its newest block"));
+}

@@ -102,7 +102,8 @@ impl Head {
 
     /// It reads the clock itself, because a suspended machine wakes with an outdated `trust`.
     pub fn may_follow_chain(&self) -> bool {
-        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
+        let age_ms =
+            self.clock.get_latest_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
         !self.trust.is_suspended
             && (age_ms <= self.max_key_age_ms || self.trust.may_extend_expired_tip)
     }
@@ -188,6 +189,14 @@ impl Head {
             && clock.unix_ms.saturating_sub(self.tip_state.tip.timestamp_ms) <= self.max_tip_age_ms
     }
 
+    /// Returns whether clients may take the tip for current. It must be recent by the wall clock
+    /// too, because the monotonic clock omits a pause of the virtual machine.
+    pub fn is_current(&self) -> bool {
+        let age_ms =
+            self.clock.get_latest_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
+        self.is_synced() && age_ms <= self.max_tip_age_ms
+    }
+
     pub fn get_status(
         &self,
         genesis: &Genesis,
@@ -202,8 +211,8 @@ impl Head {
             block_id,
             timestamp_ms,
             state_root,
-            clock_ms: self.clock.get_unix_time_ms(),
-            synced: self.is_synced(),
+            clock_ms: self.clock.get_latest_time_ms(),
+            synced: self.is_current(),
             voting: self.is_voting && self.may_follow_chain(),
             validator_count: self.validator_count,
             active_group_count: self.active_group_count,

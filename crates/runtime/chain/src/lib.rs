@@ -140,7 +140,7 @@ pub fn open_chain(
     options: ChainOptions,
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
-    let clock = Arc::new(NodeClock::new(&genesis.header.parameters));
+    let clock = Arc::new(NodeClock::new(&genesis.header.parameters, &options.data_directory));
     let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
     let execution_thread = ExecutionThread::start_thread()?;
     let mut certificates = CertificateRecovery::open(&options.data_directory, genesis.chain_id)?;
@@ -208,9 +208,14 @@ impl Chain {
         let (mut pending, mut head) = (self.pending.lock(), self.head.lock());
         let previous_state = std::mem::replace(&mut *self.state.write(), state.clone());
         head.advance_tip(&state);
+        let is_synced = head.is_synced();
         drop(head);
         update_pending(&mut pending);
         pending.remove_outdated(&state);
+        drop(pending);
+        if is_synced {
+            self.clock.store_offset();
+        }
         previous_state
     }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::Result;
 use bytes::Bytes;
 use dervanta_chain::Chain;
-use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord};
+use dervanta_consensus::{Action, Input, Message, Now, Replica, SafetyRecord};
 use dervanta_diagnosis::{HostStatus, Monitor};
 use dervanta_network::Priority;
 use dervanta_types::{ValidatorId, Vote};
@@ -47,7 +47,7 @@ impl Driver {
         let mut was_incomplete = false;
         let mut stage_timer = StageTimer::default();
         loop {
-            let now = self.chain.get_clock().read_now(self.origin);
+            let now = self.update_clock();
             let actions = self.replica.poll_actions(now);
             let status = self.replica.get_status();
             stage_timer.observe_poll(now.unix_ms, &status, &actions, &self.peers.metrics);
@@ -88,7 +88,7 @@ impl Driver {
                     }
                     Event::Failure(error) => return Err(error),
                 };
-                let now = self.chain.get_clock().read_now(self.origin);
+                let now = self.update_clock();
                 if let Some(input) =
                     input.and_then(|input| self.peers.extension.filter_input(now, input))
                 {
@@ -96,6 +96,13 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Returns the time, and gives the replica the step policy of the same reading.
+    fn update_clock(&mut self) -> Now {
+        let (monotonic, clock) = (self.origin.elapsed(), self.chain.get_clock().read_clock());
+        self.replica.set_step_policy(clock.step_policy);
+        Now { monotonic, unix_ms: clock.unix_ms }
     }
 
     /// Publishes a new diagnosis if one is due.

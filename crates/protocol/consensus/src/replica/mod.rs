@@ -23,12 +23,14 @@ use std::time::Duration;
 
 use dervanta_lanes::LaneEvent;
 use dervanta_overlay::Retry;
+use dervanta_types::clock::StepPolicy;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TransactionId, View};
 
 pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
 use self::round::Round;
 use crate::catch_up::CatchUp;
+use crate::clock_step::ClockStep;
 use crate::deferred::DeferredMessages;
 use crate::environment::Environment;
 use crate::fence::Fence;
@@ -58,6 +60,7 @@ pub struct Replica {
     share_retries: BTreeMap<Subject, Retry>,
     status_retry: Retry,
     link_retry: Retry,
+    clock_step: ClockStep,
 }
 
 impl Replica {
@@ -94,9 +97,15 @@ impl Replica {
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),
             link_retry: Retry::default(),
+            clock_step: ClockStep::default(),
         };
         replica.apply_context();
         replica
+    }
+
+    /// Sets how the replica treats a step of the wall clock that [`Now::unix_ms`] omits.
+    pub fn set_step_policy(&mut self, policy: StepPolicy) {
+        self.clock_step.set_policy(policy, self.round.height);
     }
 
     /// Validates and stores `input`.

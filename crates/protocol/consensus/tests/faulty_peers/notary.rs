@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_lanes::{LaneEvent, LaneRequest};
+use dervanta_types::clock::StepPolicy;
 use dervanta_types::*;
 
 use crate::support::*;
@@ -179,6 +180,25 @@ fn proposal_that_is_older_than_a_view_gets_no_share_without_a_competitor() {
         host.poll_after(ROUND_INTERVAL);
         host.deliver_proposal(0, |header| header.timestamp_ms = 5000);
         assert_eq!(list_shares(&mut host, 20_000).len(), expected_count, "{age_seconds} s");
+    }
+}
+
+#[test]
+fn step_policy_selects_the_timestamps_that_get_a_share() {
+    let step_policy = StepPolicy::Propose { step_ms: 30_000 };
+    for (policy, timestamp_ms, expected_count) in [
+        (step_policy, 5000, 1),
+        (step_policy, 35_000, 1),
+        (step_policy, 45_000, 0),
+        (StepPolicy::Ignore, 35_000, 0),
+        (StepPolicy::Abstain, 5000, 0),
+    ] {
+        let mut host = Host::new(MEMBER_ID);
+        host.replica.set_step_policy(policy);
+        host.poll_after(ROUND_INTERVAL);
+        host.deliver_proposal(0, |header| header.timestamp_ms = timestamp_ms);
+        let share_count = list_shares(&mut host, 3000).len();
+        assert_eq!(share_count, expected_count, "{policy:?} at {timestamp_ms} ms");
     }
 }
 

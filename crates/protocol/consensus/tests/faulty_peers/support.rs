@@ -115,7 +115,7 @@ pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
 }
 
 pub struct Host {
-    replica: Replica,
+    pub replica: Replica,
     context: HeightContext,
     now: Now,
     /// How far the wall clock is ahead of the monotonic one.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::Now;
-use dervanta_types::clock::ClockReading;
+use dervanta_types::clock::{ClockReading, StepPolicy};
 
 const NANOSECONDS_PER_MS: i128 = 1_000_000;
 /// The time to finality hides an error up to this size, so the chain cannot confirm its correction.
@@ -15,6 +15,8 @@ const SLEW_DIVISOR: i128 = 100;
 /// The chain's time is extrapolated 0.1% slower than the monotonic clock, so that it remains a
 /// lower bound when that clock drifts.
 const DRIFT_DIVISOR: i128 = 1000;
+/// Limit on the sum of the forward steps that a quorum confirms. It is renewed at the slew rate.
+const MAX_CONFIRMED_STEP_NS: i128 = 120_000 * NANOSECONDS_PER_MS;
 
 pub(super) struct StepFilter {
     /// How far a final block's timestamp can be ahead of a correct clock.
@@ -28,6 +30,12 @@ pub(super) struct StepFilter {
     chain_offset_ns: Option<i128>,
     /// The offset that the newest one has implied.
     tip_offset_ns: Option<i128>,
+    /// The unused part of [`MAX_CONFIRMED_STEP_NS`].
+    step_budget_ns: i128,
+    /// `node_offset_ns` before the steps that last used that budget.
+    offset_before_steps_ns: Option<i128>,
+    /// Whether the wall clock has been ahead of the previous run's time ever since the start.
+    is_start_disputed: bool,
 }
 
 impl StepFilter {
@@ -41,12 +49,37 @@ impl StepFilter {
             previous_offset_ns: offset_ns,
             chain_offset_ns: None,
             tip_offset_ns: None,
+            step_budget_ns: MAX_CONFIRMED_STEP_NS,
+            offset_before_steps_ns: None,
+            is_start_disputed: false,
         }
+    }
+
+    /// Continues with `offset_ns` of a previous run in this boot, if the wall clock has stepped
+    /// forward since. A backward step needs no check, because it cannot move the chain's time.
+    pub fn restore_offset(&mut self, offset_ns: i128) {
+        if self.node_offset_ns - offset_ns > MAX_SLEWED_STEP_NS {
+            (self.node_offset_ns, self.previous_offset_ns) = (offset_ns, offset_ns);
+            self.is_start_disputed = true;
+        }
+    }
+
+    pub fn get_offset_ns(&self) -> i128 {
+        self.node_offset_ns
     }
 
     pub fn record_final_block(&mut self, system: Now, timestamp_ms: u64) {
         self.advance_time(system);
-        self.tip_offset_ns = Some(compute_offset_ns(timestamp_ms, system.monotonic));
+        let tip_offset_ns = compute_offset_ns(timestamp_ms, system.monotonic);
+        let wall_offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
+        let backward_step_ns = self.node_offset_ns - wall_offset_ns;
+        // The quorum has undone a step from before this node's start, so older blocks are no bound.
+        if (MAX_SLEWED_STEP_NS..=MAX_CONFIRMED_STEP_NS).contains(&backward_step_ns)
+            && (-self.tolerance_ns..=MAX_SLEWED_STEP_NS).contains(&(wall_offset_ns - tip_offset_ns))
+        {
+            self.chain_offset_ns = None;
+        }
+        self.tip_offset_ns = Some(tip_offset_ns);
         self.chain_offset_ns = self.chain_offset_ns.max(self.tip_offset_ns);
     }
 
@@ -58,24 +91,62 @@ impl StepFilter {
         {
             self.node_offset_ns = self.previous_offset_ns;
         }
+        if self.reverts_confirmed_step(wall_offset_ns) {
+            (self.node_offset_ns, self.previous_offset_ns) = (wall_offset_ns, wall_offset_ns);
+            self.chain_offset_ns = self.chain_offset_ns.min(Some(wall_offset_ns));
+        }
         // A proposer can add the tolerance to a timestamp, which must not justify a forward step.
         let is_allowed = wall_offset_ns < self.node_offset_ns || self.is_behind();
         if is_allowed && self.is_nearer_to_chain(wall_offset_ns) {
             if (wall_offset_ns - self.node_offset_ns).abs() > self.tolerance_ns {
                 self.previous_offset_ns = self.node_offset_ns;
             }
+            self.charge_step_budget(wall_offset_ns - self.node_offset_ns);
             self.node_offset_ns = wall_offset_ns;
         }
         let unix_ns = system.monotonic.as_nanos() as i128 + self.node_offset_ns;
         let step_ns = wall_offset_ns - self.node_offset_ns;
         let is_step = step_ns.abs() > self.tolerance_ns;
         let arrival_age_ns = self.tip_offset_ns.map_or(0, |offset| self.node_offset_ns - offset);
+        self.is_start_disputed &= step_ns > MAX_SLEWED_STEP_NS;
         ClockReading {
             unix_ms: round_to_ms(unix_ns).max(0) as u64,
             arrival_age_ms: round_to_ms(arrival_age_ns),
             is_behind: arrival_age_ns < -self.tolerance_ns,
             ignored_step_ms: if is_step { round_to_ms(step_ns) } else { 0 },
+            step_policy: self.choose_step_policy(step_ns),
         }
+    }
+
+    fn choose_step_policy(&self, step_ns: i128) -> StepPolicy {
+        if self.is_within_step_budget(step_ns) {
+            StepPolicy::Propose { step_ms: round_to_ms(step_ns) as u64 }
+        } else if self.is_start_disputed {
+            StepPolicy::Abstain
+        } else {
+            StepPolicy::Ignore
+        }
+    }
+
+    fn is_within_step_budget(&self, step_ns: i128) -> bool {
+        MAX_SLEWED_STEP_NS < step_ns && step_ns <= self.step_budget_ns
+    }
+
+    fn charge_step_budget(&mut self, step_ns: i128) {
+        if self.is_within_step_budget(step_ns) {
+            if self.step_budget_ns == MAX_CONFIRMED_STEP_NS {
+                self.offset_before_steps_ns = Some(self.node_offset_ns);
+            }
+            self.step_budget_ns -= step_ns;
+        }
+    }
+
+    /// Returns whether the wall clock has undone a forward step. A quorum that kept the step would
+    /// leave the chain's time ahead permanently.
+    fn reverts_confirmed_step(&self, wall_offset_ns: i128) -> bool {
+        wall_offset_ns < self.node_offset_ns - MAX_SLEWED_STEP_NS
+            && (self.offset_before_steps_ns)
+                .is_some_and(|offset_ns| wall_offset_ns >= offset_ns - self.tolerance_ns)
     }
 
     /// Applies the slew and the drift allowance for the time since the last call.
@@ -86,8 +157,9 @@ impl StepFilter {
             *offset_ns -= elapsed_ns / DRIFT_DIVISOR;
         }
         let step_ns = compute_offset_ns(system.unix_ms, system.monotonic) - self.node_offset_ns;
+        let max_slew_ns = elapsed_ns / SLEW_DIVISOR;
+        self.step_budget_ns = (self.step_budget_ns + max_slew_ns).min(MAX_CONFIRMED_STEP_NS);
         if step_ns.abs() <= MAX_SLEWED_STEP_NS {
-            let max_slew_ns = elapsed_ns / SLEW_DIVISOR;
             self.node_offset_ns += step_ns.clamp(-max_slew_ns, max_slew_ns);
         }
     }

@@ -1,9 +1,11 @@
 //! The node's one source of Unix time; `docs/operators/node.md` describes its rules.
 
 mod filter;
+mod offset_file;
 #[cfg(test)]
 mod tests;
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use dervanta_consensus::Now;
@@ -13,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::filter::StepFilter;
+use self::offset_file::OffsetFile;
 
 /// A monotonic clock that includes suspension, which would otherwise look like a step.
 #[cfg(target_os = "linux")]
@@ -20,16 +23,40 @@ const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 const MIN_TOLERANCE: Duration = Duration::from_secs(1);
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 /// The system's wall clock without the steps that lead away from the chain's time.
-pub struct NodeClock(Mutex<StepFilter>);
+pub struct NodeClock {
+    filter: Mutex<StepFilter>,
+    /// `None` if the system has no boot ID.
+    offset_file: Option<Mutex<OffsetFile>>,
+}
 
 impl NodeClock {
-    pub(crate) fn new(parameters: &Parameters) -> Self {
-        Self(Mutex::new(StepFilter::new(read_system_clocks(), get_clock_tolerance(parameters))))
+    pub(crate) fn new(parameters: &Parameters, data_directory: &Path) -> Self {
+        let mut filter = StepFilter::new(read_system_clocks(), get_clock_tolerance(parameters));
+        let boot_id = std::fs::read(BOOT_ID_PATH).ok();
+        let offset_file = boot_id.map(|boot_id| OffsetFile::open(data_directory, boot_id));
+        if let Some(offset_ns) = offset_file.as_ref().and_then(OffsetFile::get_offset_ns) {
+            filter.restore_offset(offset_ns);
+        }
+        Self { filter: Mutex::new(filter), offset_file: offset_file.map(Mutex::new) }
     }
 
-    /// Returns the time for everything that is compared with a block's timestamp.
+    /// Stores the node's time for its next run. Call it only while final blocks confirm that time.
+    pub(crate) fn store_offset(&self) {
+        let offset_ns = self.filter.lock().get_offset_ns();
+        if let Some(file) = &self.offset_file {
+            file.lock().store_offset(offset_ns);
+        }
+    }
+
+    /// Returns the time by which keys and checkpoints expire.
+    pub fn get_latest_time_ms(&self) -> u64 {
+        self.read_clock().get_latest_time_ms()
+    }
+
+    /// Returns the time that is compared with a block's timestamp.
     pub fn get_unix_time_ms(&self) -> u64 {
         self.read_clock().unix_ms
     }
@@ -41,11 +68,11 @@ impl NodeClock {
 
     /// Returns the time with its offsets from the chain and from the system's wall clock.
     pub fn read_clock(&self) -> ClockReading {
-        self.0.lock().read_clock(read_system_clocks())
+        self.filter.lock().read_clock(read_system_clocks())
     }
 
     pub(crate) fn record_final_block(&self, timestamp_ms: u64) {
-        self.0.lock().record_final_block(read_system_clocks(), timestamp_ms);
+        self.filter.lock().record_final_block(read_system_clocks(), timestamp_ms);
     }
 }
 

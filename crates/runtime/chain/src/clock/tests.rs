@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use dervanta_consensus::Now;
-use dervanta_types::clock::ClockReading;
+use dervanta_types::clock::{CLOCK_OFFSET_FILE_NAME, ClockReading, StepPolicy};
 
 use super::filter::StepFilter;
+use super::offset_file::OffsetFile;
 
 const START_TIME_MS: i64 = 1_800_000_000_000;
 const HOUR_MS: i64 = 3_600_000;
@@ -23,6 +24,15 @@ impl Machine {
         let mut machine = Self { filter, uptime_ms: 0, wall_error_ms };
         machine.receive_block(tip_age_ms);
         machine
+    }
+
+    fn restart_node(&mut self, wall_error_ms: i64) {
+        let offset_ns = self.filter.get_offset_ns();
+        self.wall_error_ms = wall_error_ms;
+        self.filter =
+            StepFilter::new(create_now(self.uptime_ms, wall_error_ms), Duration::from_secs(1));
+        self.filter.restore_offset(offset_ns);
+        self.receive_block(FINALITY_MS);
     }
 
     fn receive_block(&mut self, age_ms: i64) {
@@ -133,4 +143,91 @@ fn follows_the_correction_of_a_long_drift() {
     (0..20_000).for_each(|drift_ms| machine.run_rounds(1, FINALITY_MS + drift_ms));
     machine.wall_error_ms = -20_000;
     assert_eq!(machine.read_clock().ignored_step_ms, 0);
+}
+
+#[test]
+fn follows_forward_steps_that_a_quorum_confirms_within_the_budget() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    for total_ms in [50_000, 100_000] {
+        machine.wall_error_ms = total_ms;
+        assert_eq!(machine.read_clock().step_policy, StepPolicy::Propose { step_ms: 50_000 });
+        machine.run_rounds(1, FINALITY_MS - total_ms);
+        assert_eq!(machine.measure_error_ms(), total_ms);
+    }
+    machine.wall_error_ms = 150_000;
+    assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
+    machine.uptime_ms += HOUR_MS;
+    assert_eq!(machine.read_clock().step_policy, StepPolicy::Propose { step_ms: 50_000 });
+}
+
+#[test]
+fn reverts_a_confirmed_step_with_the_wall_clock() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    for wall_error_ms in [30_000, 0] {
+        machine.wall_error_ms = wall_error_ms;
+        machine.run_rounds(2, FINALITY_MS - 30_000);
+        assert_eq!(machine.measure_error_ms(), wall_error_ms);
+    }
+}
+
+#[test]
+fn follows_a_quorum_that_reverts_a_step_from_before_the_start() {
+    let mut machine = Machine::start_node(30_000, FINALITY_MS - 30_000);
+    machine.wall_error_ms = 0;
+    machine.run_rounds(1, FINALITY_MS);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn reverts_a_backward_step_that_only_a_slow_block_confirms() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    machine.wall_error_ms = -30_000;
+    machine.run_rounds(1, 30_000);
+    machine.run_rounds(1, FINALITY_MS);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+/// The inputs equal those of a wrong step of one hour, which must not close a draw.
+#[test]
+#[should_panic(expected = "known issue: the chain's time omits a long pause of all machines")]
+fn known_issue_long_pause_of_all_machines_leaves_the_chain_behind() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    machine.wall_error_ms = HOUR_MS;
+    assert!(
+        machine.read_clock().step_policy != StepPolicy::Ignore,
+        "known issue: the chain's time omits a long pause of all machines"
+    );
+}
+
+#[test]
+fn abstains_after_a_restart_with_a_clock_ahead_until_its_correction() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    machine.restart_node(2 * HOUR_MS);
+    assert_eq!(machine.measure_error_ms(), 0);
+    assert_eq!(machine.read_clock().step_policy, StepPolicy::Abstain);
+    for wall_error_ms in [0, 2 * HOUR_MS] {
+        machine.wall_error_ms = wall_error_ms;
+        assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
+    }
+}
+
+#[test]
+fn adopts_the_clock_of_a_restart_once_the_chain_confirms_it() {
+    let mut machine = Machine::start_node(-2 * HOUR_MS, 2 * HOUR_MS);
+    machine.restart_node(0);
+    assert_eq!(machine.measure_error_ms(), 0);
+    assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
+}
+
+#[test]
+fn offset_file_is_valid_only_if_intact_and_from_the_same_boot() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_file = |boot_id: u8| OffsetFile::open(directory.path(), vec![boot_id]);
+    open_file(1).store_offset(77);
+    assert_eq!([1, 2].map(|boot_id| open_file(boot_id).get_offset_ns()), [Some(77), None]);
+    let path = directory.path().join(CLOCK_OFFSET_FILE_NAME);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[40] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert_eq!(open_file(1).get_offset_ns(), None);
 }

@@ -2,6 +2,8 @@
 
 mod admission;
 mod certificates;
+#[cfg(target_os = "linux")]
+mod clock;
 mod documented_errors;
 mod events;
 mod fee_recipients;

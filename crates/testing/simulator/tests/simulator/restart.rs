@@ -182,7 +182,7 @@ fn restored_quorum_does_not_fall_back_beside_a_peer_that_proves_a_later_height()
     Ok(())
 }
 
-/// To the quorum this is a restart after an outage of two hours.
+/// To the quorum this is a reboot after an outage of two hours.
 #[test]
 #[should_panic(expected = "known issue: a quorum with clocks ahead moves the chain's time")]
 fn known_issue_quorum_that_starts_with_clocks_ahead_finalizes_a_future_timestamp() {
