@@ -304,7 +304,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [genesis-checks](genesis-checks.md): Checks that passed a damaged genesis.
 - [launch-procedure-errors](launch-procedure-errors.md): Six errors in launching, relaunching and moving a node.
 - [ignored-options](ignored-options.md): An expired checkpoint and an old seed address each hid a current one.
-- [open-clock-and-relaunch-bugs](open-clock-and-relaunch-bugs.md): Notes on clocks that are ahead.
+- [clocks-ahead-at-a-start](clocks-ahead-at-a-start.md): A quorum that restarted with clocks ahead settled draws, and why a reboot still can.
+- [paused-virtual-machines](paused-virtual-machines.md): Nodes served stale state after a pause of their virtual machine.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
 - [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): Open: four small blocks after a restart of all validators.
 - [forged-data-after-a-change-of-options](forged-data-after-a-change-of-options.md): A pruning node's forged blocks and index rows outlived a snapshot.
