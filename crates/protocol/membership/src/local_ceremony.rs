@@ -5,6 +5,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use dervanta_types::PROTOCOL_VERSION;
 use rayon::prelude::*;
 
 use crate::Identity;
@@ -31,6 +32,16 @@ pub fn run_local_ceremony(
     identities: &[Identity],
     on_progress: impl Fn(CeremonyProgress) + Sync,
 ) -> Result<CeremonyOutput, CeremonyError> {
+    run_local_ceremony_with_version(ceremony, identities, PROTOCOL_VERSION, on_progress)
+}
+
+/// Performs [`run_local_ceremony`] for a chain that starts with the protocol `version`.
+pub fn run_local_ceremony_with_version(
+    ceremony: Ceremony,
+    identities: &[Identity],
+    version: u32,
+    on_progress: impl Fn(CeremonyProgress) + Sync,
+) -> Result<CeremonyOutput, CeremonyError> {
     let plans: Vec<_> =
         ceremony.list_group_ids().into_par_iter().map(|id| ceremony.plan_group(id)).collect();
     let total_step_count =
@@ -43,7 +54,7 @@ pub fn run_local_ceremony(
     let groups = (plans.par_iter())
         .map(|plan| run_dkg(plan, identities, &record_step))
         .collect::<Result<_, _>>()?;
-    ceremony.finish(groups)
+    ceremony.finish_with_version(groups, version)
 }
 
 fn run_dkg(

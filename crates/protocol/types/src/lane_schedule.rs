@@ -30,7 +30,7 @@ pub struct Term {
     pub final_batch_count: u32,
     /// ID of the last of those, or [`LaneBatchId::ZERO`].
     pub final_tip_id: LaneBatchId,
-    /// Height of the last block that named the term, or its start.
+    /// Height of the last block that named the term, or its start before any renewal.
     pub last_named_height: Height,
 }
 
@@ -132,6 +132,28 @@ impl LaneSchedule {
         let drain_length = count_heights(parameters, DRAIN_DURATION_MS, 2);
         self.terms.retain(|term| height.0 < term.end_height.0 + drain_length);
     }
+
+    /// Renews each active term that the block of `height` does not name, if its producer's last
+    /// heartbeat executed after its start. That heartbeat may be a restart fence, which bars the
+    /// producer from every earlier term ID.
+    ///
+    /// A renewed term starts at `height` with no batches. It keeps `producer`, `end_height` and
+    /// `last_named_height`, so a heartbeat neither causes a sample nor extends a silent term.
+    pub fn renew_terms(
+        &mut self,
+        height: Height,
+        get_heartbeat_height: impl Fn(ValidatorId) -> Option<Height>,
+    ) {
+        for term in &mut self.terms {
+            if term.is_active(height)
+                && term.last_named_height < height
+                && get_heartbeat_height(term.producer) > Some(term.id.start_height)
+            {
+                term.id.start_height = height;
+                (term.final_batch_count, term.final_tip_id) = (0, LaneBatchId::ZERO);
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -172,6 +194,30 @@ mod tests {
     #[test]
     fn keeps_one_active_term_in_each_lane() {
         assert_eq!(count_terms(None), [9, 9, 9, 8, 8, 8, 8, 8]);
+    }
+
+    #[test]
+    fn renews_only_unnamed_terms_and_never_extends_them() {
+        let (parameters, mut schedule) = (Parameters::default(), LaneSchedule::default());
+        for height in (1..=4).map(Height) {
+            schedule.schedule_terms(&parameters, height, || ValidatorId(0));
+            schedule.terms[0].last_named_height = height;
+            schedule.renew_terms(height, |_| Some(height));
+        }
+        let heights = schedule.terms.iter().map(|term| (term.id.start_height.0, term.end_height.0));
+        assert_eq!(Vec::from_iter(heights.take(3)), [(1, 13), (4, 5), (5, 17)]);
+    }
+
+    #[test]
+    fn renews_a_term_once_if_the_block_with_the_heartbeat_names_it() {
+        let mut schedule = LaneSchedule::default();
+        schedule.schedule_terms(&Parameters::default(), Height(1), || ValidatorId(0));
+        (schedule.terms[0].last_named_height, schedule.terms[0].final_batch_count) = (Height(2), 7);
+        let states = [2, 3, 4].map(|height| {
+            schedule.renew_terms(Height(height), |_| Some(Height(2)));
+            (schedule.terms[0].id.start_height.0, schedule.terms[0].final_batch_count)
+        });
+        assert_eq!(states, [(1, 7), (3, 0), (3, 0)]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_crypto::BlsPublicKey;
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::Ceremony;
-use dervanta_membership::local_ceremony::run_local_ceremony;
+use dervanta_membership::local_ceremony::run_local_ceremony_with_version;
 use dervanta_membership::{Identity, Membership};
 use dervanta_state::{State, compute_summary};
 use dervanta_types::encoding::encode;
@@ -30,7 +30,7 @@ pub(crate) fn create_genesis(config: &SimulationConfig, ledger: Ledger) -> (Stat
         parameters.epoch_length = Parameters::default().epoch_length;
     }
     let CeremonyResult { identities, membership, polynomials } =
-        load_ceremony(&parameters, config.validator_count as u32);
+        load_ceremony(&parameters, config.validator_count as u32, config.protocol_version);
     let header = GenesisHeader {
         version: GENESIS_VERSION,
         parameters,
@@ -53,9 +53,9 @@ struct CeremonyResult {
 }
 
 /// A ceremony needs real pairings, so all schedules with the same inputs share its result.
-fn load_ceremony(parameters: &Parameters, validator_count: u32) -> CeremonyResult {
+fn load_ceremony(parameters: &Parameters, validator_count: u32, version: u32) -> CeremonyResult {
     static CACHE: Mutex<BTreeMap<Vec<u8>, CeremonyResult>> = Mutex::new(BTreeMap::new());
-    let key = encode(&(parameters, validator_count));
+    let key = encode(&(parameters, validator_count, version));
     if let Some(result) = CACHE.lock().get(&key) {
         return result.clone();
     }
@@ -67,7 +67,7 @@ fn load_ceremony(parameters: &Parameters, validator_count: u32) -> CeremonyResul
             .create_registration("validator.example:7000".into(), AccountId(index % ACCOUNT_COUNT))
     });
     let output = Ceremony::new(parameters.clone(), registrations.collect(), 1)
-        .and_then(|ceremony| run_local_ceremony(ceremony, &identities, drop))
+        .and_then(|ceremony| run_local_ceremony_with_version(ceremony, &identities, version, drop))
         .expect("the parameters are valid");
     let result = CeremonyResult {
         identities,

@@ -36,6 +36,8 @@ pub struct SimulationConfig {
     pub observer_count: usize,
     /// Protocol constants. Positions in the grid change every `epoch_length` heights.
     pub parameters: Parameters,
+    /// Protocol version of the first block.
+    pub protocol_version: u32,
     /// Whether nodes sign with real keys, and run key setup, snapshots, pruning and synchronization.
     /// `observer_count` and `false_region_nodes` then have no effect.
     pub has_real_keys: bool,
@@ -56,6 +58,7 @@ impl SimulationConfig {
             validator_count,
             observer_count: 0,
             parameters,
+            protocol_version: dervanta_types::PROTOCOL_VERSION,
             has_real_keys: false,
             corruptions: BTreeMap::new(),
             false_region_nodes: BTreeSet::new(),

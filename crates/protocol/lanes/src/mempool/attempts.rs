@@ -58,6 +58,11 @@ impl Attempts {
         self.first_attempt.is_some()
     }
 
+    /// Returns whether no lane was live at the first attempt.
+    pub fn has_started_without_lane(&self) -> bool {
+        matches!(self.first_attempt, Some((_, None)))
+    }
+
     /// Returns the time since the first attempt, if `term` got it. The next attempts go to other
     /// lanes, so the sample is not one of theirs.
     pub fn measure_latency(&self, env: &Environment, term: TermId) -> Option<Duration> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{Entry, Height, TransactionId};
+use dervanta_types::{Entry, Height, TransactionId, ValidatorOperation};
 use foldhash::HashMap;
 
 use super::coverage::Coverage;
@@ -18,6 +18,15 @@ const RETAINED_HEIGHT_COUNT: u64 = 3;
 /// operations is used.
 pub(super) fn is_group(entry: &Entry) -> bool {
     matches!(entry, Entry::Account(transaction) if !transaction.body.get_group_operations().is_empty())
+}
+
+/// Returns whether `entry` is a heartbeat of a validator with a term. After a mass restart its lane
+/// waits for that fence, and the fences of all validators can exceed a proposer's batch.
+fn is_producer_heartbeat(env: &Environment, entry: &Entry) -> bool {
+    let Entry::Validator(transaction) = entry else { return false };
+    let (body, terms) = (&transaction.body, env.tip.schedule.get_terms());
+    matches!(body.operation, ValidatorOperation::Heartbeat { .. })
+        && terms.iter().any(|term| term.producer == body.validator)
 }
 
 /// An entry that is queued, or published and not final.
@@ -73,8 +82,10 @@ impl Candidates {
         env: &Environment,
         id: TransactionId,
         entry: Entry,
-        admission: Admission,
+        mut admission: Admission,
     ) {
+        let is_urgent = is_producer_heartbeat(env, &entry);
+        admission.priority = if is_urgent { 0 } else { admission.priority.saturating_add(1) };
         let Admission { payer, cost, allowance, priority, .. } = admission;
         let total_cost = self.costs.get(&payer).unwrap_or(&0).checked_add(cost);
         let Some(total_cost) =

@@ -58,6 +58,8 @@ pub(super) struct Router {
     budget: RetryBudget,
     avoided_terms: AvoidedTerms,
     is_retry_turn: bool,
+    /// Whether an entry has had its first attempt since a lane was last live.
+    awaits_live_lane: bool,
     next_send_time: Duration,
     /// Smoothed time from a first attempt to the verified batch of the same lane.
     latency: Duration,
@@ -173,6 +175,9 @@ impl Router {
         coverage: &Coverage,
         proposers: &[ValidatorId],
     ) -> Vec<(Route, TransactionId, Entry)> {
+        if self.awaits_live_lane && !coverage.list_live_terms(env).is_empty() {
+            self.requeue_entries_without_lane();
+        }
         let mut sends = Vec::new();
         let due_times = [
             (self.new_ids.get_size_bytes() > 0).then_some(Duration::ZERO),
@@ -213,6 +218,7 @@ impl Router {
                     sender_index,
                     may_widen,
                 );
+                self.awaits_live_lane |= held.attempts.has_started_without_lane();
                 let attempt_bytes =
                     size_bytes * routes.iter().map(|route| route.path_count).sum::<usize>();
                 if is_retry {
@@ -230,6 +236,23 @@ impl Router {
         let pause = interval.max(env.limits.compute_lane_time(sent_bytes) / RATE_FACTOR);
         self.next_send_time = env.clock.schedule_after(pause);
         sends
+    }
+
+    /// Queues the entries that went only to proposers as new ones. No lane has failed them, and the
+    /// retry budget is smaller than the backlog of an outage.
+    fn requeue_entries_without_lane(&mut self) {
+        self.awaits_live_lane = false;
+        let mut entries = Vec::from_iter(
+            self.entries.iter_mut().filter(|(_, held)| held.attempts.has_started_without_lane()),
+        );
+        entries.sort_unstable_by_key(|(id, held)| (held.entry.get_expiry(), **id));
+        for (&id, held) in entries {
+            held.attempts = Attempts::default();
+            if let Some(deadline) = held.deadline.take() {
+                self.timers.remove(&(deadline, id));
+            }
+            queue_entry(&mut self.new_ids, id, &held.entry);
+        }
     }
 
     /// Alternates between new entries and the retries that the budget allows.

@@ -207,29 +207,65 @@ fn sends_entries_to_proposers_while_no_producer_may_publish() {
     }
 }
 
-/// The backlog is what 300 transactions a second leave after an outage of 15 s.
+/// Starts `height` at every node, with `proposers` as its best ranks.
+fn set_proposers(network: &mut Network, height: Height, proposers: &[ValidatorId]) {
+    for node in (0..network.nodes.len() as u32).map(ValidatorId) {
+        let proposers = proposers.to_vec();
+        network.send_request(node, LaneRequest::SetProposers { height, proposers });
+    }
+}
+
+/// The backlog is what 3,000 transactions a second leave after an outage of 15 s. Block 2 holds the
+/// restart fences, and the attempts that go to its proposers exhaust the retry budgets.
 #[test]
-#[should_panic(expected = "known issue: a backlog outlasts the first block after a mass restart")]
-fn known_issue_backlog_outlasts_the_first_block_after_a_mass_restart() {
-    const BACKLOG_LENGTH: u32 = 4500;
-    let (mut network, proposer) = (Network::create_unfenced(4), ValidatorId(0));
+fn block_after_the_restart_fences_includes_the_whole_backlog() {
+    const BACKLOG_LENGTH: u32 = 45_000;
+    let mut network = Network::create_unfenced(12);
+    network.heartbeat_height = Some(Height(2));
+    let proposers = network.list_non_producers();
+    set_proposers(&mut network, Height(2), &proposers);
     for sender in 0..BACKLOG_LENGTH {
         network.submit_entry(ValidatorId(sender % 4), sender, 80);
     }
-    for node in (0..4).map(ValidatorId) {
+    network.run_for(ROUND_INTERVAL + SECOND);
+    assert_eq!((network.height, network.latencies.len()), (Height(2), 0));
+    for node in (0..12).map(ValidatorId) {
         network.send_request(node, LaneRequest::SetFenceHeight(Height(2)));
-        network.send_request(
-            node,
-            LaneRequest::SetProposers { height: Height(2), proposers: vec![proposer] },
-        );
     }
-    network.run_for(2 * SECOND);
+    set_proposers(&mut network, Height(3), &proposers);
+    let fence_time = network.time;
+    network.run_for(ROUND_INTERVAL);
+    // Less than a round remains if the votes on block 2 were slow.
+    let batches = network.nodes[&proposers[0]].batches.values();
+    let batches = batches.filter(|(_, batch)| !batch.payload.is_empty());
+    let drain_duration = batches.map(|&(time, _)| time - fence_time).max().unwrap();
+    assert!(drain_duration < 3 * SECOND, "drain_duration {drain_duration:?}");
+    assert_eq!((network.height, network.latencies.len()), (Height(3), BACKLOG_LENGTH as usize));
+}
+
+#[test]
+fn full_proposer_batch_includes_the_restart_fence_of_a_producer() {
+    let mut network = Network::create_unfenced(12);
+    let (proposer, producer) =
+        (network.list_non_producers()[0], network.schedule.get_terms()[0].producer);
+    set_proposers(&mut network, Height(2), &[proposer]);
+    let create_heartbeat = |validator, signed_height| {
+        let operation = ValidatorOperation::Heartbeat { nonce: [0; 16] };
+        let body = ValidatorTransactionBody { validator, signed_height, operation };
+        let signature = dervanta_crypto::Ed25519Signature([0; 64]);
+        Entry::Validator(Box::new(ValidatorTransaction { body, signature }))
+    };
+    for sender in 100..3100 {
+        network.submit_created_entry(proposer, create_heartbeat(ValidatorId(sender), Height(2)));
+    }
+    network.run_for(SECOND);
+    // Its `signed_height` gives it the longest encoding, which fair queueing alone serves last.
+    let fence = create_heartbeat(producer, Height(1 << 21));
+    network.submit_created_entry(producer, fence.clone());
+    network.run_for(SECOND);
     let batch = network.nodes[&proposer].proposer_batch.as_ref().unwrap();
-    assert_eq!(
-        batch.iter_entries().count(),
-        BACKLOG_LENGTH as usize,
-        "known issue: a backlog outlasts the first block after a mass restart"
-    );
+    assert!(batch.count_entries() < 3000);
+    assert!(batch.iter_entries().any(|entry| entry == fence));
 }
 
 /// The uplinks carry less than the load, so every entry node times out on every entry.

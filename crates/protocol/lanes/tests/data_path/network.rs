@@ -51,6 +51,8 @@ pub struct Network {
     pub entry_verification_time: Duration,
     /// Number of atomic groups that one block executes. Further ones are no-ops.
     pub max_group_count: usize,
+    /// Height of the block that holds a heartbeat of every validator.
+    pub heartbeat_height: Option<Height>,
     /// Whether no block becomes final.
     pub is_paused: bool,
     /// Added to the delay of each pushed batch.
@@ -87,6 +89,7 @@ impl Network {
             clock_offset: Duration::ZERO,
             entry_verification_time: Duration::ZERO,
             max_group_count: usize::MAX,
+            heartbeat_height: None,
             is_paused: false,
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
@@ -318,6 +321,8 @@ impl Network {
             ValidatorId(producers.next().unwrap() as u32)
         });
         self.schedule.record_segments(&self.parameters, self.height, &segments);
+        let heartbeat_height = self.heartbeat_height.filter(|&height| height <= self.height);
+        self.schedule.renew_terms(self.height, |_| heartbeat_height);
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             let input = Input::Executed {
                 tip: Box::new(self.create_tip(id)),

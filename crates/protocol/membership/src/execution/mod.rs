@@ -162,6 +162,17 @@ impl<'a> BlockExecution<'a> {
         self.state.lanes = lanes;
     }
 
+    /// Lets restarted producers publish again, from protocol version 3.
+    fn renew_terms(&mut self) {
+        let State { lanes, registry, upgrade, .. } = &mut *self.state;
+        if upgrade.get_version(self.height) >= 3 {
+            lanes.renew_terms(self.height, |producer| {
+                let lifecycle = registry.find_lifecycle(producer)?;
+                (!lifecycle.is_slashed()).then_some(lifecycle.heartbeat_execution_height)
+            });
+        }
+    }
+
     fn get_time(&self) -> BlockTime {
         BlockTime { height: self.height, timestamp_ms: self.timestamp_ms }
     }
@@ -173,6 +184,7 @@ impl<'a> BlockExecution<'a> {
         transactions: impl Iterator<Item = &'b ValidatorTransaction>,
     ) -> Vec<Event> {
         self.execute_transactions(transactions);
+        self.renew_terms();
         self.evaluate_complaints();
         self.advance_key_setups();
         self.recount_departures();

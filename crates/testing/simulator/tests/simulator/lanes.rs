@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_simulator::study::{LatencyStudy, Minority};
 use dervanta_simulator::{Fault, MessageClass, SimulationConfig};
-use dervanta_types::{Height, View};
+use dervanta_types::{Height, LANE_COUNT, View};
 
 use crate::support::*;
 
@@ -99,12 +99,34 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
     Ok(())
 }
 
-/// No producer resumes its term after a mass restart, so every lane is silent for 900 heights.
+/// The first block holds the restart fences. Version 2 renews no term, and its roots must not change.
+#[test]
+fn second_block_after_a_mass_restart_names_every_lane_from_version_3() -> TestResult {
+    for (protocol_version, expected_counts) in [(2, [0, 0, 0]), (3, [0, LANE_COUNT, LANE_COUNT])] {
+        for (seed, validator_count) in [(0, 4), (1, 7), (2, 30)] {
+            let config = SimulationConfig {
+                protocol_version,
+                ..SimulationConfig::new(seed, validator_count)
+            };
+            let (mut simulation, height) = start_network(&config)?;
+            restart_nodes(&mut simulation, 0..validator_count);
+            run_to_height(&mut simulation, Height(height.0 + 2))?;
+            let segment_counts = [0, 1, 2].map(|offset| {
+                let final_block = simulation.get_final_block(Height(height.0 + offset)).unwrap();
+                final_block.block.header.lanes.len().min(LANE_COUNT)
+            });
+            assert_eq!(segment_counts, expected_counts, "version {protocol_version}, seed {seed}");
+        }
+    }
+    Ok(())
+}
+
+/// Version 2 renews no term after a mass restart, so every lane is silent for 900 heights.
 #[test]
 fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_heights() -> TestResult {
-    for validator_count in [7, 30] {
+    for (protocol_version, validator_count) in [(2, 7), (2, 30), (3, 7), (3, 30)] {
         let mut config = SimulationConfig::new(0, validator_count);
-        config.parameters.round_interval_ms = 10;
+        (config.protocol_version, config.parameters.round_interval_ms) = (protocol_version, 10);
         let (mut simulation, height) = start_network(&config)?;
         restart_nodes(&mut simulation, 0..validator_count);
         run_to_height(&mut simulation, Height(height.0 + 20))?;
