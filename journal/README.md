@@ -307,5 +307,5 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [clocks-ahead-at-a-start](clocks-ahead-at-a-start.md): A quorum that restarted with clocks ahead settled draws, and why a reboot still can.
 - [paused-virtual-machines](paused-virtual-machines.md): Nodes served stale state after a pause of their virtual machine.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
-- [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): Open: four small blocks after a restart of all validators.
+- [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): A restart fence renews its producer's term, so the lanes take the backlog of an outage.
 - [forged-data-after-a-change-of-options](forged-data-after-a-change-of-options.md): A pruning node's forged blocks and index rows outlived a snapshot.
