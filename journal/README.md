@@ -163,6 +163,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 
 - [refused-sends](refused-sends.md): No answer of a node ends a Rust send as refused, because payers who believed one paid twice.
 - [listings-with-one-id](listings-with-one-id.md): Concurrent listings shared an ID, because they had no salt.
+- [explicit-salt-paid-twice](explicit-salt-paid-twice.md): A sequence number from the clock made equal calls two transactions.
 - [unknown-group-fields](unknown-group-fields.md): The CLI dropped unknown fields of a group, and signed something else.
 - [delayed-listings-in-the-cli](delayed-listings-in-the-cli.md): A cancellation takes the highest sequence number, and a cosigner refuses one from the future.
 - [overwritten-files](overwritten-files.md): Commands overwrote wallets, proofs and signatures.

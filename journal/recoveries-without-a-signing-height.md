@@ -16,4 +16,7 @@ The payer of a recovery stated a future height, or none. `inspect` did not show 
 `inspect` now prints `recovery_height`. `sign`, `signTransaction` and `cosignTransaction` refuse an absent or future height if their signature authorizes the step. An offline signer must be given the current height,
 and a request that a client of version 2 prepared must be prepared again. Rust's `cosign_transaction` checks nothing, as for listings. `signs_no_recovery_that_a_later_one_could_not_revoke` shows the fix.
 
-The finder's reproduction now stops at the refused `sign`. In a copy that continues, the account kept the later key in both variants, and an honest request was signed and then revoked.
+TypeScript's check had a gap, which a model testing the clients found. Without `height` it bounded the height by the clock, and so signed height 45 in a pause at height 5. It also accepted one height more than it was given.
+It now accepts only a verified height, for listings too, and reads the state if the request states a later one. That read can take the read timeout before a refusal. `a cosigner takes no unverified height for final` shows it.
+
+The first finder's reproduction now stops at the refused `sign`. In a copy that continues, the account kept the later key in both variants, and an honest request was signed and then revoked.

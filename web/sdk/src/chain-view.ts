@@ -37,6 +37,8 @@ export type ReadQuery = { min_height: number; allow_stale: boolean };
 /** Verifies what nodes send, and fetches from the sender any group keys that this needs. */
 export class ChainView {
   readonly ancestorIds = new AncestorIds();
+  /** Verifies a state of at least `minHeight` from any endpoint. The owner of the endpoints sets it. */
+  readState: ((minHeight: number) => Promise<unknown>) | undefined;
   readonly #maxStateAgeMs: number;
   readonly #minHeight: number;
   readonly #allowStale: NonNullable<FreshnessOptions['allowStale']>;
@@ -113,11 +115,10 @@ export class ChainView {
     if (statement.height > (this.highestStatement?.height ?? -1)) {
       [this.#highestState, this.#arrivalTimeMs] = [structuredClone(state), performance.now()];
       const { roundIntervalMs } = this.keys.genesis.parameters;
-      setPositionSource(this.keys.chainId, () => ({
-        ...statement,
-        nowMs: this.nowMs,
-        roundIntervalMs,
-      }));
+      setPositionSource(this.keys.chainId, {
+        getPosition: () => ({ ...statement, nowMs: this.nowMs, roundIntervalMs }),
+        fetchState: async (minHeight) => this.readState?.(minHeight),
+      });
     }
   }
 

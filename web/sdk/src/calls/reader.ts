@@ -28,6 +28,7 @@ export class Reader {
     readonly endpoints: Endpoints,
   ) {
     this.closeTimes = new CloseTimes(view.keys.genesis.parameters);
+    view.readState = (minHeight) => this.getState({}, minHeight);
   }
 
   get roundIntervalMs(): number {

@@ -19,6 +19,7 @@ import {
   signAsParties,
 } from '../transaction/parties.js';
 import {
+  deriveRepeatableSequence,
   generateListingSequence,
   getFirstSequence,
   hasOperation,
@@ -161,13 +162,20 @@ export class Sender {
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
     const maxAgeMs = isOrdered ? Infinity : validityMs / MIN_VALIDITY_TO_AGE_RATIO;
     const context = await this.reader.getRecentContext(options, maxAgeMs);
-    const listingSequence = needsSigningHeight(plan)
-      ? generateListingSequence(this.reader.view.keys.chainId, context, this.isSequenceStored)
-      : undefined;
-    const sequences = {
-      listingSequence,
-      cancellationSequence: selectCancellationSequence(context),
-    };
+    // An explicit salt requests the same body each time.
+    const sequences =
+      options.salt === undefined
+        ? {
+            listingSequence: needsSigningHeight(plan)
+              ? generateListingSequence(
+                  this.reader.view.keys.chainId,
+                  context,
+                  this.isSequenceStored,
+                )
+              : undefined,
+            cancellationSequence: selectCancellationSequence(context),
+          }
+        : { listingSequence: deriveRepeatableSequence(plan, context, options.expiry) };
     // The caller may change its operations during the precheck.
     return {
       body: structuredClone(createBody(plan, { ...context, ...sequences }, options)),

@@ -6,11 +6,11 @@
  * listing whose number is that of a future height.
  */
 
-import { WalletError } from '../errors.js';
+import { FormatError, WalletError } from '../errors.js';
 import { createLocalStore } from '../local-store.js';
 import type { Hex } from '../schema/codec.js';
 import { findExtension, type SignerId, type TransactionBody } from '../schema/transaction.js';
-import { FORMAT_1_EXPIRY_DISTANCE } from './fees.js';
+import { FORMAT_1_EXPIRY_DISTANCE, getDefaultExpiryDistance } from './fees.js';
 import { areSignersEqual, describeBody, type Plan, SEQUENCES_PER_HEIGHT } from './group.js';
 
 export const MAX_LISTING_SEQUENCE = Number.MAX_SAFE_INTEGER;
@@ -30,10 +30,17 @@ export interface ChainPosition {
   roundIntervalMs: number;
 }
 
+/** The client of a chain that has verified its highest block. */
+interface PositionSource {
+  getPosition: () => ChainPosition;
+  /** Verifies a state of at least `minHeight`, or fails. */
+  fetchState: (minHeight: number) => Promise<unknown>;
+}
+
 const sequenceStore = createLocalStore('listing-sequence', { isFlushed: false });
 /** What the clients of this process know, by chain ID. */
 const lastSequences = new Map<Hex, number>();
-const positionSources = new Map<Hex, () => ChainPosition>();
+const positionSources = new Map<Hex, PositionSource>();
 
 /** Returns whether a step of `plan` has the operation `type`. */
 export function hasOperation(
@@ -50,9 +57,10 @@ export function needsSigningHeight({ steps }: Plan): boolean {
   );
 }
 
-/** Lets signers of `chainId` bound the current height without a request. */
-export function setPositionSource(chainId: Hex, getPosition: () => ChainPosition): void {
-  positionSources.set(chainId, getPosition);
+/** Lets signers of `chainId` find out which heights are final. */
+export function setPositionSource(chainId: Hex, source: PositionSource): void {
+  const previousHeight = positionSources.get(chainId)?.getPosition().height ?? 0;
+  if (source.getPosition().height >= previousHeight) positionSources.set(chainId, source);
 }
 
 /** Returns the least number of a listing whose signer knows the final `height`. */
@@ -104,11 +112,34 @@ export function isCancellationSuperseded(sequence: number, listingSequence: numb
 }
 
 /**
+ * Returns a number for `plan` that depends only on `expiry`, so that a repeated call gives the same
+ * body. It fails if that number states a height above the final `height`.
+ */
+export function deriveRepeatableSequence(
+  plan: Plan,
+  { height, roundIntervalMs }: Pick<ChainPosition, 'height' | 'roundIntervalMs'>,
+  expiry: number | undefined,
+): number {
+  // An account that the group creates has no earlier recovery key.
+  const steps = plan.steps.filter(
+    ({ signer, operation }) => signer.type !== 'key' || operation.type !== 'set_recovery_key',
+  );
+  if (!needsSigningHeight({ steps })) return getFirstSequence(0);
+  const maxExpiry = height + getDefaultExpiryDistance(roundIntervalMs);
+  if (expiry !== undefined && expiry > maxExpiry) {
+    throw new FormatError(
+      `expiry is ${expiry}; expected at most ${maxExpiry}, since it orders a listing or a recovery step with an explicit salt`,
+    );
+  }
+  return getFirstSequence(Math.max(height - (maxExpiry - (expiry ?? maxExpiry)), 0));
+}
+
+/**
  * Returns the number of an offline listing, if a client of this process has verified a block that
  * orders it later than `expiry` does. It then follows the cancellations up to that block.
  */
 export function generateOfflineSequence(chainId: Hex, expiry: number): number | undefined {
-  const position = positionSources.get(chainId)?.();
+  const position = positionSources.get(chainId)?.getPosition();
   if (!position || position.height >= expiry) return undefined;
   const sequence = generateListingSequence(chainId, position, false);
   return sequence > expiry * SEQUENCES_PER_HEIGHT ? sequence : undefined;
@@ -132,14 +163,13 @@ export function hasIrrevocableListing(
 }
 
 /**
- * Fails if {@link hasIrrevocableListing} holds. Without the final `height`, it uses an upper bound, or
- * fails for every listing: the author of `body` has chosen its expiry too.
+ * Fails if {@link hasIrrevocableListing} holds. Without the final `height`, it fails for every
+ * listing: the author of `body` has chosen its expiry too.
  */
-export function checkListingSequence(
-  chainId: Hex,
+function checkListingSequence(
   body: TransactionBody,
   account: number,
-  height = boundHeight(chainId),
+  height: number | undefined,
 ): void {
   if (!hasIrrevocableListing(body, account, height ?? -Infinity)) return;
   const expected =
@@ -152,13 +182,12 @@ export function checkListingSequence(
 
 /**
  * Fails if `signer` authorizes a recovery or a change of a recovery key in `body` that the next one
- * might not revoke: its number is absent, or is above the range of the block after the final `height`.
+ * might not revoke: its number is absent, or states a height above the final `height`.
  */
-export function checkRecoverySequence(
-  chainId: Hex,
+function checkRecoverySequence(
   body: TransactionBody,
   signer: SignerId,
-  height = boundHeight(chainId),
+  height: number | undefined,
 ): void {
   // The account that requests a recovery only pays for it.
   const isAuthorizer = describeBody(body).steps.some(
@@ -168,7 +197,7 @@ export function checkRecoverySequence(
         : type === 'set_recovery_key' && areSignersEqual(requester, signer),
   );
   const sequence = findExtension(body, 'listing_sequence')?.sequence;
-  const limit = getFirstSequence((height ?? -Infinity) + 2);
+  const limit = getFirstSequence((height ?? -Infinity) + 1);
   if (!isAuthorizer || (sequence ?? Infinity) < limit) return;
   const expected =
     height === undefined
@@ -178,12 +207,40 @@ export function checkRecoverySequence(
   throw new WalletError('irrevocable_recovery', message);
 }
 
-/** Block timestamps are at least a round interval apart. An offline process has no bound. */
-function boundHeight(chainId: Hex): number | undefined {
-  const position = positionSources.get(chainId)?.();
-  if (!position) return undefined;
-  const { height, timestampMs, nowMs, roundIntervalMs } = position;
-  return height + Math.ceil((nowMs - timestampMs) / roundIntervalMs);
+/**
+ * Fails if `signer` could not revoke a step of `body` that it authorizes. Without the final `height`,
+ * it uses the highest that a client of this process has verified, and reads the state if that is too low.
+ */
+export async function checkSequence(
+  chainId: Hex,
+  body: TransactionBody,
+  signer: SignerId,
+  height: number | undefined,
+): Promise<void> {
+  const checkSteps = () => {
+    const finalHeight = height ?? positionSources.get(chainId)?.getPosition().height;
+    if (signer.type === 'account') checkListingSequence(body, signer.id, finalHeight);
+    checkRecoverySequence(body, signer, finalHeight);
+  };
+  try {
+    checkSteps();
+  } catch {
+    if (height === undefined) await fetchSigningState(chainId, body);
+    checkSteps();
+  }
+}
+
+/** Tries to verify the height that `body` states, unless too few round intervals have passed for it. */
+async function fetchSigningState(chainId: Hex, body: TransactionBody): Promise<void> {
+  const source = positionSources.get(chainId);
+  if (!source) return;
+  const { height, timestampMs, nowMs, roundIntervalMs } = source.getPosition();
+  const sequence =
+    findExtension(body, 'listing_sequence')?.sequence ?? body.expiry * SEQUENCES_PER_HEIGHT;
+  const signingHeight = Math.floor((sequence - getFirstSequence(0)) / SEQUENCES_PER_HEIGHT);
+  const maxHeight = height + 1 + Math.ceil((nowMs - timestampMs) / roundIntervalMs);
+  if (signingHeight > height && signingHeight <= maxHeight)
+    await source.fetchState(signingHeight).catch(() => undefined);
 }
 
 function loadSequence(chainId: Hex): number {

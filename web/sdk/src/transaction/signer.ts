@@ -31,8 +31,7 @@ import {
   listSigners,
 } from './group.js';
 import {
-  checkListingSequence,
-  checkRecoverySequence,
+  checkSequence,
   generateOfflineSequence,
   getFirstSequence,
   hasOperation,
@@ -141,10 +140,10 @@ export async function addCheckedSignature(
 ): Promise<Transaction> {
   checkOptions(options, { height: true });
   if (options.height !== undefined) checkArgument('height', U53, options.height);
-  if (signer.type === 'account')
-    checkListingSequence(chainId, transaction.body, signer.id, options.height);
-  checkRecoverySequence(chainId, transaction.body, signer, options.height);
-  return addSignature(chainId, transaction, signer, key);
+  // The caller may change its transaction during a read.
+  const copy = structuredClone(transaction);
+  await checkSequence(chainId, copy.body, signer, options.height);
+  return addSignature(chainId, copy, signer, key);
 }
 
 /** Returns a copy of `transaction` that `key` has signed in the role of `signer`. */

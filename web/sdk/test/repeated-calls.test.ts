@@ -1,0 +1,49 @@
+/** Calls with an explicit salt, whose steps have a sequence number. */
+
+import { expect, test } from 'vitest';
+import { type GroupStep, Wallet } from '../src/index.js';
+import { getDefaultExpiryDistance } from '../src/transaction/fees.js';
+import { startFixture, TRANSFER } from './support/fixture.js';
+
+const { client, seller, applyOperation, createRecord } = await startFixture();
+const recoveryKey = Wallet.generate().publicKey;
+
+async function expectOneExecution(steps: GroupStep[], expiryDistance: number): Promise<void> {
+  const options = { salt: 7, maxFee: 10_000n, expiry: client.highestHeight + expiryDistance };
+  const result = await client.executeGroup(steps, options);
+  expect(result.status).toBe('applied');
+  await applyOperation(seller, TRANSFER);
+  expect(await client.executeGroup(steps, options)).toEqual(result);
+}
+
+test('creates one account with a recovery key, also with a long validity', async () => {
+  const wallet = Wallet.generate();
+  const creation = { type: 'create_account', publicKey: wallet.publicKey, amount: 5n } as const;
+  await expectOneExecution(
+    [
+      { signer: seller, operation: creation },
+      { signer: wallet, operation: { type: 'set_recovery_key', recoveryKey } },
+    ],
+    5000,
+  );
+});
+
+test('pays once beside a listing, a cancellation or a recovery key', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Shield' });
+  const expiryDistance = getDefaultExpiryDistance(client.genesis.parameters.roundIntervalMs);
+  for (const operation of [
+    { type: 'list_item', item, price: 5n },
+    { type: 'cancel_listing', item },
+    { type: 'set_recovery_key', recoveryKey },
+  ] as const) {
+    const steps = [TRANSFER, operation].map((operation) => ({ signer: seller, operation }));
+    await expectOneExecution(steps, expiryDistance);
+  }
+});
+
+test('refuses an expiry that would make a listing irrevocable', async () => {
+  const options = { salt: 7, expiry: client.highestHeight + 5000 };
+  await expect(
+    client.signOperation(seller, { type: 'list_item', item: 0, price: 5n }, options),
+  ).rejects.toThrow('explicit salt');
+});
