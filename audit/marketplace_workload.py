@@ -50,6 +50,7 @@ class MarketplaceWorkload:
         repeat_action(0.2, self._trade_in_groups)
         repeat_action(0.8, self._create_draw)
         repeat_action(0.25, self._buy_tickets)
+        repeat_action(3, self._send_rare_cases)
         repeat_action(0.5, self._send_malformed_group)
         for account in self._rotating_accounts:
             repeat_action(2, partial(self._rotate_key, account))
@@ -312,6 +313,39 @@ class MarketplaceWorkload:
             steps.append(Step(self._choose_sponsor(), purchase, 0b1))
         transaction = workload.sign_group(steps, cosigners=[*self._admission_keys])
         await self._submit_concurrently([transaction])
+
+    async def _send_rare_cases(self) -> None:
+        """Causes a refund and a royalty, which the random writers can miss in a short run."""
+        issuer, seller, buyer = self._random.sample(range(GENESIS_ACCOUNT_COUNT), 3)
+        terms = {
+            "name": "Refund",
+            "ticket_price": "7",
+            "ticket_cap": 2000,
+            "close_time_ms": int(get_time_ms()) + 6000,
+            "prizes": [{"coins": "500"}],
+        }
+        draw = {"terms": terms, "rules": [{"min_ticket_count": 2000}]}
+        collection = {
+            "name": "Royalty",
+            "supply_cap": 4,
+            "metadata": self._generate_document(),
+            "royalty_ppm": 25_000,
+        }
+        mint = {"collection": 0, "count": 1, "recipient": seller}
+        offer = {"item": 1, "price": "1001"}
+        groups = [
+            [
+                Step(issuer, {"create_draw_with_rules": draw}),
+                Step(buyer, {"buy_tickets": {"draw": 0, "ticket_count": 2}}, 0b1),
+            ],
+            [
+                Step(issuer, {"create_collection": collection}),
+                Step(issuer, {"mint_editions": mint}, 0b1),
+                Step(seller, {"list_item": offer}, 0b1),
+                Step(buyer, {"buy_item": offer}, 0b1),
+            ],
+        ]
+        await self._submit_concurrently([self._workload.sign_group(steps) for steps in groups])
 
     async def _buy_tickets(self) -> None:
         """Sends one account's purchases that each fit its limit, and together can exceed it."""

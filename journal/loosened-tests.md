@@ -23,3 +23,6 @@ In `restart-all` with 10 nodes and 300 transactions a second, 1,632 of 13,487 ex
 - One run reported 30 decreasing heights. During a partition, a node had served `allow_stale` proofs of its newest certified state, one below its tip.
   That is the documented answer since certificates are stored; before, it was 503. The check now bounds such a proof by all earlier proofs, and every other
   read by all earlier reads. The same record then passed, with 89 of 89 planted violations detected.
+
+One run of the audit on a loaded machine ended as incomplete, because its random writers had caused no refund of a paid ticket. A run of CI's length has about 8 refunded draws and 12 royalties.
+A further writer now causes both every few seconds. No existing writer, check or required case has changed.
