@@ -173,6 +173,23 @@ test('a winner and a loser see their results despite omitted leaves, and the pro
   await winner.expectSection('Your tickets', 'Verification failed', 'omits a winning ticket');
 });
 
+test('a ticket count names the first block of a pruned index', async () => {
+  const player = await createPlayer(site);
+  const { index } = await createRecord(site.devnet, 0, defineDraw({}));
+  await player.page.route('**/v1/accounts/*/tickets?*', async (route) => {
+    const json = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...json, entries: [], first_height: 2 } });
+  });
+  await player.page.goto(`/draw/${index}`);
+  await executeForm(player, 'Buy 1 ticket', 'Buy tickets');
+  await player.expectSection(
+    'Your tickets',
+    '0 tickets in this draw since block 2',
+    'may have more',
+  );
+  await player.page.unrouteAll({ behavior: 'ignoreErrors' });
+});
+
 test('a draw below its minimum shows the refund', async () => {
   const player = await createPlayer(site, PHONE);
   const closeTimeMs = BigInt(Date.now() + SHORT_DRAW_DURATION_MS);

@@ -45,12 +45,13 @@ export async function fetchReportedPurchases(
   account: number,
   signal?: AbortSignal,
 ) {
-  const { entries, nextCursor } = await client.unverified
+  const { entries, nextCursor, firstHeight } = await client.unverified
     .listAccountTickets(account, { limit: SEARCHED_PURCHASE_COUNT, signal })
     .getPage();
   return {
     purchases: entries.filter(({ draw }) => draw === index).reverse(),
-    isComplete: nextCursor === null,
+    hasOlderPage: nextCursor !== null,
+    firstHeight: firstHeight ?? 1,
   };
 }
 
@@ -77,11 +78,14 @@ function ReportedTickets({ title, index, account }: TicketsProps) {
   return (
     <Section title={title} trust="reported">
       <QueryView query={query}>
-        {({ purchases, isComplete }) => (
+        {({ purchases, hasOlderPage, firstHeight }) => (
           <>
             <p>
               {formatCount(countTickets(purchases), 'ticket')} in this draw
-              {!isComplete && `, among the account’s last ${SEARCHED_PURCHASE_COUNT} purchases`}
+              {hasOlderPage && `, among the account’s last ${SEARCHED_PURCHASE_COUNT} purchases`}
+              {!hasOlderPage &&
+                firstHeight > 1 &&
+                ` since block ${formatNumber(firstHeight)}. The node has no earlier purchases, so the account may have more tickets.`}
             </p>
             <TicketRanges purchases={purchases} />
           </>
