@@ -54,7 +54,7 @@ impl TicketArguments {
     async fn read_offer(&self, client: &Client) -> Result<(Draw, Amount)> {
         let purchase = Operation::BuyTickets { draw: self.draw, ticket_count: self.ticket_count };
         purchase.check_form().map_err(ClientError::from)?;
-        let draw = client.retry_lagging_read(|| client.get_draw(self.draw)).await?.value;
+        let draw = client.retry_draw_read(|| client.get_draw(self.draw)).await?.value;
         let cost = draw.terms.compute_ticket_cost(self.ticket_count);
         let cost = (u64::try_from(cost).ok())
             .with_context(|| format!("the tickets cost {cost} coins, which exceeds any balance"))?;

@@ -168,7 +168,9 @@ impl Client {
     /// Returns the beacon of `height`.
     pub async fn get_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
         self.read_history(|node| async move {
-            self.accept_beacon(node, height, &node.get_beacon(height).await?).await
+            let beacon = node.get_beacon(height).await?;
+            node.record_height(Height(height.0.saturating_sub(1)));
+            self.accept_beacon(node, height, &beacon).await
         })
         .await
     }

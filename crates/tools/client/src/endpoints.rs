@@ -38,6 +38,8 @@ const MAX_CONFIRMATION_COUNT: usize = 8;
 const MAX_SURVEY_ROUND_COUNT: usize = 32;
 /// Number of random endpoints that a selection tries before it scans all.
 const SAMPLE_COUNT: usize = 8;
+/// Time after which a node that denied having an index is asked again.
+const INDEX_RECHECK_INTERVAL: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy)]
 struct Health {
@@ -46,8 +48,8 @@ struct Health {
     retry_time: Instant,
     /// Until this time, a read prefers to start at another node.
     unresponsive_until: Instant,
-    /// Whether the node has answered `not_indexed`.
-    lacks_index: bool,
+    /// Until this time, the node's answer `not_indexed` is assumed to hold.
+    unindexed_until: Instant,
 }
 
 /// A running attempt of a read.
@@ -108,7 +110,7 @@ impl Endpoints {
             avoided_until: now,
             retry_time: now,
             unresponsive_until: now,
-            lacks_index: false,
+            unindexed_until: now,
         };
         Self {
             health: Mutex::new(vec![health; templates.len()]),
@@ -226,7 +228,7 @@ impl Endpoints {
         read_timeout: Duration,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        let is_tried = self.health.lock().iter().map(|health| health.lacks_index).collect();
+        let is_tried = self.get_unindexed_flags(Instant::now());
         let rotation = Rotation { is_tried, ..self.start_rotation(None) };
         self.read_in_rotation(rotation, read_timeout, read).await
     }
@@ -240,9 +242,10 @@ impl Endpoints {
         read: impl Fn(&'a NodeClient) -> F,
         is_sufficient: impl Fn(&[&T]) -> bool,
     ) -> Survey<T> {
-        let mut indices: Vec<_> = (self.health.lock().iter().enumerate())
-            .filter_map(|(index, health)| (!health.lacks_index).then_some(index))
-            .collect();
+        let mut indices: Vec<_> =
+            (self.get_unindexed_flags(Instant::now()).into_iter().enumerate())
+                .filter_map(|(index, is_unindexed)| (!is_unindexed).then_some(index))
+                .collect();
         indices.shuffle(&mut rand::rng());
         let max_concurrent_count =
             indices.len().div_ceil(MAX_SURVEY_ROUND_COUNT).max(MAX_CONCURRENT_ATTEMPT_COUNT);
@@ -276,7 +279,7 @@ impl Endpoints {
             match result {
                 Ok(value) => drop(results.insert(number, value)),
                 Err(error) if error.get_code() == Some(ErrorCode::NotIndexed) => {
-                    self.health.lock()[index].lacks_index = true;
+                    self.record_missing_index(index);
                 }
                 Err(error) if error.is_missing_data() => {}
                 Err(error) => self.record_failure(index, &error),
@@ -325,7 +328,7 @@ impl Endpoints {
                     Err(error) => error,
                 };
                 if error.get_code() == Some(ErrorCode::NotIndexed) {
-                    self.health.lock()[endpoint_index].lacks_index = true;
+                    self.record_missing_index(endpoint_index);
                     rotation.exclude_endpoint(endpoint_index);
                 } else if error.get_code() == Some(ErrorCode::Pruned) {
                     rotation.exclude_endpoint(endpoint_index);
@@ -348,6 +351,16 @@ impl Endpoints {
                 error,
             }),
         }
+    }
+
+    fn record_missing_index(&self, endpoint_index: usize) {
+        self.health.lock()[endpoint_index].unindexed_until =
+            Instant::now() + INDEX_RECHECK_INTERVAL;
+    }
+
+    /// Returns for each endpoint whether it is assumed to have no index at `time`.
+    fn get_unindexed_flags(&self, time: Instant) -> Vec<bool> {
+        self.health.lock().iter().map(|health| health.unindexed_until > time).collect()
     }
 
     fn is_unresponsive(&self, attempt: &ReadAttempt) -> bool {
@@ -514,6 +527,15 @@ mod tests {
         assert_eq!((survey.results, survey.is_timed_out), (vec![31], false));
         let survey = survey_unresponsive_nodes(HEDGE_DELAY).await;
         assert_eq!((survey.results, survey.is_timed_out), (vec![], true));
+    }
+
+    #[tokio::test]
+    async fn denial_of_an_index_expires() {
+        let config = ClientConfig::new(vec!["http://node.invalid".into()], ChainId([0; 32]));
+        let endpoints = Endpoints::new(&config).unwrap();
+        endpoints.record_missing_index(0);
+        assert_eq!(endpoints.get_unindexed_flags(Instant::now()), [true]);
+        assert_eq!(endpoints.get_unindexed_flags(Instant::now() + INDEX_RECHECK_INTERVAL), [false]);
     }
 
     #[tokio::test]

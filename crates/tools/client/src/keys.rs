@@ -52,6 +52,7 @@ impl Client {
         node: &NodeClient,
         state: &CertifiedState,
     ) -> Result<VerifiedState, NodeError> {
+        node.record_height(state.get_height());
         let state = match self.verifier.verify_state(state) {
             Ok(state) => state,
             Err(_) => Box::pin(self.verify_with_new_keys(node, state)).await?,

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
+use tokio::time::Instant;
 
 use crate::VerificationError::{self, MissingField};
 use crate::node::RemoteRecord;
@@ -44,6 +46,35 @@ impl Client {
         self.look_up_record::<Draw, _, _>(draw.0, |node| self.fetch_draw_record(node, draw)).await
     }
 
+    /// Repeats `read` while it reports an absent or unfinished draw from a state that may lack a block
+    /// that was final at the start of the call. Fails with [`ClientError::Timeout`] if no endpoint
+    /// has a later state within the read timeout.
+    pub async fn retry_draw_read<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
+        let round_interval_ms = self.get_genesis().parameters.round_interval_ms;
+        let min_timestamp_ms = get_unix_time_ms().saturating_sub(round_interval_ms);
+        let (start_time, mut is_current) = (Instant::now(), false);
+        loop {
+            match read().await {
+                Err(
+                    ClientError::NotFound { .. }
+                    | ClientError::NoTicketResult(_, DrawStatus::Open | DrawStatus::Closed { .. })
+                    | ClientError::DrawNotClosed(_, DrawStatus::Open),
+                ) if !is_current => {}
+                result => return result,
+            }
+            if start_time.elapsed() >= self.config.read_timeout {
+                return Err(ClientError::Timeout(self.config.read_timeout));
+            }
+            self.wait_for_current_state().await?;
+            is_current = self.config.allow_stale
+                || (self.get_highest_statement())
+                    .is_some_and(|statement| statement.timestamp_ms > min_timestamp_ms);
+        }
+    }
+
     /// Polls `draw` until it is settled, and returns it. Fails if that takes over `wait_timeout`.
     /// It waits through a pause of the chain and an outage of the endpoints.
     pub async fn wait_for_settlement(
@@ -53,7 +84,7 @@ impl Client {
     ) -> Result<Verified<Draw>, ClientError> {
         let poll_draw = async {
             loop {
-                match self.retry_lagging_read(|| self.get_draw(draw)).await {
+                match self.retry_draw_read(|| self.get_draw(draw)).await {
                     Ok(record) => match record.value.status {
                         DrawStatus::Settled { .. } => return Ok(record),
                         DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {
@@ -252,7 +283,14 @@ async fn fetch_receipt(
     query: ReceiptQuery,
 ) -> Result<ReceiptsResponse, NodeError> {
     let request = ReceiptsRequest { queries: vec![query], wait_ms: 0 };
-    let response = node.get_receipts(&request).await?;
+    let fetch_known_status = || async {
+        let response = node.get_receipts(&request).await?;
+        let is_unknown = response.results.first().is_some_and(|result| {
+            result.status == TransactionStatus::Unknown && result.receipt_proof.is_none()
+        });
+        if is_unknown { Err(explain_missing_receipt(query, &response)) } else { Ok(response) }
+    };
+    let response = node.repeat_request(fetch_known_status).await?;
     if response.results.first().is_some_and(|result| result.status == TransactionStatus::Pending) {
         return node
             .get_receipts(&ReceiptsRequest { wait_ms: CERTIFICATE_WAIT_MS, ..request })

@@ -71,7 +71,9 @@ export class Endpoint extends NodeClient {
   /** Fails unless the node's status claims the indexes. A browser would log a 501 as an error. */
   async checkIndex(signal: AbortSignal): Promise<void> {
     this.#isIndexed ||= (await this.fetchJson(NODE_STATUS, { path: 'status' }, signal)).indexed;
-    if (!this.#isIndexed) throw new NodeError('not_indexed', 'the node has no marketplace index');
+    // A status describes only one of the nodes behind a proxy.
+    if (!this.#isIndexed && !this.repeats.hasSeveralNodes)
+      throw new NodeError('not_indexed', 'the node has no marketplace index');
   }
 }
 

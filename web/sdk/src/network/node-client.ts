@@ -4,6 +4,7 @@ import { DervantaError, FormatError, NodeError, quoteText, ResponseError } from 
 import { parseJson, type Parser } from '../schema/codec.js';
 import { API_ERROR } from '../schema/responses.js';
 import { Deadline } from '../timing.js';
+import { RepeatPolicy } from './repeats.js';
 
 const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
 
@@ -24,6 +25,7 @@ export class NodeClient {
   readonly endpoint: string;
   /** Value of `performance.now()` when the headers of the last response arrived. */
   lastResponseTimeMs = -Infinity;
+  readonly repeats: RepeatPolicy;
 
   constructor(
     endpoint: string,
@@ -40,6 +42,7 @@ export class NodeClient {
       const reason = 'expected an http:// or https:// URL without credentials, query or fragment';
       throw new FormatError(reason, ['endpoints']);
     }
+    this.repeats = new RepeatPolicy(timeoutMs / 2);
     this.endpoint = url.href.replace(/\/+$/, '');
   }
 
@@ -57,7 +60,13 @@ export class NodeClient {
   }
 
   /** Sends `request`, and returns a successful response whose body is not read yet. */
-  async openResponse(
+  openResponse(request: NodeRequest, signal: AbortSignal): Promise<Response> {
+    const send = () => this.#sendRequest(request, signal);
+    // Every route except the submission is a read.
+    return request.path === 'transactions' ? send() : this.repeats.repeatRequest(send);
+  }
+
+  async #sendRequest(
     { path, query = {}, body }: NodeRequest,
     signal: AbortSignal,
   ): Promise<Response> {
@@ -75,6 +84,7 @@ export class NodeClient {
       signal,
     }).catch(throwTransportError);
     this.lastResponseTimeMs = performance.now();
+    this.repeats.recordHeaders(response.headers);
     if (response.ok) return response;
     const retryAfterMs = parseRetryAfter(response.headers.get('retry-after') ?? '');
     const error = await readJson(API_ERROR, response).catch((cause: unknown) => {

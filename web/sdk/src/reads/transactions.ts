@@ -32,10 +32,13 @@ export async function checkExpiry(
   expiry: number,
 ): Promise<void> {
   const request = { path: 'receipts', body: { queries: [{ id, expiry }], wait_ms: 0 } };
-  const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
-  const proof = response.results[0]?.expiryProof;
-  if (!proof)
-    throw explainMissingProof(`expiry proof for transaction ${id}`, response.results[0], expiry);
+  const { response, proof } = await node.repeats.repeatRequest(async () => {
+    const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
+    const proof = response.results[0]?.expiryProof;
+    if (!proof)
+      throw explainMissingProof(`expiry proof for transaction ${id}`, response.results[0], expiry);
+    return { response, proof };
+  });
   const state = requireField(response.state, 'state');
   await view.acceptState(node, state, signal);
   verifyExpiry(state.summary.history, id, expiry, proof);
@@ -51,13 +54,19 @@ export async function fetchReceipt(
     const body = { queries: [{ id, expiry }], wait_ms: waitMs };
     return node.fetchJson(RECEIPTS_RESPONSE, { path: 'receipts', body, waitMs }, signal);
   };
-  let response = await fetchResponse(0);
+  const subject = `receipt for transaction ${id}`;
+  let response = await node.repeats.repeatRequest(async () => {
+    const response = await fetchResponse(0);
+    const [result] = response.results;
+    if (result?.status === 'unknown' && !result.receiptProof)
+      throw explainMissingProof(subject, result, expiry);
+    return response;
+  });
   // A receipt of the newest block is `pending` until that block's state certificate arrives.
   if (response.results[0]?.status === 'pending')
     response = await fetchResponse(CERTIFICATE_WAIT_MS);
   const proof = response.results[0]?.receiptProof;
-  if (!proof)
-    throw explainMissingProof(`receipt for transaction ${id}`, response.results[0], expiry);
+  if (!proof) throw explainMissingProof(subject, response.results[0], expiry);
   const state = requireField(response.state, 'state');
   await view.acceptState(node, state, signal);
   return verifyReceipt(state.summary.history, id, proof);

@@ -34,6 +34,7 @@ export async function startProxy(
     outgoing.writeHead(response.status, {
       'access-control-allow-origin': '*',
       location: response.headers.get('location') ?? '',
+      'dervanta-node-count': response.headers.get('dervanta-node-count') ?? '',
     });
     await response.body?.pipeTo(
       new WritableStream({

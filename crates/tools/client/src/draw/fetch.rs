@@ -31,7 +31,7 @@ impl Client {
             Ok((draw, beacon_height))
         };
         let (Verified { height, value: draw }, beacon_height) =
-            self.retry_lagging_read(read_draw).await?;
+            self.retry_draw_read(read_draw).await?;
         let beacon = self.get_beacon(beacon_height).await?;
         let purchases = self.download_tickets(draw_id, &draw, on_progress).await?;
         let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;

@@ -123,7 +123,7 @@ impl Client {
         account: AccountId,
     ) -> Result<VerifiedTickets, ClientError> {
         // A node's refusal has no proof, so it would count as a failure of that node.
-        let draw = (self.retry_lagging_read(|| async {
+        let draw = (self.retry_draw_read(|| async {
             let draw = self.get_draw(draw_id).await?.value;
             match draw.status.get_payout_height() {
                 Some(_) => Ok(draw),

@@ -1,5 +1,6 @@
 //! Unverified HTTP calls to one node, bounded in size and time.
 
+mod repeats;
 mod routes;
 
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use dervanta_http_client::{RequestError, read_body_within};
+use dervanta_types::Height;
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
@@ -14,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use self::repeats::RepeatPolicy;
 pub(crate) use self::routes::{RemoteRecord, format_filter, format_query};
 use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
@@ -29,6 +32,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_POOLED_NODE_COUNT: usize = 1000;
 const SHORT_IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
+/// The only route that is not a read.
+const SUBMISSION_PATH: &str = "/v1/transactions";
 
 /// One completed HTTP request.
 #[derive(Debug, Clone)]
@@ -63,6 +68,7 @@ pub struct NodeClient {
     observer: Option<Observer>,
     /// Time at which the headers of the last response arrived.
     last_response_time: Arc<Mutex<Option<Instant>>>,
+    repeats: Arc<RepeatPolicy>,
 }
 
 struct Response {
@@ -108,6 +114,7 @@ impl NodeClient {
             request_timeout: DEFAULT_REQUEST_TIMEOUT,
             observer: None,
             last_response_time: Arc::default(),
+            repeats: Arc::default(),
         }
     }
 
@@ -116,6 +123,7 @@ impl NodeClient {
         Self {
             url: EndpointUrl::parse_text(endpoint).map(Arc::new),
             last_response_time: Arc::default(),
+            repeats: Arc::default(),
             ..self.clone()
         }
     }
@@ -128,7 +136,12 @@ impl NodeClient {
     /// Returns a client for the same node that uses the connection pool of `other`.
     pub(crate) fn with_pool_of(&self, other: &Self) -> Self {
         let http_client = other.http_client.clone();
-        Self { http_client, last_response_time: Arc::default(), ..self.clone() }
+        Self {
+            http_client,
+            last_response_time: Arc::default(),
+            repeats: Arc::default(),
+            ..self.clone()
+        }
     }
 
     /// Sets the timeout of a request, to which its long-poll time is added.
@@ -148,6 +161,10 @@ impl NodeClient {
 
     /// Returns a successful response whose body has no timeout. The observer does not see it.
     pub(crate) async fn open_stream(&self, path: &str) -> Result<reqwest::Response, NodeError> {
+        self.repeat_request(|| self.open_stream_once(path)).await
+    }
+
+    async fn open_stream_once(&self, path: &str) -> Result<reqwest::Response, NodeError> {
         let timeout = self.request_timeout;
         let response =
             tokio::time::timeout(timeout, self.create_request(Method::GET, path)?.send());
@@ -155,10 +172,24 @@ impl NodeClient {
             .await
             .map_err(|_| NodeError::Transport(format!("no response within {timeout:?}")))?
             .map_err(convert_error)?;
+        self.repeats.record_headers(response.headers());
         if response.status().is_success() {
             return Ok(response);
         }
         Err(read_response(response, MAX_RECORD_BYTES).await?.into_error())
+    }
+
+    /// Records that a node of the endpoint has reached `height`.
+    pub(crate) fn record_height(&self, height: Height) {
+        self.repeats.record_height(height);
+    }
+
+    /// Calls the idempotent `send` again while another node of the endpoint may lack its error.
+    pub(crate) async fn repeat_request<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        send: impl Fn() -> F,
+    ) -> Result<T, NodeError> {
+        self.repeats.repeat_request(self.request_timeout / 2, send).await
     }
 
     /// Returns whether the headers of any response have arrived since `time`.
@@ -205,10 +236,24 @@ impl NodeClient {
         extra_time: Duration,
         max_response_bytes: usize,
     ) -> Result<Bytes, NodeError> {
+        let (start_time, timeout) =
+            (Instant::now(), self.request_timeout.saturating_add(extra_time));
+        let send = || {
+            let remaining_time = timeout.saturating_sub(start_time.elapsed());
+            self.send_request_once(path, body.clone(), remaining_time, max_response_bytes)
+        };
+        if path == SUBMISSION_PATH { send().await } else { self.repeat_request(send).await }
+    }
+
+    async fn send_request_once(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+        timeout: Duration,
+        max_response_bytes: usize,
+    ) -> Result<Bytes, NodeError> {
         let method = if body.is_some() { Method::POST } else { Method::GET };
-        let mut request = self
-            .create_request(method.clone(), path)?
-            .timeout(self.request_timeout.saturating_add(extra_time));
+        let mut request = self.create_request(method.clone(), path)?.timeout(timeout);
         if let Some(body) = &body {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }
@@ -216,6 +261,7 @@ impl NodeClient {
         let result = match request.send().await {
             Ok(response) => {
                 *self.last_response_time.lock() = Some(Instant::now());
+                self.repeats.record_headers(response.headers());
                 read_response(response, max_response_bytes).await
             }
             Err(error) => Err(convert_error(error)),

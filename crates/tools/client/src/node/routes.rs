@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::{MAX_JSON_BYTES, MAX_RECORD_BYTES, NodeClient, parse_json};
+use super::{MAX_JSON_BYTES, MAX_RECORD_BYTES, NodeClient, SUBMISSION_PATH, parse_json};
 use crate::NodeError;
 
 /// A full page of groups with 400 members takes 0.6 MB. Views have flattened fields too.
@@ -190,7 +190,7 @@ impl NodeClient {
         &self,
         request: &SubmitRequest,
     ) -> Result<SubmitResponse, NodeError> {
-        self.post_json("/v1/transactions", request, Duration::ZERO).await
+        self.post_json(SUBMISSION_PATH, request, Duration::ZERO).await
     }
 
     /// `POST /v1/receipts`

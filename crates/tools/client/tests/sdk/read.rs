@@ -109,6 +109,18 @@ async fn accepts_old_state_only_with_allow_stale() {
 }
 
 #[tokio::test]
+async fn does_not_report_an_absent_draw_from_a_lagging_state() {
+    let chain = create_chain(500);
+    chain.lock().clock_lag = Duration::from_secs(60);
+    chain.lock().produce_block(&[]);
+    let (read_timeout, max_state_age) = (Duration::from_secs(5), Some(Duration::from_secs(3600)));
+    let config =
+        ClientConfig { read_timeout, max_state_age, ..create_config(&chain, &[Honest]).await };
+    let client = Client::connect(config).await.unwrap();
+    assert_eq!(client.verify_draw(DrawId(0)).await.err(), Some(ClientError::Timeout(read_timeout)));
+}
+
+#[tokio::test]
 async fn bounds_response_size_and_read_time() {
     let chain = create_chain(5000);
     let client = connect_client(&chain, &[OversizedResponse]).await;

@@ -1,0 +1,57 @@
+//! Reads through one URL that alternates between a usable node and one that answers with an error.
+
+use dervanta_client::{Client, ClientConfig, create_http_client_builder};
+use dervanta_types::*;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+
+use crate::mock::*;
+
+/// Connects through a proxy that answers every second request with `status` and `code` at height 0.
+/// Each response has the lines of `headers`.
+async fn connect_through_proxy(
+    chain: &SharedChain,
+    (status, code): (u16, &'static str),
+    headers: &'static str,
+) -> Client {
+    let config = create_config(chain, &[Fault::Honest]).await;
+    let node_url = config.endpoints[0].clone();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let http_client = create_http_client_builder().build().unwrap();
+    tokio::spawn(async move {
+        for is_forwarded in [true, false].into_iter().cycle() {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            let mut lines = BufReader::new(&mut socket).lines();
+            let Ok(Some(request_line)) = lines.next_line().await else { continue };
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            let (status, body) = if is_forwarded {
+                let path = request_line.split(' ').nth(1).unwrap();
+                let response = http_client.get(format!("{node_url}{path}")).send().await.unwrap();
+                (response.status().as_u16(), response.text().await.unwrap())
+            } else {
+                (status, format!(r#"{{"code":"{code}","message":"set by the test","height":0}}"#))
+            };
+            let response =
+                format!("HTTP/1.1 {status} \r\nconnection: close\r\n{headers}\r\n{body}");
+            _ = socket.write_all(response.as_bytes()).await;
+        }
+    });
+    Client::connect(ClientConfig { endpoints, ..config }).await.unwrap()
+}
+
+#[tokio::test]
+async fn verifies_a_draw_if_every_second_request_reaches_an_unusable_node() {
+    let chain = create_chain(60_000);
+    close_draw(&chain, 10);
+    chain.lock().produce_block(&[]);
+    for (error, headers) in [
+        ((404, "not_final"), ""),
+        ((503, "height_not_reached"), ""),
+        ((410, "pruned"), "dervanta-node-count: 2\r\n"),
+        ((501, "not_indexed"), "dervanta-node-count: 2\r\n"),
+    ] {
+        let client = connect_through_proxy(&chain, error, headers).await;
+        assert_eq!(client.verify_draw(DrawId(0)).await.err(), None, "{error:?}");
+    }
+}

@@ -1,0 +1,71 @@
+/** Reads through one URL that alternates between a usable node and one that answers with an error. */
+
+import { expect, test } from 'vitest';
+import { describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
+
+const { client, nodeUrl, seller, connectClient, applyOperation, createRecord } =
+  await startFixture();
+
+/** Connects through a proxy that states `nodeCount`, and passes each request to `handler`. */
+async function connectThroughProxy(nodeCount: number, handler: ProxyHandler) {
+  const url = await startProxy(nodeUrl, /v1\/(?!genesis|state)/, async (request) => {
+    const { body, status } = await handler(request);
+    return new Response(body, { status, headers: { 'dervanta-node-count': String(nodeCount) } });
+  });
+  return connectClient({ endpoints: [url] });
+}
+
+/** Returns a handler that passes the first and then every second request to `handler`. */
+function alternateRequests(handler: ProxyHandler): ProxyHandler {
+  let requestCount = 0;
+  return (request) => (requestCount++ % 2 === 0 ? handler(request) : request.forward());
+}
+
+test('verifies a settled draw beside a lagging node, without a stated node count', async () => {
+  const draw = await createRecord(seller, describeDraw(1));
+  await applyOperation(seller, { type: 'buy_tickets', draw, ticketCount: 1 });
+  await client.waitForDraw(draw);
+  const other = await connectThroughProxy(
+    1,
+    alternateRequests(answerWithError(404, 'not_final', 0)),
+  );
+  await expect(other.verifyDraw(draw)).resolves.toBeDefined();
+  await expect(other.verifyTickets(draw, seller.account)).resolves.toBeDefined();
+  await expect(other.exportPlayerProof(draw, seller.account)).resolves.toBeDefined();
+});
+
+test.each([
+  [501, 'not_indexed'],
+  [410, 'pruned'],
+])('reads statements beside a node that answers %i', async (status, code) => {
+  const handler = alternateRequests(answerWithError(status, code));
+  const denyIndex = changeField('/indexed', () => false);
+  const other = await connectThroughProxy(2, (request) =>
+    request.url.endsWith('/status') ? denyIndex(request) : handler(request),
+  );
+  await expect(other.getStatements([seller.account])).resolves.toBeDefined();
+});
+
+test('reads a receipt beside a node that has pruned it', async () => {
+  const { id, height } = await applyOperation(seller, TRANSFER);
+  const results = [{ id, status: 'unknown', cause: 'pruned' }];
+  const other = await connectThroughProxy(
+    2,
+    alternateRequests(() => Response.json({ height, results })),
+  );
+  await expect(other.getReceipt(id)).resolves.toMatchObject({ height });
+});
+
+test.each([
+  [1, 1],
+  [10 ** 9, 65],
+])('a node count of %i allows at most %i requests for pruned data', async (nodeCount, maxCount) => {
+  let requestCount = 0;
+  const other = await connectThroughProxy(nodeCount, (request) => {
+    requestCount++;
+    return answerWithError(410, 'pruned')(request);
+  });
+  await expect(other.getBeacon(1)).rejects.toMatchObject({ cause: { code: 'pruned' } });
+  expect(requestCount).toBeLessThanOrEqual(maxCount);
+});
