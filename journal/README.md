@@ -310,3 +310,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
 - [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): A restart fence renews its producer's term, so the lanes take the backlog of an outage.
 - [forged-data-after-a-change-of-options](forged-data-after-a-change-of-options.md): A pruning node's forged blocks and index rows outlived a snapshot.
+- [lagging-node-behind-a-proxy](lagging-node-behind-a-proxy.md): One partitioned node behind a proxy failed a settled draw.
+- [unequal-nodes-behind-a-proxy](unequal-nodes-behind-a-proxy.md): One 501 or 410 excluded a proxy that also had an archive.
+- [absent-draw-from-a-lagging-state](absent-draw-from-a-lagging-state.md): Rust reported a closed draw as absent.
+- [ticket-count-of-a-pruned-index](ticket-count-of-a-pruned-index.md): The explorer showed no tickets for a buyer.
