@@ -50,5 +50,6 @@ must now be 5 s older than its whole height has lasted, three times in a row. Th
 
 ## What remains
 
-Later entries cover [a quorum that starts with clocks ahead](clocks-ahead-at-a-start.md), and
+Later entries cover [a quorum that starts with clocks ahead](clocks-ahead-at-a-start.md),
+[a slow clock that no block can correct](slow-clock-of-a-needed-validator.md), and
 [a hypervisor that stops the monotonic clocks](paused-virtual-machines.md).

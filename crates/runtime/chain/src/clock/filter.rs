@@ -7,6 +7,8 @@ use std::time::Duration;
 use dervanta_consensus::Now;
 use dervanta_types::clock::{ClockReading, StepPolicy};
 
+use super::confirmation::TimeConfirmation;
+
 const NANOSECONDS_PER_MS: i128 = 1_000_000;
 /// The time to finality hides an error up to this size, so the chain cannot confirm its correction.
 const MAX_SLEWED_STEP_NS: i128 = 5000 * NANOSECONDS_PER_MS;
@@ -36,11 +38,14 @@ pub(super) struct StepFilter {
     offset_before_steps_ns: Option<i128>,
     /// Whether the wall clock has been ahead of the previous run's time ever since the start.
     is_start_disputed: bool,
+    /// The last `node_offset_ns` that final blocks have confirmed in this boot.
+    confirmed_offset_ns: Option<i128>,
+    confirmation: TimeConfirmation,
 }
 
 impl StepFilter {
     /// Starts at the wall clock, since nothing tells how long the node was down.
-    pub fn new(system: Now, tolerance: Duration) -> Self {
+    pub fn new(system: Now, tolerance: Duration, max_tip_age: Duration) -> Self {
         let offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
         Self {
             tolerance_ns: tolerance.as_nanos() as i128,
@@ -52,12 +57,15 @@ impl StepFilter {
             step_budget_ns: MAX_CONFIRMED_STEP_NS,
             offset_before_steps_ns: None,
             is_start_disputed: false,
+            confirmed_offset_ns: None,
+            confirmation: TimeConfirmation::new(system.monotonic, max_tip_age),
         }
     }
 
     /// Continues with `offset_ns` of a previous run in this boot, if the wall clock has stepped
     /// forward since. A backward step needs no check, because it cannot move the chain's time.
     pub fn restore_offset(&mut self, offset_ns: i128) {
+        self.confirmed_offset_ns = Some(offset_ns);
         if self.node_offset_ns - offset_ns > MAX_SLEWED_STEP_NS {
             (self.node_offset_ns, self.previous_offset_ns) = (offset_ns, offset_ns);
             self.is_start_disputed = true;
@@ -81,16 +89,22 @@ impl StepFilter {
         }
         self.tip_offset_ns = Some(tip_offset_ns);
         self.chain_offset_ns = self.chain_offset_ns.max(self.tip_offset_ns);
+        let age_ns = self.node_offset_ns - tip_offset_ns;
+        let age_ns = (age_ns >= -self.tolerance_ns).then_some(age_ns);
+        self.confirmation.record_block(system.monotonic, age_ns);
+        if self.confirmation.is_complete() {
+            self.confirmed_offset_ns = Some(self.node_offset_ns);
+        }
     }
 
     pub fn read_clock(&mut self, system: Now) -> ClockReading {
         self.advance_time(system);
         let wall_offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
-        if (self.is_behind() && self.is_nearer_to_chain(self.previous_offset_ns))
-            || self.reverts_unconfirmed_step(wall_offset_ns)
-        {
+        let initial_offset_ns = self.node_offset_ns;
+        if self.is_behind() && self.is_nearer_to_chain(self.previous_offset_ns) {
             self.node_offset_ns = self.previous_offset_ns;
         }
+        self.correct_unconfirmed_time(system.monotonic, wall_offset_ns);
         if self.reverts_confirmed_step(wall_offset_ns) {
             (self.node_offset_ns, self.previous_offset_ns) = (wall_offset_ns, wall_offset_ns);
             self.chain_offset_ns = self.chain_offset_ns.min(Some(wall_offset_ns));
@@ -103,6 +117,9 @@ impl StepFilter {
             }
             self.charge_step_budget(wall_offset_ns - self.node_offset_ns);
             self.node_offset_ns = wall_offset_ns;
+        }
+        if (self.node_offset_ns - initial_offset_ns).abs() > MAX_SLEWED_STEP_NS {
+            self.confirmation.record_step(system.monotonic);
         }
         let unix_ns = system.monotonic.as_nanos() as i128 + self.node_offset_ns;
         let step_ns = wall_offset_ns - self.node_offset_ns;
@@ -160,7 +177,12 @@ impl StepFilter {
         let max_slew_ns = elapsed_ns / SLEW_DIVISOR;
         self.step_budget_ns = (self.step_budget_ns + max_slew_ns).min(MAX_CONFIRMED_STEP_NS);
         if step_ns.abs() <= MAX_SLEWED_STEP_NS {
+            let was_behind = self.is_behind();
             self.node_offset_ns += step_ns.clamp(-max_slew_ns, max_slew_ns);
+            // The quorum may slew too, so only a later block can show that the node is behind.
+            if !was_behind && self.is_behind() {
+                self.chain_offset_ns = Some(self.node_offset_ns + self.tolerance_ns);
+            }
         }
     }
 
@@ -168,15 +190,27 @@ impl StepFilter {
         self.chain_offset_ns > Some(self.node_offset_ns + self.tolerance_ns)
     }
 
-    /// Returns whether the wall clock has undone a backward step that no recent block confirms.
-    fn reverts_unconfirmed_step(&self, wall_offset_ns: i128) -> bool {
-        self.previous_offset_ns > self.node_offset_ns + MAX_SLEWED_STEP_NS
-            && (wall_offset_ns - self.previous_offset_ns).abs() <= self.tolerance_ns
-            && self.chain_offset_ns < Some(self.node_offset_ns - MAX_SLEWED_STEP_NS)
+    /// Follows a forward step without a block that is ahead, which a chain that needs this node's
+    /// vote cannot finalize. The limit is `confirmed_offset_ns`. Without one, the node's time is
+    /// only an earlier reading of the same wall clock.
+    fn correct_unconfirmed_time(&mut self, now: Duration, wall_offset_ns: i128) {
+        let offset_ns = match self.confirmed_offset_ns {
+            Some(confirmed_offset_ns) => confirmed_offset_ns.min(wall_offset_ns),
+            None if self.confirmation.has_recent_match(now) => return,
+            None => wall_offset_ns,
+        };
+        let step_ns = offset_ns - self.node_offset_ns;
+        if step_ns > MAX_SLEWED_STEP_NS {
+            if self.confirmed_offset_ns.is_none() {
+                self.charge_step_budget(step_ns);
+            }
+            (self.node_offset_ns, self.previous_offset_ns) = (offset_ns, offset_ns);
+        }
     }
 
+    /// Returns `true` for every `offset_ns` if the node has no final block.
     fn is_nearer_to_chain(&self, offset_ns: i128) -> bool {
-        self.chain_offset_ns.is_some_and(|chain_offset_ns| {
+        self.chain_offset_ns.is_none_or(|chain_offset_ns| {
             offset_ns.abs_diff(chain_offset_ns) < self.node_offset_ns.abs_diff(chain_offset_ns)
         })
     }

@@ -1,5 +1,6 @@
 //! The node's one source of Unix time; `docs/operators/node.md` describes its rules.
 
+mod confirmation;
 mod filter;
 mod offset_file;
 #[cfg(test)]
@@ -34,7 +35,9 @@ pub struct NodeClock {
 
 impl NodeClock {
     pub(crate) fn new(parameters: &Parameters, data_directory: &Path) -> Self {
-        let mut filter = StepFilter::new(read_system_clocks(), get_clock_tolerance(parameters));
+        let tolerance = get_clock_tolerance(parameters);
+        let max_tip_age = Duration::from_millis(parameters.get_max_tip_age_ms());
+        let mut filter = StepFilter::new(read_system_clocks(), tolerance, max_tip_age);
         let boot_id = std::fs::read(BOOT_ID_PATH).ok();
         let offset_file = boot_id.map(|boot_id| OffsetFile::open(data_directory, boot_id));
         if let Some(offset_ns) = offset_file.as_ref().and_then(OffsetFile::get_offset_ns) {

@@ -20,19 +20,27 @@ struct Machine {
 
 impl Machine {
     fn start_node(wall_error_ms: i64, tip_age_ms: i64) -> Self {
-        let filter = StepFilter::new(create_now(0, wall_error_ms), Duration::from_secs(1));
-        let mut machine = Self { filter, uptime_ms: 0, wall_error_ms };
+        let mut machine = Self::start_empty_node(wall_error_ms);
         machine.receive_block(tip_age_ms);
         machine
     }
 
-    fn restart_node(&mut self, wall_error_ms: i64) {
+    fn start_empty_node(wall_error_ms: i64) -> Self {
+        Self { filter: create_filter(0, wall_error_ms), uptime_ms: 0, wall_error_ms }
+    }
+
+    fn start_synced_node() -> Self {
+        let mut machine = Self::start_node(0, FINALITY_MS);
+        machine.run_rounds(4, FINALITY_MS);
+        machine
+    }
+
+    fn restart_node(&mut self, wall_error_ms: i64, tip_age_ms: i64) {
         let offset_ns = self.filter.get_offset_ns();
         self.wall_error_ms = wall_error_ms;
-        self.filter =
-            StepFilter::new(create_now(self.uptime_ms, wall_error_ms), Duration::from_secs(1));
+        self.filter = create_filter(self.uptime_ms, wall_error_ms);
         self.filter.restore_offset(offset_ns);
-        self.receive_block(FINALITY_MS);
+        self.receive_block(tip_age_ms);
     }
 
     fn receive_block(&mut self, age_ms: i64) {
@@ -56,6 +64,11 @@ impl Machine {
     fn measure_error_ms(&mut self) -> i64 {
         self.read_clock().unix_ms as i64 - START_TIME_MS - self.uptime_ms
     }
+}
+
+fn create_filter(uptime_ms: i64, wall_error_ms: i64) -> StepFilter {
+    let (tolerance, max_tip_age) = (Duration::from_secs(1), Duration::from_secs(15));
+    StepFilter::new(create_now(uptime_ms, wall_error_ms), tolerance, max_tip_age)
 }
 
 fn create_now(uptime_ms: i64, wall_error_ms: i64) -> Now {
@@ -130,10 +143,96 @@ fn reverts_a_backward_step_with_the_wall_clock_after_a_start_in_a_pause() {
 #[test]
 fn keeps_a_correction_that_the_chain_confirms() {
     let mut machine = Machine::start_node(4 * HOUR_MS, FINALITY_MS);
-    for wall_error_ms in [0, 4 * HOUR_MS] {
+    for wall_error_ms in [0, 4 * HOUR_MS, 4 * HOUR_MS] {
+        machine.wall_error_ms = wall_error_ms;
+        assert_eq!(machine.measure_error_ms(), 0);
+        machine.run_rounds(1, FINALITY_MS);
+    }
+}
+
+/// The machine boots with the time of its shutdown, and the chain needs its vote.
+#[test]
+fn follows_the_correction_of_a_slow_clock_without_a_block_ahead() {
+    for outage_ms in [60_000, HOUR_MS] {
+        let mut machine = Machine::start_node(-outage_ms, outage_ms + FINALITY_MS);
+        (machine.uptime_ms, machine.wall_error_ms) = (3000, 0);
+        assert_eq!(machine.measure_error_ms(), 0);
+    }
+}
+
+#[test]
+fn missed_blocks_do_not_confirm_a_slow_clock() {
+    for missed_block_count in 1..10 {
+        let mut machine = Machine::start_node(-HOUR_MS, HOUR_MS + FINALITY_MS);
+        machine.uptime_ms = 4 * ROUND_MS;
+        for index in 1..=missed_block_count {
+            machine.receive_block(HOUR_MS + (4 - index) * ROUND_MS);
+        }
+        (machine.uptime_ms, machine.wall_error_ms) = (8 * ROUND_MS, 0);
+        assert_eq!(machine.measure_error_ms(), 0, "missed_block_count={missed_block_count}");
+    }
+}
+
+#[test]
+fn reverts_a_backward_step_to_the_timestamp_of_a_paused_tip() {
+    let mut machine = Machine::start_node(0, HOUR_MS);
+    machine.wall_error_ms = -HOUR_MS;
+    machine.read_clock();
+    (machine.uptime_ms, machine.wall_error_ms) = (3000, 0);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn follows_a_forward_step_only_up_to_the_time_of_the_previous_run() {
+    for (start_error_ms, wall_error_ms) in [(-HOUR_MS, 0), (-HOUR_MS, HOUR_MS), (0, HOUR_MS)] {
+        let mut machine = Machine::start_synced_node();
+        machine.uptime_ms += HOUR_MS;
+        machine.restart_node(start_error_ms, HOUR_MS + FINALITY_MS);
         machine.wall_error_ms = wall_error_ms;
         assert_eq!(machine.measure_error_ms(), 0);
     }
+}
+
+#[test]
+fn ignores_a_forward_step_during_a_pause_if_its_time_is_confirmed() {
+    let mut machine = Machine::start_synced_node();
+    (machine.uptime_ms, machine.wall_error_ms) = (10 * HOUR_MS, HOUR_MS);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn follows_a_correction_without_any_final_block() {
+    for error_ms in [200 * HOUR_MS, -200 * HOUR_MS] {
+        let mut machine = Machine::start_empty_node(error_ms);
+        machine.wall_error_ms = 0;
+        assert_eq!(machine.measure_error_ms(), 0);
+    }
+}
+
+#[test]
+fn slews_to_a_small_backward_step_of_all_clocks() {
+    for finality_ms in [50, FINALITY_MS, 1400] {
+        let mut machine = Machine::start_node(0, finality_ms);
+        machine.wall_error_ms = -3000;
+        for _ in 0..60 {
+            let error_ms = machine.measure_error_ms();
+            machine.run_rounds(1, finality_ms - error_ms);
+        }
+        assert_eq!(machine.measure_error_ms(), -3000, "finality_ms={finality_ms}");
+    }
+}
+
+/// The filter's inputs equal those of a wrong step of one hour during a pause of the chain.
+#[test]
+#[should_panic(expected = "known issue: the validator accepts no current timestamp")]
+fn known_issue_long_pause_of_a_needed_machine_pauses_the_chain() {
+    let mut machine = Machine::start_synced_node();
+    (machine.uptime_ms, machine.wall_error_ms) = (HOUR_MS, HOUR_MS);
+    let clock = machine.read_clock();
+    assert!(
+        clock.ignored_step_ms == 0 || clock.step_policy != StepPolicy::Ignore,
+        "known issue: the validator accepts no current timestamp"
+    );
 }
 
 /// Both local clocks gain 1 ms in each round, so blocks look older and older.
@@ -147,7 +246,7 @@ fn follows_the_correction_of_a_long_drift() {
 
 #[test]
 fn follows_forward_steps_that_a_quorum_confirms_within_the_budget() {
-    let mut machine = Machine::start_node(0, FINALITY_MS);
+    let mut machine = Machine::start_synced_node();
     for total_ms in [50_000, 100_000] {
         machine.wall_error_ms = total_ms;
         assert_eq!(machine.read_clock().step_policy, StepPolicy::Propose { step_ms: 50_000 });
@@ -191,7 +290,7 @@ fn reverts_a_backward_step_that_only_a_slow_block_confirms() {
 #[test]
 #[should_panic(expected = "known issue: the chain's time omits a long pause of all machines")]
 fn known_issue_long_pause_of_all_machines_leaves_the_chain_behind() {
-    let mut machine = Machine::start_node(0, FINALITY_MS);
+    let mut machine = Machine::start_synced_node();
     machine.wall_error_ms = HOUR_MS;
     assert!(
         machine.read_clock().step_policy != StepPolicy::Ignore,
@@ -202,7 +301,7 @@ fn known_issue_long_pause_of_all_machines_leaves_the_chain_behind() {
 #[test]
 fn abstains_after_a_restart_with_a_clock_ahead_until_its_correction() {
     let mut machine = Machine::start_node(0, FINALITY_MS);
-    machine.restart_node(2 * HOUR_MS);
+    machine.restart_node(2 * HOUR_MS, FINALITY_MS);
     assert_eq!(machine.measure_error_ms(), 0);
     assert_eq!(machine.read_clock().step_policy, StepPolicy::Abstain);
     for wall_error_ms in [0, 2 * HOUR_MS] {
@@ -214,7 +313,7 @@ fn abstains_after_a_restart_with_a_clock_ahead_until_its_correction() {
 #[test]
 fn adopts_the_clock_of_a_restart_once_the_chain_confirms_it() {
     let mut machine = Machine::start_node(-2 * HOUR_MS, 2 * HOUR_MS);
-    machine.restart_node(0);
+    machine.restart_node(0, FINALITY_MS);
     assert_eq!(machine.measure_error_ms(), 0);
     assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
 }
