@@ -26,16 +26,18 @@ pub(super) fn recover_state(
     store: &Store,
     certificates: &mut CertificateRecovery,
 ) -> Result<ChainState, ChainError> {
-    let (base_state, skipped_snapshots) =
+    let (mut state, skipped_snapshots) =
         match rebuild_newest_snapshot(genesis, rules, store, certificates) {
             Some(state) => (state, Vec::new()),
-            None => load_base_state(genesis, store)?,
+            None => {
+                let (state, skipped_snapshots) = load_base_state(genesis, store)?;
+                (state.into(), skipped_snapshots)
+            }
         };
-    let base_height = base_state.tip.height;
+    let base_height = state.tip.height;
     if skipped_snapshots.is_empty() && is_installation_unfinished(store, base_height) {
         store.remove_replaced_chain()?;
     }
-    let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
     replay_blocks(rules, store, &mut state, Some(certificates), |block| {
         match store.has_results(block) {
@@ -121,9 +123,10 @@ fn rebuild_newest_snapshot(
     rules: &Rules,
     store: &Store,
     certificates: &mut CertificateRecovery,
-) -> Option<State> {
-    let (heights, certified_height) =
-        (store.snapshots.list_heights(), certificates.get_stored_height()?.0);
+) -> Option<ChainState> {
+    let (heights, stored_height) =
+        (store.snapshots.list_heights(), certificates.get_stored_height());
+    let certified_height = stored_height.or_else(|| find_certified_height(store, &heights))?.0;
     let newest_height = Height(*heights.last().filter(|&&height| height > certified_height)?);
     let mut state =
         ChainState::from(match heights.iter().rfind(|&&height| height <= certified_height) {
@@ -131,14 +134,26 @@ fn rebuild_newest_snapshot(
             None if is_connected(&store.blocks, Height(0)) => genesis.load_state().ok()?,
             None => return None,
         });
+    let last_height = stored_height.map_or(Height(certified_height + 1), |_| newest_height);
     while state.tip.height < newest_height {
         let block = read_next_block(store, &state).ok()??;
         rules.check_next_block(&state).ok()?;
-        certificates.inspect_parent(&state, &block.block.header, newest_height);
+        certificates.inspect_parent(&state, &block.block.header, last_height);
         state.execute_block(rules, &block.block);
         state.replicated.tip.certificate = Some(block.certificate);
     }
-    Some(state.replicated)
+    Some(ChainState { recent: Arc::default(), ..state })
+}
+
+/// Returns the newest height that a header between the last two `snapshot_heights` certifies.
+///
+/// Release d33159a stored no other certificates, and a peer needs one to verify a snapshot.
+fn find_certified_height(store: &Store, snapshot_heights: &[u64]) -> Option<Height> {
+    let (&newest_height, older_heights) = snapshot_heights.split_last()?;
+    let heights = older_heights.last().map_or(1, |height| height + 1)..=newest_height;
+    (heights.rev().map_while(|height| store.read_block(Height(height))))
+        .find(|block| block.block.header.parent_state_signature.is_some())
+        .and_then(|block| block.get_height().get_previous())
 }
 
 pub(super) fn load_snapshot(

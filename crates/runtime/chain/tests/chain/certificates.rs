@@ -1,6 +1,7 @@
 //! What a node proves while the chain is paused, also after a restart.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_sync::{LocalChain, OfferCache};
@@ -88,6 +89,29 @@ async fn proves_stale_reads_after_a_restart_at_an_uncertified_snapshot_height() 
         node = restart_node(&fixture, node).await;
         assert_eq!(node.get_statement(), statement);
         assert_eq!(node.api.get_json::<RecordResponse<_>>(STALE_ACCOUNT_PATH).await, expected);
+    }
+}
+
+/// Release d33159a wrote no `state-certificates`.
+#[tokio::test]
+async fn proves_a_snapshot_after_an_upgrade_at_a_snapshot_height() {
+    for certified_height in [19, 17] {
+        let fixture = create_fixture();
+        let mut node = fixture.start_node().await;
+        for parent_height in 0..20 {
+            let mut block = node.build_block(&[], get_unix_time_ms());
+            Arc::make_mut(&mut block.block.header).parent_state_signature =
+                (parent_height == certified_height).then(|| create_beacon(0));
+            node.apply_block(&block);
+        }
+        let statement = node.get_statement();
+        node.stop_node().await;
+        fs::remove_file(fixture.get_data_path("state-certificates")).unwrap();
+
+        let node = fixture.start_node().await;
+        assert_eq!((node.get_statement(), list_proven_offers(&node)), (statement, vec![10]));
+        let account: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
+        assert_eq!(account.proof.unwrap().state.get_height(), Height(certified_height));
     }
 }
 
