@@ -3,7 +3,8 @@
 //! A peer's claim to be ahead starts only a survey, and only while the local tip is stale. A
 //! download needs a final anchor above the tip, so no peer can move a node backwards. Consensus
 //! keeps fetching blocks throughout, and blocks that arrive too slowly do not postpone a download,
-//! so no peer can stall a node here either. Only a tip that needs a proof is frozen during a download.
+//! so no peer can stall a node here either. The tip is frozen only if its next block would need a
+//! proof: during a download, and at an expired genesis until the node has compared the costs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,6 +37,10 @@ const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
 /// A complete download waits this long for the proof of an unverified tip.
 const TIP_PROOF_TIMEOUT: Duration = Duration::from_secs(120);
+/// A survey waits this long for that proof, because the only peer that has it may answer last.
+const TIP_PROOF_SURVEY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A new node with an index waits this long for an offer before it extends an expired genesis.
+const FIRST_OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 const HISTORY_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Few validators are archives, so each attempt asks several.
 const HISTORY_SAMPLE_SIZE: usize = 4;
@@ -91,6 +96,8 @@ pub struct Fetcher {
     proven_tip: Option<PinnedBlock>,
     /// When the complete download is discarded, unless the tip is proven.
     tip_proof_deadline: Option<Duration>,
+    /// Until when an expired genesis is frozen without a download; `None` if genesis is not expired.
+    first_offer_deadline: Option<Duration>,
     min_snapshot_height: Height,
     height: Height,
     progress_time: Duration,
@@ -128,6 +135,7 @@ impl Fetcher {
             unverified_tip: None,
             proven_tip: None,
             tip_proof_deadline: None,
+            first_offer_deadline: None,
             min_snapshot_height: Height(0),
             height: config.height,
             progress_time: Duration::ZERO,
@@ -159,10 +167,20 @@ impl Fetcher {
         self.find_unproven_tip().is_some()
     }
 
+    /// Records that the first block would be an unverified tip. Only the first call's `now` counts.
+    pub fn record_expired_genesis(&mut self, now: Duration) {
+        if self.has_index && !self.is_archive {
+            self.first_offer_deadline.get_or_insert(now + FIRST_OFFER_TIMEOUT);
+        }
+    }
+
     /// Returns whether the host must accept no block, since each would need another proof of the tip
-    /// before the current download can be installed.
+    /// before a snapshot can be installed.
     pub fn needs_frozen_tip(&self) -> bool {
-        self.unverified_tip.is_some() && self.download.is_some()
+        match self.first_offer_deadline.filter(|_| self.height == Height(0)) {
+            Some(deadline) => self.env.now < deadline || self.download.is_some(),
+            None => self.unverified_tip.is_some() && self.download.is_some(),
+        }
     }
 
     /// Ignores the offers of snapshots below `height`.
@@ -260,8 +278,9 @@ impl Fetcher {
                 .take_if(|pinned_block| new_heights.contains(&pinned_block.height));
             (self.height, self.progress_time) = (local.height, now);
         }
-        if let Some(survey) =
-            self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
+        if !self.is_survey_awaiting_proof()
+            && let Some(survey) =
+                self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
         {
             self.conclude_survey(survey)?;
         }
@@ -291,6 +310,18 @@ impl Fetcher {
             self.env.effects.push(Effect::RepairBlock(block));
         }
         Ok(std::mem::take(&mut self.env.effects))
+    }
+
+    /// Returns whether the survey's candidates need a proof that a pending peer may still send.
+    fn is_survey_awaiting_proof(&self) -> bool {
+        self.has_unverified_tip()
+            && self.survey.as_ref().is_some_and(|survey| {
+                survey.pinned_block.is_some()
+                    && survey.pinned_block_id.is_none()
+                    && !survey.candidates.is_empty()
+                    && !survey.pending_peers.is_empty()
+                    && self.env.now < survey.start_time + TIP_PROOF_SURVEY_TIMEOUT
+            })
     }
 
     fn check_final_header(&mut self, header: &Header) -> Result<(), CheckpointError> {

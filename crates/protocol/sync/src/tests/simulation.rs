@@ -35,6 +35,8 @@ static PAYLOAD: [u8; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT] = {
 pub enum Behavior {
     Correct,
     Silent,
+    /// Proves any block, and sends its offers after 3 s.
+    SlowArchive,
     /// Offers the true manifest and sends no chunk.
     Stalling,
     /// Sends chunks and block bodies that do not match their hashes.
@@ -307,6 +309,7 @@ impl Simulation {
                 let delay = match (self.get_behavior(peer), request) {
                     (Behavior::Silent, _) | (Behavior::Stalling, SyncRequest::Chunk(_)) => return,
                     (Behavior::SlowFalseManifest, SyncRequest::Chunk(_)) => Duration::from_secs(9),
+                    (Behavior::SlowArchive, SyncRequest::Offers { .. }) => Duration::from_secs(3),
                     _ => Duration::from_millis(50 + self.sampler.sample_below(800)),
                 };
                 let response = self.answer_request(self.get_behavior(peer), request);
@@ -408,7 +411,10 @@ impl Simulation {
                         .unwrap_or(self.oldest_height),
                     snapshots,
                     certification: None,
-                    pinned_proof: self.block_proof.clone(),
+                    pinned_proof: match behavior {
+                        Behavior::SlowArchive => Some(create_block_proof()),
+                        _ => self.block_proof.clone(),
+                    },
                 })
             }
             SyncRequest::Chunk(id @ ChunkId { height, index }) => {

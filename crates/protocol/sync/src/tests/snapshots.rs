@@ -312,6 +312,32 @@ fn freezes_an_unverified_tip_that_advances_during_every_survey() {
 }
 
 #[test]
+fn waits_for_the_proof_of_an_unverified_tip_from_the_slowest_peer() {
+    let mut simulation = Simulation::new(8, vec![Correct, Correct, Correct, SlowArchive]);
+    let height = Height(1);
+    let block_id = create_block(height).block.header.compute_id();
+    simulation.height = height;
+    simulation.fetcher.set_unverified_tip(Some(PinnedBlock { height, block_id }));
+    simulation.run_until(|state| state.height == Height(240));
+}
+
+#[test]
+fn new_indexed_node_freezes_an_expired_genesis_until_it_has_chosen_blocks_or_a_snapshot() {
+    // No peer proves any block. The snapshot of height 10 costs more than its blocks.
+    for (behavior, snapshot_height, expected_height) in
+        [(Correct, 240, 240), (Correct, 10, 0), (Silent, 240, 0)]
+    {
+        let mut simulation = Simulation::with_index(vec![behavior; 3], Height(0));
+        (simulation.snapshot_height, simulation.oldest_height) =
+            (Height(snapshot_height), Height(1));
+        simulation.fetcher.record_expired_genesis(Duration::ZERO);
+        assert!(simulation.fetcher.needs_frozen_tip());
+        simulation.run_until(|state| !state.fetcher.needs_frozen_tip());
+        assert_eq!(simulation.height, Height(expected_height));
+    }
+}
+
+#[test]
 fn ignores_snapshots_below_the_minimum_height() {
     for (min_height, expected_count) in [(240, 1), (241, 0)] {
         let mut simulation = Simulation::new(8, vec![Correct; 3]);

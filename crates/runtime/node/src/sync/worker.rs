@@ -14,7 +14,7 @@ use dervanta_sync::{
     verify_tip_certificate,
 };
 use dervanta_types::api::SnapshotProgress;
-use dervanta_types::{ChainId, HistoryRecord, ValidatorId};
+use dervanta_types::{ChainId, Height, HistoryRecord, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
@@ -49,8 +49,12 @@ impl Worker {
     /// Runs until a write fails or the chain contradicts the checkpoint.
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
-            self.checkpoints.is_tip_frozen = self.fetcher.needs_frozen_tip();
+            self.update_tip_freeze();
             self.checkpoints.poll_checkpoints()?;
+            // That poll can have received the checkpoint that permits blocks on an expired genesis.
+            if self.update_tip_freeze() {
+                self.checkpoints.poll_checkpoints()?;
+            }
             if let Some(certificate) = self.checkpoints.trust_root.take_verified_certificate() {
                 self.chain.publish_state_certificate(certificate)?;
             }
@@ -81,6 +85,15 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// Sets `is_tip_frozen` for the next poll of the checkpoints, and returns whether it changed.
+    fn update_tip_freeze(&mut self) -> bool {
+        if self.chain.get_expired_height() == Some(Height(0)) {
+            self.fetcher.record_expired_genesis(self.origin.elapsed());
+        }
+        let is_frozen = self.fetcher.needs_frozen_tip();
+        std::mem::replace(&mut self.checkpoints.is_tip_frozen, is_frozen) != is_frozen
     }
 
     fn read_local_state(&self) -> LocalState {

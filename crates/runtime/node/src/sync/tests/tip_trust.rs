@@ -332,6 +332,19 @@ fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
 }
 
 #[test]
+fn distrusts_its_tip_after_a_crash_before_the_installation_of_a_snapshot() {
+    let (fixture, _) = extend_expired_tip(true);
+    let checkpoint = fixture.create_current_checkpoint();
+    let mut sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+    sources.record_snapshot(checkpoint.height).unwrap();
+    drop(sources);
+    let fixture = fixture.restart_node(|_| {});
+    let sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+    assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(2)));
+    assert!(fixture.chain.has_unverified_blocks());
+}
+
+#[test]
 fn keeps_no_pruned_root_of_an_unverified_block() {
     let (mut fixture, _) = extend_expired_tip(false);
     fixture.prune_tip();
