@@ -217,6 +217,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 
 ### Restarts, pauses and checkpoints
 
+- [upgrade-at-a-snapshot-height](upgrade-at-a-snapshot-height.md): The previous release stored no certificate, so an upgrade in a pause left none.
 - [stored-state-certificates](stored-state-certificates.md): A paused chain cannot sign a certificate again, so nodes store the newest.
 - [proofs-in-a-pause](proofs-in-a-pause.md): Reads and sync with an uncertified tip, or with a group outside the key log.
 - [checkpoint-url-in-a-pause](checkpoint-url-in-a-pause.md): The documented URL answered 503 in every pause, and the devnet hid it.
@@ -258,6 +259,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [dealings-after-fallback](dealings-after-fallback.md): Only the dealings of ended groups are deleted.
 - [pruning-boundaries](pruning-boundaries.md): Results and history records are pruned where the block log really starts.
 - [lane-signatures-in-blocks](lane-signatures-in-blocks.md): Final blocks hold zeros in place of signatures that no node can verify.
+- [new-indexed-node-took-no-snapshot](new-indexed-node-took-no-snapshot.md): Its first block on an expired genesis needed a proof that surveys missed.
 - [index-avoidable-snapshot](index-avoidable-snapshot.md): A node with an index prefers blocks to a snapshot at any cost.
 - [slow-blocks-after-a-snapshot](slow-blocks-after-a-snapshot.md): Blocks from a minority must arrive at a minimum rate.
 - [index-errors-and-damage](index-errors-and-damage.md): Only confirmed damage removes a partition of the index, and gaps delete nothing.
