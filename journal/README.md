@@ -226,6 +226,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [foreign-checkpoints](foreign-checkpoints.md): Another chain's checkpoint stopped a node at every start.
 - [expired-tip](expired-tip.md): A node with an expired tip needs outside information before it follows its old validators.
 - [key-log-with-short-rounds](key-log-with-short-rounds.md): Proposers wait for the state signature while a change of keys needs it.
+- [lagging-validator-in-the-upgrade](lagging-validator-in-the-upgrade.md): A needed validator behind its peers' retention deadlocked the upgrade from version 1.
 - [checkpoint-option-after-an-upgrade](checkpoint-option-after-an-upgrade.md): An upgraded node could not compare a checkpoint that the previous release had pruned, and stopped.
 - [restart-after-a-reported-pause](restart-after-a-reported-pause.md): A lagging checkpoint URL counted as a report of a pause.
 - [unverified-blocks-were-served](unverified-blocks-were-served.md): A node served blocks above its expired tip before its checkpoint had verified them.

@@ -18,8 +18,8 @@ The alternatives below were compared by reasoning, and only the chosen ones were
 | A frozen copy, trimmed to decoding, replay and export | Chosen. About 4,600 lines, where the two crates had about 5,900 without their types. |
 
 The copy lost proofs, events, the ceremony, the participant and all invariant checks; the dead-code lint found
-the rest. Without those checks it must not read a peer's snapshot. So nodes offer none of version 1, and write a
-snapshot after the first block of version 2.
+the rest. Without those checks it cannot authenticate a peer's snapshot, so nodes at first offered none of version 1, which
+[could deadlock the upgrade](lagging-validator-in-the-upgrade.md). They write a snapshot after the first block of version 2.
 
 The fixture has no bond, exit or slashing, so the copy was also checked against two chains that the release's fault
 runner wrote. It replayed `turnover` (131 blocks, every validator and group replaced) and `liars` (20 blocks, one

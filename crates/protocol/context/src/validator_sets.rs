@@ -23,8 +23,17 @@ pub struct ValidatorSetCache {
 impl ValidatorSetCache {
     /// Returns the set of `height`. Equal sets are the same allocation.
     pub fn load_set(&mut self, membership: &Membership, height: Height) -> Arc<ValidatorSet> {
+        self.load_set_with_scheme(membership, height, membership.get_vote_scheme(height))
+    }
+
+    /// Performs [`Self::load_set`] for a `height` whose `scheme` is not known to `membership`.
+    pub fn load_set_with_scheme(
+        &mut self,
+        membership: &Membership,
+        height: Height,
+        scheme: VoteScheme,
+    ) -> Arc<ValidatorSet> {
         let ids = membership.get_validator_set(height);
-        let scheme = membership.get_vote_scheme(height);
         let mut sets = self.sets.iter().filter(|(.., cached_scheme)| *cached_scheme == scheme);
         if let Some((set, ..)) = sets.find(|(set, ..)| set.get_ids() == &ids[..]) {
             return set.clone();

@@ -106,6 +106,10 @@ impl State {
         anchor: &Header,
         mut reader: impl Read,
     ) -> Result<Self, SnapshotError> {
+        if anchor.version == 1 {
+            let preamble = read_preamble(&mut reader, MAX_STORED_PREAMBLE_BYTES)?;
+            return Self::read_version1_peer_snapshot(chain_id, anchor, &preamble, reader);
+        }
         let preamble: Preamble =
             decode_versioned(&read_preamble(&mut reader, MAX_PREAMBLE_BYTES)?)?;
         check_match(preamble.summary.compute_root() == anchor.parent_state_root, "state_root")?;
@@ -133,7 +137,7 @@ impl State {
     }
 }
 
-fn check_match(is_equal: bool, field: &'static str) -> Result<(), SnapshotError> {
+pub(crate) fn check_match(is_equal: bool, field: &'static str) -> Result<(), SnapshotError> {
     is_equal.then_some(()).ok_or(SnapshotError::Mismatch(field))
 }
 

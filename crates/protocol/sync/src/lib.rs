@@ -23,6 +23,7 @@ mod survey;
 mod tests;
 mod tip_trust;
 mod trust;
+mod version1_anchor;
 
 pub use environment::Effect;
 pub use error::{CheckpointError, CheckpointSource};

@@ -70,7 +70,8 @@ pub struct Offers {
     pub oldest_height: Height,
     /// The newest first.
     pub snapshots: Vec<Offer>,
-    /// The newest certified state, with the path to its signer from `trusted_height`.
+    /// The newest certified state, with the path to its signer from `trusted_height`. With offers of
+    /// protocol version 1, it can instead be the state after one of their anchors.
     pub certification: Option<Box<Certification>>,
     /// Proof of the block of `pinned_height`.
     pub pinned_proof: Option<Box<BlockProof>>,

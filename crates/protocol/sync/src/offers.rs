@@ -1,16 +1,22 @@
 //! Builds the response to a request for offers.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use dervanta_types::{Height, prove_history_entry};
+use dervanta_types::{Certification, Header, Height, prove_history_entry};
 
 use crate::local_chain::LocalChain;
 use crate::message::{BlockProof, MAX_OFFER_COUNT, Offer, Offers};
+use crate::version1_anchor::certify_anchor;
 
 /// An offer costs the read of a whole block, which the size of the response does not pay for.
 #[derive(Default)]
-pub struct OfferCache(BTreeMap<Height, Offer>);
+pub struct OfferCache {
+    offers: BTreeMap<Height, Offer>,
+    /// The header after each anchor of protocol version 1, by the height of its snapshot.
+    child_headers: BTreeMap<Height, Arc<Header>>,
+}
 
 impl OfferCache {
     /// Answers [`SyncRequest::Offers`](crate::SyncRequest::Offers).
@@ -21,14 +27,15 @@ impl OfferCache {
         trusted_height: Height,
         pinned_height: Option<Height>,
     ) -> Offers {
-        let certification = chain.certify_state(trusted_height).map(Box::new);
+        let mut certification = chain.certify_state(trusted_height).map(Box::new);
         let certified_height = certification.as_ref().map(|proof| proof.state.get_height());
         let proven_height = certified_height.unwrap_or_default().max(trusted_height);
         let heights = select_heights(chain.list_snapshot_heights(), proven_height);
         let load_offer =
-            |height| self.0.get(&height).cloned().or_else(|| read_offer(chain, height));
+            |height| self.offers.get(&height).cloned().or_else(|| read_offer(chain, height));
         let mut snapshots: Vec<_> = heights.into_iter().filter_map(load_offer).collect();
-        self.0 = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
+        self.offers = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
+        self.child_headers.retain(|height, _| self.offers.contains_key(height));
 
         let prove_block = |height| {
             let root_height = match &certification {
@@ -45,7 +52,32 @@ impl OfferCache {
             offer.skipped_bytes = chain.estimate_block_bytes(tip_height, offer.height);
         }
         let pinned_proof = pinned_height.and_then(prove_block);
+        // A snapshot of version 1 is offered only while no later one is provable.
+        if snapshots.iter().any(|offer| offer.anchor.version > 1 && offer.anchor_proof.is_some()) {
+            snapshots.retain(|offer| offer.anchor.version > 1);
+        } else if pinned_proof.is_none()
+            && let Some(proof) = (snapshots.iter())
+                .filter(|offer| offer.anchor.version == 1 && offer.height > tip_height)
+                .find_map(|offer| self.certify_version1_offer(chain, offer, trusted_height))
+        {
+            certification = Some(Box::new(proof));
+        }
         Offers { oldest_height: chain.get_oldest_height(), snapshots, certification, pinned_proof }
+    }
+
+    fn certify_version1_offer(
+        &mut self,
+        chain: &impl LocalChain,
+        Offer { height, anchor, .. }: &Offer,
+        trusted_height: Height,
+    ) -> Option<Certification> {
+        let child = match self.child_headers.entry(*height) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(chain.load_final_block(anchor.height.get_next())?.block.header)
+            }
+        };
+        certify_anchor(chain, anchor, child, trusted_height)
     }
 }
 
@@ -64,6 +96,12 @@ fn select_heights(heights: Vec<Height>, proven_height: Height) -> Vec<Height> {
 fn read_offer(chain: &impl LocalChain, height: Height) -> Option<Offer> {
     let manifest = Arc::new(chain.read_snapshot_manifest(height)?);
     let anchor = chain.load_final_block(height.get_next())?;
+    // A requester selects the snapshot's format by the version of its anchor.
+    if anchor.block.header.version > 1
+        && height < chain.read_state().membership.get_version_2_height()
+    {
+        return None;
+    }
     Some(Offer {
         height,
         manifest,

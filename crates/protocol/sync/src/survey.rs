@@ -190,7 +190,9 @@ impl Survey {
             .anchor_proof
             .as_ref()
             .and_then(|proof| verifier.verify_block_proof(height, proof));
-        if proven_id == Some(block_id) {
+        if proven_id == Some(block_id)
+            || (offer.anchor.version == 1 && verifier.is_block_certified(block_id))
+        {
             return FinalityVerdict::Proven;
         }
         match verifier.verify_finality(&offer.anchor, &offer.certificate) {

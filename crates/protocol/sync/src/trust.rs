@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use dervanta_context::ValidatorSetCache;
+use dervanta_crypto::bls::VoteScheme;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
 use dervanta_state::State;
@@ -15,6 +16,7 @@ use tracing::debug;
 
 use crate::local_chain::LocalChain;
 use crate::message::BlockProof;
+use crate::version1_anchor::verify_certified_block;
 use crate::{CheckpointError, CheckpointSource, RequiredCheckpoints};
 
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.
@@ -28,6 +30,11 @@ pub trait FinalityVerifier {
 
     /// Returns the ID of the final block of `height`, if `proof` leads to a trusted history root.
     fn verify_block_proof(&self, height: Height, proof: &BlockProof) -> Option<BlockId>;
+
+    /// Returns whether the last certification without a summary proves that `block_id` is final.
+    fn is_block_certified(&self, _block_id: BlockId) -> bool {
+        false
+    }
 
     /// Returns the commit certificate of `header` that its stored child holds.
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate>;
@@ -58,6 +65,8 @@ pub struct TrustRoot<C> {
     selected_root: Option<Checkpoint>,
     /// The history root of the last valid certification.
     certified_history: Option<MerkleRoot>,
+    /// The block of the last certification that had a valid signature and no summary.
+    certified_block_id: Option<BlockId>,
     /// The highest certificate that a peer has proven since the host last took one.
     verified_certificate: Option<StateCertificate>,
     has_lacked_root: bool,
@@ -86,6 +95,7 @@ impl<C: LocalChain> TrustRoot<C> {
             newest_checkpoint: None,
             selected_root: None,
             certified_history: None,
+            certified_block_id: None,
             verified_certificate: None,
             has_lacked_root: false,
         }
@@ -186,7 +196,12 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         if !has_validator_set(&state.membership, height) {
             return FinalityVerdict::Unverifiable;
         }
-        let set = self.validator_sets.load_set(&state.membership, height);
+        // The parent of a block of version 1 has that version too.
+        let scheme = match header.version {
+            1 if state.tip.version == 1 => VoteScheme::from_parent_version(1),
+            _ => state.membership.get_vote_scheme(height),
+        };
+        let set = self.validator_sets.load_set_with_scheme(&state.membership, height, scheme);
         if !set.verify_certificate(&self.chain_id, certificate) {
             // The parent's version selects the signature tag, and version 1 may outlast the tip.
             let is_tag_known = state.tip.version > 1 || height <= state.tip.height.get_next();
@@ -218,6 +233,10 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         (is_trusted && has_height && entry.is_under_root(root)).then_some(block.block_id)
     }
 
+    fn is_block_certified(&self, block_id: BlockId) -> bool {
+        self.certified_block_id == Some(block_id)
+    }
+
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
         let child = self.chain.load_final_block(header.height.get_next())?.block.header;
         child.parent_certificate.clone().filter(|_| child.parent_id == header.compute_id())
@@ -227,7 +246,7 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         let (local_checkpoint, now_ms) =
             (self.chain.read_state().create_checkpoint(), self.get_time_ms());
         let local_root = self.has_bonded_validators().then_some(local_checkpoint);
-        self.certified_history = None;
+        (self.certified_history, self.certified_block_id) = (None, None);
         self.selected_root = [local_root, self.newest_checkpoint, self.configured_checkpoint]
             .into_iter()
             .flatten()
@@ -244,6 +263,9 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         if let Err(error) = key_path.verify_response(&self.chain_id, &start) {
             debug!(%error, "cannot follow a peer's key path");
             return false;
+        }
+        if state.check_summary().is_err() {
+            self.certified_block_id = verify_certified_block(&self.chain_id, certification);
         }
         if certification.verify_signature(&self.chain_id).is_err() {
             let end = key_path.get_end_checkpoint(&self.chain_id);

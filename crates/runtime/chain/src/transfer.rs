@@ -43,12 +43,7 @@ impl Chain {
     }
 
     /// Returns the manifest of a stored snapshot. A damaged snapshot is removed.
-    ///
-    /// Peers accept no snapshot of protocol version 1, so such a snapshot has none.
     pub fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {
-        if height < self.read_state().membership.get_version_2_height() {
-            return None;
-        }
         self.remove_if_damaged(height, self.store.snapshots.read_manifest(height.0))
     }
 

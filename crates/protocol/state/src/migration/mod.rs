@@ -7,6 +7,7 @@
 
 mod history;
 mod membership;
+mod peer_snapshot;
 mod results;
 
 use std::io::Read;

@@ -2,14 +2,18 @@
 
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
-use dervanta_state::State;
+use dervanta_crypto::Hash;
+use dervanta_state::{SnapshotError, State};
+use dervanta_sync::*;
 use dervanta_types::api::{BeaconResponse, ErrorCode};
 use dervanta_types::*;
 use tempfile::TempDir;
 
 use crate::support::*;
+use crate::transfer::install_snapshot;
 
 /// Returns a fixture with the data of node 0 of the stored devnet of protocol `version`.
 fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
@@ -80,4 +84,199 @@ async fn snapshots_of_version_2_keep_their_stored_bytes() {
             (0..chunk_count).flat_map(|index| chain.read_snapshot_chunk(height, index).unwrap());
         assert!(chunks.eq(bytes), "the snapshot of height {height} has other bytes");
     }
+}
+
+/// Starts node 0 of the stored devnet of version 1, and a node that has only its first `block_count` blocks.
+async fn start_version1_nodes(fixture: &mut Fixture, block_count: u64) -> (Node, Node) {
+    let server = fixture.start_node().await;
+    fixture.options.data_directory.set_file_name("lagging-data");
+    fixture.options.is_archive = false;
+    let mut node = fixture.start_node().await;
+    copy_blocks(&server, &mut node, Height(block_count));
+    (server, node)
+}
+
+fn copy_blocks(server: &Node, node: &mut Node, last_height: Height) {
+    for height in node.chain.get_height().0 + 1..=last_height.0 {
+        node.apply_block(&server.chain.load_final_block(Height(height)).unwrap());
+    }
+}
+
+/// The stored chain with a clock that is `tip_age_ms` after the timestamp of its tip.
+struct ChainAtTime {
+    chain: Arc<dervanta_chain::Chain>,
+    tip_age_ms: u64,
+}
+
+impl LocalChain for ChainAtTime {
+    fn read_state(&self) -> Arc<impl std::ops::Deref<Target = State>> {
+        self.chain.read_state()
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        self.chain.read_state().tip.timestamp_ms + self.tip_age_ms
+    }
+
+    fn get_oldest_height(&self) -> Height {
+        self.chain.get_oldest_height()
+    }
+
+    fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
+        self.chain.load_final_block(height)
+    }
+
+    fn load_history_record(&self, _: Height) -> Option<Arc<HistoryRecord>> {
+        None
+    }
+
+    fn estimate_block_bytes(&self, _: Height, _: Height) -> Option<u64> {
+        None
+    }
+
+    fn list_snapshot_heights(&self) -> Vec<Height> {
+        Vec::new()
+    }
+
+    fn read_snapshot_manifest(&self, _: Height) -> Option<SnapshotManifest> {
+        None
+    }
+
+    fn certify_state(&self, _: Height) -> Option<Certification> {
+        None
+    }
+}
+
+/// Runs one survey of `server` as if it had pruned its blocks, and returns the offer that `node` downloads.
+fn run_survey(
+    server: &Node,
+    node: &Node,
+    tip_age_ms: u64,
+    edit_offers: impl Fn(&mut Offers),
+) -> Option<Offer> {
+    let (height, peer, now) = (node.chain.get_height(), ValidatorId(0), Duration::ZERO);
+    let chain = Arc::new(ChainAtTime { chain: node.chain.clone(), tip_age_ms });
+    let genesis = node.chain.get_genesis().header.clone();
+    let mut trust_root = TrustRoot::new(chain, genesis, None, Arc::default());
+    let mut fetcher = Fetcher::new(FetcherConfig {
+        height,
+        is_archive: false,
+        has_index: false,
+        round_interval: Duration::from_secs(1),
+        pinned_block: None,
+        is_pinned_block_confirmed: false,
+        seed: Hash::ZERO,
+    });
+    let create_state = || LocalState {
+        local_id: ValidatorId(3),
+        height,
+        is_synced: false,
+        damaged_heights: Vec::new(),
+        validators: [peer].into(),
+        seeds: Vec::new(),
+    };
+    fetcher.record_claim();
+    fetcher.poll_effects(now, &mut trust_root, create_state()).unwrap();
+    let mut offers = OfferCache::default().list_offers(&*server.chain, height, height, None);
+    offers.oldest_height = server.chain.get_height();
+    edit_offers(&mut offers);
+    fetcher.handle_response(now, &mut trust_root, peer, SyncMessage::Offers(offers));
+    let effects = fetcher.poll_effects(now, &mut trust_root, create_state()).unwrap();
+    effects.into_iter().find_map(|effect| match effect {
+        Effect::StartDownload(offer) => Some(offer),
+        _ => None,
+    })
+}
+
+#[tokio::test]
+async fn lagging_node_reaches_a_tip_of_version_1_from_a_snapshot() {
+    let (mut fixture, _directory) = unpack_devnet(1);
+    let (server, mut node) = start_version1_nodes(&mut fixture, 3).await;
+    let offer = run_survey(&server, &node, 0, |_| {}).expect("the survey starts a download");
+    let payload = server.chain.read_snapshot_chunk(offer.height, 0).unwrap();
+    install_snapshot(&mut node, &payload, &offer.anchor);
+    assert!(verify_tip_certificate(&node.chain.read_state(), &fixture.genesis.chain_id));
+    node.stop_node().await;
+
+    let mut node = fixture.start_node().await;
+    assert_eq!(node.chain.get_height(), Height(48));
+    copy_blocks(&server, &mut node, server.chain.get_height());
+    assert_eq!(node.chain.read_state().get_statement(), server.chain.read_state().get_statement());
+}
+
+#[tokio::test]
+async fn anchor_of_version_1_needs_a_signature_of_bonded_signers() {
+    let (mut fixture, _directory) = unpack_devnet(1);
+    let (server, mut node) = start_version1_nodes(&mut fixture, 3).await;
+    let expired_age_ms = fixture.genesis.header.get_max_key_age_ms() + 1;
+    assert_eq!(run_survey(&server, &node, expired_age_ms, |_| {}), None);
+    assert_eq!(run_survey(&server, &node, 0, |offers| offers.certification = None), None);
+    let remove_steps =
+        |offers: &mut Offers| offers.certification.as_mut().unwrap().key_path.steps.clear();
+    assert_eq!(run_survey(&server, &node, 0, remove_steps), None);
+    for is_statement_forged in [false, true] {
+        let forge_anchor = |offers: &mut Offers| {
+            let offer = &mut offers.snapshots[0];
+            Arc::make_mut(&mut offer.anchor).parent_state_root = Hash::ZERO;
+            let block_id = offer.anchor.compute_id();
+            offer.certificate.vote.kind = VoteKind::Commit(block_id);
+            if is_statement_forged {
+                offers.certification.as_mut().unwrap().state.certificate.statement.block_id =
+                    block_id;
+            }
+        };
+        assert_eq!(run_survey(&server, &node, 0, forge_anchor), None);
+    }
+
+    // Within one epoch of the tip, the commit certificate suffices.
+    copy_blocks(&server, &mut node, Height(42));
+    assert!(run_survey(&server, &node, 0, |offers| offers.certification = None).is_some());
+    assert_eq!(run_survey(&server, &node, expired_age_ms, |_| {}), None);
+}
+
+/// A header of version 1 may omit its parent's state signature, and a server then has no certification.
+#[tokio::test]
+#[should_panic(expected = "known issue: ")]
+async fn known_issue_distant_anchor_of_version_1_without_a_state_signature_is_unverifiable() {
+    let (mut fixture, _directory) = unpack_devnet(1);
+    let log = dervanta_storage::HeightLog::open(fixture.get_data_path("blocks")).unwrap();
+    let mut blocks = Vec::from_iter((48..=50).map(|height| {
+        encoding::decode_versioned::<FinalBlock>(&log.read(height).unwrap().unwrap()).unwrap()
+    }));
+    Arc::make_mut(&mut blocks[2].block.header).parent_state_signature = None;
+    log.clear().unwrap();
+    for block in &blocks {
+        log.write(block.get_height().0, &encoding::encode_versioned(block)).unwrap();
+    }
+    drop(log);
+    let (server, node) = start_version1_nodes(&mut fixture, 0).await;
+    let offer = run_survey(&server, &node, 0, |offers| assert_eq!(offers.snapshots.len(), 1));
+    assert!(offer.is_some(), "known issue: no proof covers the anchor of height 49");
+}
+
+#[tokio::test]
+async fn rejects_an_altered_snapshot_of_version_1() {
+    let (fixture, _directory) = unpack_devnet(1);
+    let chain = &fixture.start_node().await.chain;
+    let payload = chain.read_snapshot_chunk(Height(48), 0).unwrap();
+    let anchor = chain.load_final_block(Height(49)).unwrap().block.header;
+    let find_error = |payload: &[u8], anchor: &Header| {
+        State::read_peer_snapshot(fixture.genesis.chain_id, anchor, payload).err()
+    };
+    assert!(find_error(&payload, &anchor).is_none());
+    assert!(find_error(&[&payload[..], &[0]].concat(), &anchor).is_some());
+    assert!(
+        find_error(&payload, &Header { parent_state_root: Hash::ZERO, ..Header::clone(&anchor) })
+            .is_some()
+    );
+    let ledger_offset = 8 + u64::from_le_bytes(*payload.first_chunk().unwrap()) as usize;
+    let mut has_altered_ticket_list = false;
+    for offset in (0..ledger_offset).step_by(37).chain(ledger_offset..payload.len()) {
+        let mut altered_payload = payload.clone();
+        altered_payload[offset] ^= 1;
+        let error = find_error(&altered_payload, &anchor);
+        assert!(error.is_some(), "offset {offset}");
+        has_altered_ticket_list |=
+            matches!(error, Some(SnapshotError::Mismatch("ticket_list_hash")));
+    }
+    assert!(has_altered_ticket_list);
 }

@@ -414,7 +414,11 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
         open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"), false);
     let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"), false);
     let fixture = Fixture { identities: Vec::new(), genesis, chain, writer, directory };
-    for (height, expected) in [(1, FinalityVerdict::Proven), (2, FinalityVerdict::Unverifiable)] {
+    for (height, expected) in [
+        (1, FinalityVerdict::Proven),
+        (2, FinalityVerdict::Proven),
+        (30, FinalityVerdict::Unverifiable),
+    ] {
         let FinalBlock { block, certificate } =
             peer_chain.load_final_block(Height(height)).unwrap();
         let finality =
