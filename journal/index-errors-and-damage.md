@@ -13,6 +13,7 @@ There were two causes. Every error outside a list of ten errnos counted as damag
 - **The store holds several runs of partitions,** and readers see one. `first_height` follows a gap, because a statement across it would be false. The follower fills a gap if it can replay it, and then joins the later run, so an archive rebuilds only the damaged partition.
 - **A replay starts above the history** only if every stored state below it is damaged, and not after a failed read.
 - **A run without `--index`** defers pruning for 8,192 heights. Refusing to start was rejected, since the manual has told operators to turn the option off.
+  A model testing storage saw a node prune at height 8,776 although it had logged 12,892: the lag counted from the oldest snapshot. It now counts from the start, as `lag_of_a_disabled_index_counts_from_the_start` shows.
 
 ## What was not obvious
 

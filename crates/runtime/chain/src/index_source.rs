@@ -70,12 +70,12 @@ impl Chain {
     /// the node has no index or that lags too far behind `tip_height`.
     pub(super) fn find_index_base(&self, tip_height: Height) -> Option<u64> {
         let indexed_height = self.indexed_height.load(Ordering::Relaxed);
-        let heights = self.list_stored_heights();
-        // The index reports height 0 until its store is open, and may then need the oldest state.
-        let base_height =
-            heights.iter().rfind(|height| height.0 <= indexed_height).or(heights.first())?.0;
-        let lag = tip_height.0.checked_sub(indexed_height.max(base_height))?;
-        (lag <= Self::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
+        select_index_base(
+            &self.list_stored_heights(),
+            indexed_height,
+            self.start_height,
+            tip_height,
+        )
     }
 
     /// Returns the ascending heights of the stored states whose later blocks are retained.
@@ -123,6 +123,21 @@ impl Chain {
             _ => load_snapshot(&self.genesis, &self.store, height)?,
         })
     }
+}
+
+fn select_index_base(
+    stored_heights: &[Height],
+    indexed_height: u64,
+    start_height: Height,
+    tip_height: Height,
+) -> Option<u64> {
+    // An index that is disabled or not open yet reports height 0. It may need the oldest state, and
+    // its lag counts from `start_height`.
+    let base = stored_heights.iter().rfind(|height| height.0 <= indexed_height);
+    let base_height = base.or(stored_heights.first())?.0;
+    let progress_height = if indexed_height == 0 { start_height.0 } else { indexed_height };
+    let lag = tip_height.0.checked_sub(progress_height.max(base_height))?;
+    (lag <= Chain::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
 }
 
 struct StateReplay {
@@ -183,5 +198,20 @@ impl Replay for StateReplay {
         }
         let transactions = block.iter_identified_transactions(&state.chain_id).collect();
         Ok(ReplayedBlock { description, transactions, results, trace })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lag_of_a_disabled_index_counts_from_the_start() {
+        let select_base = |indexed_height, tip_height| {
+            let stored_heights = [480, 9000].map(Height);
+            select_index_base(&stored_heights, indexed_height, Height(4700), Height(tip_height))
+        };
+        assert_eq!([12_892, 12_893].map(|tip| select_base(0, tip)), [Some(480), None]);
+        assert_eq!([8692, 8693].map(|tip| select_base(500, tip)), [Some(480), None]);
     }
 }

@@ -132,6 +132,8 @@ pub struct Chain {
     overload_refusal_count: AtomicU64,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
     indexed_height: AtomicU64,
+    /// The final height at the start of this process.
+    start_height: Height,
 }
 
 /// Locks the data directory, loads the newest usable snapshot or genesis, and replays the block log.
@@ -159,6 +161,7 @@ pub fn open_chain(
         certificate_file: Mutex::new(certificates.restore_head(&mut head)),
         head: Mutex::new(head),
         clock,
+        start_height: state.tip.height,
         state: RwLock::new(state),
         pending: Mutex::default(),
         validator_owners,
