@@ -17,7 +17,8 @@ Skipping the check on a chain of version 3 looked simpler. But no state proves t
 ## Limits
 
 If another machine sent the change, and the key changed again before any check, the refusal remains. Its error now names an archive and `--no-precheck`.
-If a copy of the wallet assigns the same key after the signature, a change that is still pending passes for applied. That matters only on a chain of version 2.
+If a change that these wallets have not seen assigns the same key after the signature, a pending one still passes for applied. The next tester showed that with a recovery key that used `transaction sign`, and `known_issue_unseen_key_change_hides_a_pending_recovery` records it.
+It matters only on a chain of version 2, whose released nodes do not tell a pruned receipt from an absent one. Accepting only receipts would bring back the lockout.
 
 `applied_recovery_without_a_receipt_blocks_no_later_change` covers both cases, and `pending_recovery_is_not_taken_for_applied_after_another_change_to_its_key` the correction.
 On real nodes, the finder's second recovery now applies.

@@ -11,4 +11,6 @@ Nodes' refusals no longer end a send, so a hopeless job would expire and be sign
 A model that tested this fix killed it a second time, after the season had recovered a player's account. Each start signed that player's failed purchase again with the replaced key, and stopped at `invalid_signature`.
 The backend now stores that a draw's sales have ended. Storing every failure was rejected, because a job that lacked coins must run again.
 
+On a busy machine, two reruns of that case timed out in the onboarding instead: each of its 1,000 groups read the state at once, for its signing height. Those reads now share the precheck's limit of 128.
+
 `finishes a season whose draws closed while the game was down` in `web/sdk/test/package.test.ts` fails on the released example. Both original kills were run again on real processes, and the first restart finished the season.

@@ -6,8 +6,10 @@ A model testing the clients called TypeScript's `executeGroup` twice with equal 
 
 **Fix.** With a salt, the number depends only on the arguments: it states the height that lies one default validity before `expiry`. A new account's first recovery key states height 0, and a cancellation takes the highest number. The Rust SDK and the command line accept no salt.
 
+**The first fix lost an item.** It derived a listing's number in the same way. A model testing it repriced an item with a salt, and an earlier, delayed listing with a higher number then sold it for 1 coin. No number can both repeat and exceed all earlier ones, so a listing with a salt is now an error. An applied recovery revokes earlier ones whatever its number.
+
 **Rejected.** Omitting the number, as the previous release did, lets a recovery with a long validity undo later ones. Using the current height only for a distant expiry would change the body once that expiry comes near.
 
-**Cost.** With a salt, a listing or a recovery step cannot have more than the default validity. With less, it can fail after a recent cancellation or recovery. A delayed cancellation with a salt removes later listings.
+**Cost.** With a salt, a recovery step cannot have more than the default validity, and with less it can fail after a recent one. Its ID differs from the previous release's, so a call that is repeated across the update executes twice; the changelog has the upgrade step. A delayed cancellation with a salt removes later listings.
 
 **Test.** `repeated-calls.test.ts`.

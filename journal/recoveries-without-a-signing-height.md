@@ -18,5 +18,6 @@ and a request that a client of version 2 prepared must be prepared again. Rust's
 
 TypeScript's check had a gap, which a model testing the clients found. Without `height` it bounded the height by the clock, and so signed height 45 in a pause at height 5. It also accepted one height more than it was given.
 It now accepts only a verified height, for listings too, and reads the state if the request states a later one. That read can take the read timeout before a refusal. `a cosigner takes no unverified height for final` shows it.
+I left the extra height for listings at first, and the next tester sold an item after its final cancellation with it. `a seller does not sign a sale that no cancellation could revoke` now has that case.
 
 The first finder's reproduction now stops at the refused `sign`. In a copy that continues, the account kept the later key in both variants, and an honest request was signed and then revoked.

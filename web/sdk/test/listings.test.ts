@@ -85,7 +85,7 @@ test('a seller does not sign a sale that no cancellation could revoke', async ()
   const height = client.highestHeight;
   await seller.signTransaction(chainId, proposal, { height });
   const cases = [
-    [chainId, getFirstSequence(height + 2), { height }],
+    [chainId, getFirstSequence(height + 1), { height }],
     [chainId, getFirstSequence(proposal.body.expiry - 1), {}],
     // No client of this process knows that chain.
     ['00'.repeat(32), Number.MAX_SAFE_INTEGER, {}],

@@ -28,11 +28,10 @@ test('creates one account with a recovery key, also with a long validity', async
   );
 });
 
-test('pays once beside a listing, a cancellation or a recovery key', async () => {
+test('pays once beside a cancellation or a recovery key', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Shield' });
   const expiryDistance = getDefaultExpiryDistance(client.genesis.parameters.roundIntervalMs);
   for (const operation of [
-    { type: 'list_item', item, price: 5n },
     { type: 'cancel_listing', item },
     { type: 'set_recovery_key', recoveryKey },
   ] as const) {
@@ -41,9 +40,12 @@ test('pays once beside a listing, a cancellation or a recovery key', async () =>
   }
 });
 
-test('refuses an expiry that would make a listing irrevocable', async () => {
+test('refuses a listing, and an expiry that would make a recovery step irrevocable', async () => {
+  await expect(
+    client.signOperation(seller, { type: 'list_item', item: 0, price: 5n }, { salt: 7 }),
+  ).rejects.toThrow('explicit salt');
   const options = { salt: 7, expiry: client.highestHeight + 5000 };
   await expect(
-    client.signOperation(seller, { type: 'list_item', item: 0, price: 5n }, options),
+    client.signOperation(seller, { type: 'set_recovery_key', recoveryKey }, options),
   ).rejects.toThrow('explicit salt');
 });

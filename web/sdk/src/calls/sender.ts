@@ -155,7 +155,10 @@ export class Sender {
     const plan = createPlan(steps, options);
     const isOrdered = needsSigningHeight(plan) || hasOperation(plan, 'cancel_listing');
     // A cached state could order this transaction before one that another client signed earlier.
-    if (isOrdered) await this.reader.getState(options);
+    if (isOrdered) {
+      const releasePermit = await this.#precheckPermits.acquirePermit(options.signal);
+      await this.reader.getState(options).finally(releasePermit);
+    }
     // The expiry counts from the state's height, so the age of that state shortens the validity.
     const { roundIntervalMs } = this.reader;
     const validityMs =

@@ -113,13 +113,18 @@ export function isCancellationSuperseded(sequence: number, listingSequence: numb
 
 /**
  * Returns a number for `plan` that depends only on `expiry`, so that a repeated call gives the same
- * body. It fails if that number states a height above the final `height`.
+ * body. It fails for a listing, and if that number states a height above the final `height`.
  */
 export function deriveRepeatableSequence(
   plan: Plan,
   { height, roundIntervalMs }: Pick<ChainPosition, 'height' | 'roundIntervalMs'>,
   expiry: number | undefined,
 ): number {
+  if (hasOperation(plan, 'list_item')) {
+    throw new FormatError(
+      'a list_item takes no explicit salt, since its sequence number must exceed all earlier ones; store and resend the signed transaction',
+    );
+  }
   // An account that the group creates has no earlier recovery key.
   const steps = plan.steps.filter(
     ({ signer, operation }) => signer.type !== 'key' || operation.type !== 'set_recovery_key',
@@ -128,7 +133,7 @@ export function deriveRepeatableSequence(
   const maxExpiry = height + getDefaultExpiryDistance(roundIntervalMs);
   if (expiry !== undefined && expiry > maxExpiry) {
     throw new FormatError(
-      `expiry is ${expiry}; expected at most ${maxExpiry}, since it orders a listing or a recovery step with an explicit salt`,
+      `expiry is ${expiry}; expected at most ${maxExpiry}, since it orders a recovery step with an explicit salt`,
     );
   }
   return getFirstSequence(Math.max(height - (maxExpiry - (expiry ?? maxExpiry)), 0));
@@ -146,7 +151,7 @@ export function generateOfflineSequence(chainId: Hex, expiry: number): number | 
 }
 
 /**
- * Returns whether `body` lists an item of `account` with a number above the range of the block after
+ * Returns whether `body` lists an item of `account` with a number that states a height above
  * the final `height`, so that a cancellation would not revoke it.
  */
 export function hasIrrevocableListing(
@@ -157,7 +162,7 @@ export function hasIrrevocableListing(
   const { steps, listingSequence = 0 } = describeBody(body);
   const ownSteps = steps.filter(({ signer }) => signer.type === 'account' && signer.id === account);
   return (
-    listingSequence >= getFirstSequence(height + 2) &&
+    listingSequence >= getFirstSequence(height + 1) &&
     hasOperation({ steps: ownSteps }, 'list_item')
   );
 }
@@ -175,7 +180,7 @@ function checkListingSequence(
   const expected =
     height === undefined
       ? 'the current height as the option height'
-      : `less than ${getFirstSequence(height + 2)} at height ${height}`;
+      : `less than ${getFirstSequence(height + 1)} at height ${height}`;
   const message = `the listing has the sequence number ${describeBody(body).listingSequence}; expected ${expected}, since no cancellation revokes the number of a future height`;
   throw new WalletError('irrevocable_listing', message);
 }

@@ -178,10 +178,17 @@ async fn keeps_every_intact_record_and_restores_the_others_under_seeded_faults()
             let [path, last_path] =
                 [65, 97].map(|height| archive.get_segment_path(log_name, height));
             if path.is_symlink() && !last_path.exists() {
+                let restore_segment = || {
+                    fs::remove_file(&path).unwrap();
+                    fs::write(&path, &archive.files[&path]).unwrap();
+                };
+                restore_segment();
+                let intact_records = read_records(fixture);
+                make_unreadable(&path);
                 let message = fixture.get_open_error().to_string();
                 assert!(message.contains(path.to_str().unwrap()), "{context}: {message}");
-                fs::remove_file(&path).unwrap();
-                fs::write(&path, &archive.files[&path]).unwrap();
+                restore_segment();
+                archive.assert_contains(&intact_records, &context);
             }
         }
         let intact_records = read_records(fixture);

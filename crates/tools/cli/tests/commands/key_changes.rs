@@ -178,28 +178,39 @@ fn applied_recovery_without_a_receipt_blocks_no_later_change() {
     );
 }
 
+/// Requires the refusal of a recovery that follows a pending one, whose key a change through
+/// `new_wallet` has assigned.
+fn assert_recovery_is_refused(new_wallet: &str, is_change_delayed: bool) {
+    let fixture = create_protected_fixture();
+    let signers = "--wallet 2.json --cosigner recovery.json";
+    // A change through a copy of the new wallet leaves nothing beside the original.
+    fixture.write_file("copy.json", &fixture.read_file("first.json"));
+    let resend_change = delay_command(&fixture, &format!("account change-key {new_wallet}"));
+    if !is_change_delayed {
+        fixture.run_command(&resend_change, 0);
+    }
+    delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
+    fixture.run_command(&resend_change, 0);
+
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    fixture.assert_error(
+        &format!("account recover 1 second.json {signers} --timeout 1s --endpoint {endpoint}"),
+        1,
+        "would undo this one",
+    );
+}
+
 #[test]
 fn pending_recovery_is_not_taken_for_applied_after_another_change_to_its_key() {
-    for is_change_delayed in [true, false] {
-        let fixture = create_protected_fixture();
-        let signers = "--wallet 2.json --cosigner recovery.json";
-        // A change through a copy of the new wallet leaves nothing beside the original.
-        fixture.write_file("copy.json", &fixture.read_file("first.json"));
-        let new_wallet = if is_change_delayed { "first.json" } else { "copy.json" };
-        let resend_change = delay_command(&fixture, &format!("account change-key {new_wallet}"));
-        if !is_change_delayed {
-            fixture.run_command(&resend_change, 0);
-        }
-        delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
-        fixture.run_command(&resend_change, 0);
+    assert_recovery_is_refused("first.json", true);
+    assert_recovery_is_refused("copy.json", false);
+}
 
-        let endpoint = fixture.start_node(Fault::DropUnknown);
-        fixture.assert_error(
-            &format!("account recover 1 second.json {signers} --timeout 1s --endpoint {endpoint}"),
-            1,
-            "would undo this one",
-        );
-    }
+/// Exit code 4 shows that the second recovery was sent.
+#[test]
+#[should_panic(expected = "left: Some(4)\n right: Some(1)")]
+fn known_issue_unseen_key_change_hides_a_pending_recovery() {
+    assert_recovery_is_refused("copy.json", true);
 }
 
 #[test]
