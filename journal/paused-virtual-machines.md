@@ -11,24 +11,23 @@ The node took every forward step for an error until a final block confirmed it. 
 ## Fix
 
 - Current reads, and the expiry of the tip, of keys and of checkpoints, use the later of the two clocks.
-- A validator with a forward step accepts timestamps of both clocks, and proposes the later one. That block becomes final only if a quorum has the step, and every node then follows it by the existing rule. A validator that is alone with its step keeps voting.
+- While the chain is paused, a validator with a forward step accepts timestamps of both clocks. A chain that needs its vote thus resumes with the time of the validators that kept running, which it then follows by the existing rule.
 - Such steps share a budget of 120 s, which is renewed at the slew rate of 1%. If the system clock undoes one, so does the node.
 
 ## What no node can decide
 
-A pause of all machines for an hour gives every node the same inputs as a shared NTP source that steps by an hour. Following the step closes draws early in the second case, and ignoring it leaves the chain behind in the first. The budget bounds the first error. Beyond it, the chain's time stays behind until operators confirm the step, and the nodes refuse current reads. `known_issue_long_pause_of_all_machines_leaves_the_chain_behind` shows it.
+A pause of all machines for an hour gives every node the same inputs as a shared NTP source that steps by an hour. Following the step closes draws early in the second case, and ignoring it leaves the chain behind in the first. The chain's time stays behind until operators confirm the step, and the nodes refuse current reads. `known_issue_long_pause_of_all_machines_leaves_the_chain_behind` shows it.
 
 Until its system clock is corrected or a newer block arrives, a resumed node has no sign of the pause. It serves its old state for at most 15 s of its own time.
 
 ## Cost
 
 - A wrong forward step of over 10 to 15 s makes a node answer 503 until it is corrected. One beyond the evidence period also stops its votes.
-- A wrong step on a quorum can close draws up to 120 s early, and its correction pauses the chain as long. Before, it had no effect.
-- A step on some validators, but no quorum, can cost two view timeouts at a height. A node therefore proposes it only at three heights, and then at every 32nd. Machines that are corrected at different times can wait for that height.
+- In a pause, a faulty proposer can use a wrong step that a quorum shares, and close draws up to 120 s early.
 
-## On real processes
+## An attempt that was undone
 
-With libfaketime, steps of 13 s and 20 s on four nodes were each confirmed within 12 s, and a new observer became synced. With a step of 30 s on four of seven validators, the chain kept its time, and made 82 blocks in 90 rounds.
+At first, validators also proposed the later time, and accepted it while the chain advanced. With libfaketime, steps of 13 s and 20 s on four nodes were each confirmed within 12 s. But one wrong NTP source for a quorum then closed draws early without any faulty validator, against the promise that a running node ignores such a step. Among strangers' machines that is likelier than a pause of them all.
 
 The first version left an observer unsynced that had started during a step which was then undone: its highest bound on the chain's time still included the step. A block that agrees with a backward step of up to 120 s now resets that bound.
 
@@ -38,4 +37,4 @@ Following each small step at once makes a lone validator faulty. Following it fo
 
 ## Tests
 
-`refuses_state_that_is_old_by_the_system_clock`, `tip_expires_by_the_system_clock`, `step_policy_selects_the_timestamps_that_get_a_share`, `follows_forward_steps_that_a_quorum_confirms_within_the_budget` and `reverts_a_confirmed_step_with_the_wall_clock`.
+`refuses_state_that_is_old_by_the_system_clock`, `tip_expires_by_the_system_clock`, `step_policy_selects_the_timestamps_that_get_a_share`, `accepts_no_forward_step_while_the_chain_advances`, `accepts_forward_steps_in_a_pause_within_the_budget` and `reverts_a_confirmed_step_with_the_wall_clock`.

@@ -10,7 +10,6 @@
 
 mod aggregator;
 mod catch_up;
-mod clock_step;
 mod collector;
 mod context;
 mod deferred;

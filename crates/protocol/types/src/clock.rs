@@ -39,8 +39,8 @@ pub enum StepPolicy {
     /// Only the node's time counts.
     #[default]
     Ignore,
-    /// The node also accepts timestamps of the wall clock, so that a quorum can confirm the step.
-    Propose {
+    /// The node also accepts timestamps of the wall clock, since a paused chain may need its vote.
+    Accept {
         /// The wall clock minus the node's time.
         step_ms: u64,
     },

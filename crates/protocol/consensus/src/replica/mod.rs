@@ -30,7 +30,6 @@ use dervanta_types::{Height, TransactionId, View};
 pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
 use self::round::Round;
 use crate::catch_up::CatchUp;
-use crate::clock_step::ClockStep;
 use crate::deferred::DeferredMessages;
 use crate::environment::Environment;
 use crate::fence::Fence;
@@ -60,7 +59,7 @@ pub struct Replica {
     share_retries: BTreeMap<Subject, Retry>,
     status_retry: Retry,
     link_retry: Retry,
-    clock_step: ClockStep,
+    step_policy: StepPolicy,
 }
 
 impl Replica {
@@ -97,7 +96,7 @@ impl Replica {
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),
             link_retry: Retry::default(),
-            clock_step: ClockStep::default(),
+            step_policy: StepPolicy::default(),
         };
         replica.apply_context();
         replica
@@ -105,7 +104,7 @@ impl Replica {
 
     /// Sets how the replica treats a step of the wall clock that [`Now::unix_ms`] omits.
     pub fn set_step_policy(&mut self, policy: StepPolicy) {
-        self.clock_step.set_policy(policy, self.round.height);
+        self.step_policy = policy;
     }
 
     /// Validates and stores `input`.

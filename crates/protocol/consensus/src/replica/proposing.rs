@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_overlay::BanCause;
+use dervanta_types::clock::StepPolicy;
 use dervanta_types::{
     Entry, Header, Height, LANE_COUNT, PROPOSAL_NAMESPACE, ValidatorId, View,
     compute_proposal_payload,
@@ -46,7 +47,9 @@ impl Replica {
     }
 
     fn build_header(&mut self, has_lanes: bool) -> Option<Arc<Header>> {
-        let step_ms = self.clock_step.get_proposed_step_ms(self.round.height, self.get_view())?;
+        if self.step_policy == StepPolicy::Abstain {
+            return None;
+        }
         let min_timestamp_ms = self.round.get_min_timestamp_ms(&self.env);
         let (env, round) = (&mut self.env, &mut self.round);
         let (parent, beacon) = (&round.context.parent, round.selection.as_ref()?.beacon);
@@ -67,7 +70,7 @@ impl Replica {
             version: round.context.version,
             height: round.height,
             parent_id: parent.statement.block_id,
-            timestamp_ms: min_timestamp_ms.max(env.clock.get_unix_ms() + step_ms),
+            timestamp_ms: min_timestamp_ms.max(env.clock.get_unix_ms()),
             proposer: env.local_id,
             beacon,
             parent_certificate: parent.certificate.clone(),

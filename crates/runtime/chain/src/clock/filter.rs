@@ -32,6 +32,10 @@ pub(super) struct StepFilter {
     chain_offset_ns: Option<i128>,
     /// The offset that the newest one has implied.
     tip_offset_ns: Option<i128>,
+    /// When the newest final block arrived, or else the node started.
+    tip_arrival_time: Duration,
+    /// The chain counts as paused after this time without a final block.
+    max_tip_age: Duration,
     /// The unused part of [`MAX_CONFIRMED_STEP_NS`].
     step_budget_ns: i128,
     /// `node_offset_ns` before the steps that last used that budget.
@@ -54,6 +58,8 @@ impl StepFilter {
             previous_offset_ns: offset_ns,
             chain_offset_ns: None,
             tip_offset_ns: None,
+            tip_arrival_time: system.monotonic,
+            max_tip_age,
             step_budget_ns: MAX_CONFIRMED_STEP_NS,
             offset_before_steps_ns: None,
             is_start_disputed: false,
@@ -87,7 +93,7 @@ impl StepFilter {
         {
             self.chain_offset_ns = None;
         }
-        self.tip_offset_ns = Some(tip_offset_ns);
+        (self.tip_offset_ns, self.tip_arrival_time) = (Some(tip_offset_ns), system.monotonic);
         self.chain_offset_ns = self.chain_offset_ns.max(self.tip_offset_ns);
         let age_ns = self.node_offset_ns - tip_offset_ns;
         let age_ns = (age_ns >= -self.tolerance_ns).then_some(age_ns);
@@ -136,9 +142,10 @@ impl StepFilter {
     }
 
     fn choose_step_policy(&self, step_ns: i128) -> StepPolicy {
-        if self.is_within_step_budget(step_ns) {
-            StepPolicy::Propose { step_ms: round_to_ms(step_ns) as u64 }
-        } else if self.is_start_disputed {
+        let is_within_budget = self.is_within_step_budget(step_ns);
+        if is_within_budget && self.update_time > self.tip_arrival_time + self.max_tip_age {
+            StepPolicy::Accept { step_ms: round_to_ms(step_ns) as u64 }
+        } else if self.is_start_disputed && !is_within_budget {
             StepPolicy::Abstain
         } else {
             StepPolicy::Ignore

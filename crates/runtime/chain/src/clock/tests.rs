@@ -245,18 +245,30 @@ fn follows_the_correction_of_a_long_drift() {
 }
 
 #[test]
-fn follows_forward_steps_that_a_quorum_confirms_within_the_budget() {
-    let mut machine = Machine::start_synced_node();
+fn accepts_no_forward_step_while_the_chain_advances() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    machine.run_rounds(10, FINALITY_MS);
+    machine.wall_error_ms = 50_000;
+    for _ in 0..10 {
+        machine.run_rounds(1, FINALITY_MS);
+        assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
+    }
+}
+
+#[test]
+fn accepts_forward_steps_in_a_pause_within_the_budget() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    machine.run_rounds(10, FINALITY_MS);
     for total_ms in [50_000, 100_000] {
-        machine.wall_error_ms = total_ms;
-        assert_eq!(machine.read_clock().step_policy, StepPolicy::Propose { step_ms: 50_000 });
+        (machine.wall_error_ms, machine.uptime_ms) = (total_ms, machine.uptime_ms + 20_000);
+        assert_eq!(machine.read_clock().step_policy, StepPolicy::Accept { step_ms: 50_000 });
         machine.run_rounds(1, FINALITY_MS - total_ms);
         assert_eq!(machine.measure_error_ms(), total_ms);
     }
-    machine.wall_error_ms = 150_000;
+    (machine.wall_error_ms, machine.uptime_ms) = (150_000, machine.uptime_ms + 20_000);
     assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
     machine.uptime_ms += HOUR_MS;
-    assert_eq!(machine.read_clock().step_policy, StepPolicy::Propose { step_ms: 50_000 });
+    assert_eq!(machine.read_clock().step_policy, StepPolicy::Accept { step_ms: 50_000 });
 }
 
 #[test]
