@@ -14,6 +14,8 @@ A synced node stores its offset from the monotonic clock, with the boot ID. A re
 
 The first design let the node vote with its old time. If its virtual machine had been paused, that would have reopened [late sales](backdated-block-after-pause.md). The systemd unit's `ProcSubset=pid` hides the boot ID, and was removed.
 
+A model testing this fix restored a backup whose `clock-offset` predated a step of 13 s. The node took old blocks for newer than its start, and current reads went from height 19 back to 7. A current tip must now follow the start by both clocks, as `refuses_state_that_precedes_the_start_by_the_system_clock` shows.
+
 The diagnosis now names both possible causes, and the action for each. A node cannot choose between them, because a quorum that is ahead looks like a local clock that is behind.
 
 ## What cannot be fixed

@@ -43,6 +43,8 @@ pub(super) struct Head {
     max_tip_age_ms: u64,
     /// When the tip was applied; `None` until a block is that new.
     caught_up_tip_arrival: Option<Instant>,
+    /// Whether the tip is that new by the wall clock too.
+    is_caught_up_by_wall_clock: bool,
     beacons: BTreeMap<Height, BlsSignature>,
     early_certificates: BTreeMap<Height, StateCertificate>,
     progress: watch::Sender<Progress>,
@@ -68,6 +70,7 @@ impl Head {
                 .saturating_sub(parameters.round_interval_ms),
             max_tip_age_ms: parameters.get_max_tip_age_ms(),
             caught_up_tip_arrival: None,
+            is_caught_up_by_wall_clock: false,
             beacons: BTreeMap::new(),
             early_certificates: BTreeMap::new(),
             progress: watch::Sender::default(),
@@ -81,11 +84,14 @@ impl Head {
     pub fn advance_tip(&mut self, state: &Arc<ChainState>) {
         self.set_state(state);
         // Durations are compared, because the clock may have been corrected since the start.
-        let now_ms = self.clock.get_unix_time_ms();
-        let age_ms =
-            now_ms.saturating_add(self.start_margin_ms).saturating_sub(state.tip.timestamp_ms);
-        let is_caught_up = u128::from(age_ms) <= self.start_time.elapsed().as_millis();
-        self.caught_up_tip_arrival = is_caught_up.then(Instant::now);
+        let (clock, uptime_ms) = (self.clock.read_clock(), self.start_time.elapsed().as_millis());
+        let is_caught_up = |now_ms: u64| {
+            let age_ms =
+                now_ms.saturating_add(self.start_margin_ms).saturating_sub(state.tip.timestamp_ms);
+            u128::from(age_ms) <= uptime_ms
+        };
+        self.caught_up_tip_arrival = is_caught_up(clock.unix_ms).then(Instant::now);
+        self.is_caught_up_by_wall_clock = is_caught_up(clock.get_latest_time_ms());
     }
 
     pub fn set_voting(&mut self, is_voting: bool) {
@@ -194,7 +200,7 @@ impl Head {
     pub fn is_current(&self) -> bool {
         let age_ms =
             self.clock.get_latest_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
-        self.is_synced() && age_ms <= self.max_tip_age_ms
+        self.is_synced() && self.is_caught_up_by_wall_clock && age_ms <= self.max_tip_age_ms
     }
 
     pub fn get_status(

@@ -34,6 +34,15 @@ async fn refuses_state_that_is_old_by_the_system_clock() {
 }
 
 #[tokio::test]
+async fn refuses_state_that_precedes_the_start_by_the_system_clock() {
+    let fixture = Fixture::with_round_interval(5000);
+    write_offset_file(&fixture, 8000);
+    let mut node = fixture.start_node().await;
+    node.apply_block(&node.build_block(&[], node.chain.get_clock().get_unix_time_ms() + 10));
+    assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
+}
+
+#[tokio::test]
 async fn tip_expires_by_the_system_clock() {
     let fixture = Fixture::with_round_interval(5000);
     write_offset_file(&fixture, 30 * 86_400_000);
