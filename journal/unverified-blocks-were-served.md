@@ -26,7 +26,7 @@ Models reading the code suspected four more. Each was real.
 | A damaged block lowered the tip to the expired height, so an archive took a snapshot above later forged records without any proof. | It takes none until it has executed all stored heights. A pruning node takes only one that removes them. | `takes_no_snapshot_that_would_keep_unverified_records_above_the_tip` |
 | Each block needed a new [proof of the tip](forged-blocks-below-a-snapshot.md), so a peer that sent true blocks slowly prevented every snapshot. | The proof of a recent tip starts the download, during which the node accepts no block. It then waits up to 120 s for the proof of its tip. | `freezes_an_unverified_tip_that_advances_during_every_survey` |
 | `pruned-roots` kept forged roots, which would contradict a true checkpoint after a snapshot. | It omits unverified heights. | `keeps_no_pruned_root_of_an_unverified_block` |
-| Release `d33159a` wrote no `expired-height`, so its archive could take a snapshot above forged blocks after the upgrade. | An archive without `expiry-tracked` that starts below a checkpoint records height 0. | `archive_of_the_previous_release_distrusts_its_tip_below_a_checkpoint` |
+| Release `d33159a` wrote no `expired-height`, so its archive could take a snapshot above forged blocks after the upgrade. | An archive without `expiry-tracked` that starts below a checkpoint records height 0, [if that release has evidently extended an expired tip](upgraded-archive-never-caught-up.md). | `archive_of_the_previous_release_distrusts_its_tip_below_a_checkpoint` |
 
 ## Cost and limits
 

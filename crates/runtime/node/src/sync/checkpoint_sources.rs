@@ -210,12 +210,15 @@ impl CheckpointSources {
     fn update_expired_height(&mut self, tip_height: Height, has_target: bool) -> Result<()> {
         let is_expired = self.trust_root.is_tip_expired();
         if has_target {
-            // Release d33159a extended an expired tip without a record. No peer can prove a tip of
-            // protocol version 1.
-            let is_untracked_archive = !self.tracking_marker.is_set()
+            // Release d33159a wrote the URLs' marker when its tip expired, but no height. Only that
+            // marker with an unexpired tip shows that it has extended the tip. Any other archive must
+            // need no proof, since pruning peers have none. No peer can prove a tip of version 1.
+            let has_untracked_blocks = !self.tracking_marker.is_set()
+                && self.urls.has_marker()
+                && !is_expired
                 && self.chain.is_archive()
                 && self.chain.read_state().tip.version > 1;
-            if is_untracked_archive && tip_height > Height(0) {
+            if has_untracked_blocks && tip_height > Height(0) {
                 self.expired_height.record_height(Height(0))?;
             } else if is_expired {
                 // Every node records it, because a later start can add `--archive` or `--index`.

@@ -352,15 +352,56 @@ fn keeps_no_pruned_root_of_an_unverified_block() {
     assert_eq!([1, 2].map(has_root), [true, false]);
 }
 
+/// Returns an archive at height 1 as release d33159a leaves it, with `checkpoint-required` if
+/// `has_marker`.
+fn create_untracked_archive(is_expired: bool, has_marker: bool) -> Fixture {
+    let mut fixture = Fixture::with_options(YEAR_MS, true);
+    fixture.apply_block(match is_expired {
+        true => fixture.genesis.header.timestamp_ms + 1,
+        false => get_unix_time_ms(),
+    });
+    if has_marker {
+        fs::write(fixture.get_path("data/checkpoint-required"), []).unwrap();
+    }
+    fixture
+}
+
+/// Starts with a current checkpoint above the tip, both as an option and from a URL.
+fn start_below_checkpoint(fixture: &Fixture) -> CheckpointSources {
+    let checkpoint = fixture.create_current_checkpoint();
+    let urls = vec![serve_checkpoint(checkpoint)];
+    start_sources(fixture, CheckpointConfig { urls, ..configure_checkpoint(checkpoint) }).unwrap()
+}
+
 #[test]
 fn archive_of_the_previous_release_distrusts_its_tip_below_a_checkpoint() {
-    let mut fixture = Fixture::with_options(YEAR_MS, true);
-    let checkpoint = fixture.create_current_checkpoint();
-    fixture.apply_block(checkpoint.timestamp_ms);
+    let fixture = create_untracked_archive(false, true);
     for _ in 0..2 {
-        let sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+        let sources = start_below_checkpoint(&fixture);
         assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(1)));
     }
+}
+
+#[test]
+fn archive_of_the_previous_release_needs_no_proof_of_its_tip_after_an_outage() {
+    for (is_expired, has_marker) in [(false, false), (true, false), (true, true)] {
+        let mut fixture = create_untracked_archive(is_expired, has_marker);
+        for _ in 0..2 {
+            assert_eq!(start_below_checkpoint(&fixture).find_unverified_tip(), None);
+            assert!(!fixture.chain.has_unverified_blocks());
+        }
+        fixture.apply_block(get_unix_time_ms() + 1);
+        assert_eq!(fixture.chain.has_unverified_blocks(), is_expired);
+    }
+}
+
+/// Block 1 extends an expired genesis, but without a URL release d33159a wrote no marker.
+#[test]
+#[should_panic(expected = "known issue: the tip needs no proof")]
+fn known_issue_upgraded_archive_keeps_unverified_blocks_of_the_previous_release() {
+    let fixture = create_untracked_archive(false, false);
+    let tip = start_below_checkpoint(&fixture).find_unverified_tip();
+    assert!(tip.is_some(), "known issue: the tip needs no proof");
 }
 
 #[test]
