@@ -29,6 +29,8 @@ Until its system clock is corrected or a newer block arrives, a resumed node has
 
 At first, validators also proposed the later time, and accepted it while the chain advanced. With libfaketime, steps of 13 s and 20 s on four nodes were each confirmed within 12 s. But one wrong NTP source for a quorum then closed draws early without any faulty validator, against the promise that a running node ignores such a step. Among strangers' machines that is likelier than a pause of them all.
 
+A model testing that attempt also stopped the chain twice after such a confirmed step: by restarting two of four validators before its correction, and by a brief backward step. Both scripts now end in their set-up, since an advancing chain confirms no step. Neither was repeated with a step that a faulty proposer confirms in a pause, and `clock-offset` still lacks the time before a step.
+
 The first version left an observer unsynced that had started during a step which was then undone: its highest bound on the chain's time still included the step. A block that agrees with a backward step of up to 120 s now resets that bound.
 
 ## Options that were not built

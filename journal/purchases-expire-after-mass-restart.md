@@ -29,7 +29,7 @@ The tests are `second_block_after_a_mass_restart_names_every_lane_from_version_3
 
 ## Cost and limits
 
-A chain of version 2 keeps the four small blocks until it upgrades. The block with the fences still takes only 128 KiB, so a transaction that expires at that very height can miss it, as it can miss the next block of a healthy chain. The Rust SDK gives a purchase at least three heights.
+A chain of version 2 keeps the four small blocks until it upgrades, as `known_issue_version_2_has_no_lane_after_a_mass_restart` shows. The block with the fences still takes only 128 KiB, so a transaction that expires at that very height can miss it, as it can miss the next block of a healthy chain. The Rust SDK gives a purchase at least three heights.
 
 A running producer's rare heartbeat can also renew its term, and the entries of its batches that are not final are then sent again.
 

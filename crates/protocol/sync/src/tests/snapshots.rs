@@ -311,6 +311,22 @@ fn freezes_an_unverified_tip_that_advances_during_every_survey() {
     }
 }
 
+/// The tip is true, but no peer has its history record.
+#[test]
+#[should_panic(expected = "known issue: an unverified tip without a proof prevents every snapshot")]
+fn known_issue_unprovable_tip_prevents_every_snapshot() {
+    let mut simulation = Simulation::new(8, vec![Correct; 3]);
+    let height = Height(1);
+    let block_id = create_block(height).block.header.compute_id();
+    simulation.height = height;
+    simulation.fetcher.set_unverified_tip(Some(PinnedBlock { height, block_id }));
+    simulation.run_for(300).unwrap();
+    assert!(
+        simulation.height > height,
+        "known issue: an unverified tip without a proof prevents every snapshot"
+    );
+}
+
 #[test]
 fn waits_for_the_proof_of_an_unverified_tip_from_the_slowest_peer() {
     let mut simulation = Simulation::new(8, vec![Correct, Correct, Correct, SlowArchive]);

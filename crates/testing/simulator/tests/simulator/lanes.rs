@@ -121,6 +121,17 @@ fn second_block_after_a_mass_restart_names_every_lane_from_version_3() -> TestRe
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "known issue: no lane follows a mass restart under version 2")]
+fn known_issue_version_2_has_no_lane_after_a_mass_restart() {
+    let config = SimulationConfig { protocol_version: 2, ..SimulationConfig::new(0, 4) };
+    let (mut simulation, height) = start_network(&config).unwrap();
+    restart_nodes(&mut simulation, 0..4);
+    run_to_height(&mut simulation, Height(height.0 + 2)).unwrap();
+    let lanes = &simulation.get_final_block(height.get_next()).unwrap().block.header.lanes;
+    assert!(!lanes.is_empty(), "known issue: no lane follows a mass restart under version 2");
+}
+
 /// Version 2 renews no term after a mass restart, so every lane is silent for 900 heights.
 #[test]
 fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_heights() -> TestResult {
