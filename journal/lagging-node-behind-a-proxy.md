@@ -13,3 +13,5 @@
 **Tests.** `verifies_a_draw_if_every_second_request_reaches_an_unusable_node` and `web/sdk/test/load-balancer.test.ts`.
 
 **Cost.** Up to 64 repeats of a request, inside its timeout. A correct node without a proxy gets none.
+
+**Concurrent clients.** A model testing this fix ran up to 8 readers behind HAProxy, and 13 of 1,400 reads failed: round robin sent all repeats of one reader to one node. The configuration now chooses at random, with which none of its 2,800 reads failed. No test covers that.

@@ -31,6 +31,8 @@ At first, validators also proposed the later time, and accepted it while the cha
 
 A model testing that attempt also stopped the chain twice after such a confirmed step: by restarting two of four validators before its correction, and by a brief backward step. Both scripts now end in their set-up, since an advancing chain confirms no step. Neither was repeated with a step that a faulty proposer confirms in a pause, and `clock-offset` still lacks the time before a step.
 
+Undoing it reopened one case of the previous release, as the next tester showed. A needed validator with a step of 10 s delays each block to 9.5 s, which is no pause, and a correct node refused 41% of current reads. A shorter limit for a pause would let a faulty proposer cause one at will. `known_issue_short_pause_of_a_needed_machine_slows_the_chain` records it.
+
 The first version left an observer unsynced that had started during a step which was then undone: its highest bound on the chain's time still included the step. A block that agrees with a backward step of up to 120 s now resets that bound.
 
 ## Options that were not built

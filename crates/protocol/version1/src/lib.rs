@@ -4,7 +4,7 @@
 //! and exposes the result to the migration in `dervanta-state`. It keeps that release's faults on
 //! purpose: any change of behaviour would change the state roots of stored chains.
 //!
-//! It checks commitments, but no invariants, so it must not read a peer's snapshot.
+//! It checks commitments, but no invariants, so a caller must authenticate a peer's snapshot.
 
 pub mod ledger;
 pub mod membership;

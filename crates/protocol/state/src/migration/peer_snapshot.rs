@@ -37,9 +37,11 @@ impl State {
 }
 
 /// The state root covers a ticket list only through the `ticket_list_hash` of its draw.
-///
-/// A list whose ID has no draw is never read, because the creation of a draw replaces it.
 fn has_committed_ticket_lists(ledger: &version1::ledger::Ledger) -> bool {
+    let next_draw_id = DrawId(ledger.get_draws().len() as _);
+    if ledger.get_last_ticket_list_id() >= Some(next_draw_id) {
+        return false;
+    }
     (0..).map(DrawId).zip(ledger.get_draws()).all(|(id, draw)| {
         let purchases = ledger.get_purchases(id);
         if matches!(draw.status, DrawStatus::Settled { .. } | DrawStatus::Cancelled) {

@@ -342,3 +342,18 @@ fn offset_file_is_valid_only_if_intact_and_from_the_same_boot() {
     std::fs::write(path, bytes).unwrap();
     assert_eq!(open_file(1).get_offset_ns(), None);
 }
+
+/// The chain needs this node, which delays each vote until the block's timestamp is due.
+#[test]
+#[should_panic(expected = "known issue: slow blocks never confirm a short pause")]
+fn known_issue_short_pause_of_a_needed_machine_slows_the_chain() {
+    let mut machine = Machine::start_synced_node();
+    machine.wall_error_ms = 10_000;
+    let is_step_accepted = (0..20).any(|_| {
+        machine.uptime_ms += 9500;
+        let reading = machine.read_clock();
+        machine.receive_block(-FINALITY_MS);
+        reading.step_policy != StepPolicy::Ignore || reading.ignored_step_ms == 0
+    });
+    assert!(is_step_accepted, "known issue: slow blocks never confirm a short pause");
+}

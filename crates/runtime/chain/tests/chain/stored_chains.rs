@@ -253,6 +253,21 @@ async fn known_issue_distant_anchor_of_version_1_without_a_state_signature_is_un
     assert!(offer.is_some(), "known issue: no proof covers the anchor of height 49");
 }
 
+/// The anchor's signer has retired below the requester's checkpoint, so no key path leads to it.
+#[tokio::test]
+#[should_panic(expected = "known issue: no key path")]
+async fn known_issue_checkpoint_above_an_anchor_of_version_1_proves_no_snapshot() {
+    let (fixture, _directory) = unpack_devnet(1);
+    std::fs::remove_file(fixture.get_data_path(&format!("snapshots/{:020}.snapshot", 48))).unwrap();
+    let chain = &fixture.start_node().await.chain;
+    let has_proof = |trusted_height| {
+        let offers = OfferCache::default().list_offers(&**chain, Height(3), trusted_height, None);
+        offers.certification.is_some()
+    };
+    assert!(has_proof(Height(3)));
+    assert!(has_proof(chain.get_height()), "known issue: no key path leads back to the signer");
+}
+
 #[tokio::test]
 async fn rejects_an_altered_snapshot_of_version_1() {
     let (fixture, _directory) = unpack_devnet(1);
@@ -279,4 +294,16 @@ async fn rejects_an_altered_snapshot_of_version_1() {
             matches!(error, Some(SnapshotError::Mismatch("ticket_list_hash")));
     }
     assert!(has_altered_ticket_list);
+
+    // The ticket lists follow the version byte and three sections, which each end with an empty frame.
+    let (mut offset, mut section_count) = (ledger_offset + 1, 0);
+    while section_count < 3 {
+        let frame_bytes = u32::from_le_bytes(*payload[offset..].first_chunk().unwrap()) as usize;
+        (offset, section_count) =
+            (offset + 4 + frame_bytes, section_count + u8::from(frame_bytes == 0));
+    }
+    let unknown_draw_frame = [3, 0, 0, 0, 100, 0, 1];
+    let padded_payload = [&payload[..offset], &unknown_draw_frame, &payload[offset..]].concat();
+    let error = find_error(&padded_payload, &anchor);
+    assert!(matches!(error, Some(SnapshotError::Mismatch("ticket_list_hash"))), "{error:?}");
 }

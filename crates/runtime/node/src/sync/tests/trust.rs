@@ -425,4 +425,10 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
             fixture.create_sources(None).trust_root.verify_finality(&block.header, &certificate);
         assert_eq!(finality, expected, "height {height}");
     }
+    // A header of version 2 above the tip can have either signature tag.
+    let FinalBlock { block, mut certificate } = peer_chain.load_final_block(Height(2)).unwrap();
+    let header = Header { version: 2, ..Header::clone(&block.header) };
+    certificate.vote.kind = VoteKind::Commit(header.compute_id());
+    let finality = fixture.create_sources(None).trust_root.verify_finality(&header, &certificate);
+    assert_eq!(finality, FinalityVerdict::Unverifiable);
 }
