@@ -1,7 +1,7 @@
 //! The dealings and polynomials of the local validator's groups, as `groups/<group_id>/<file>`.
 //!
-//! Every read is checked against a hash, and what is lost is fetched or computed again. Writes
-//! therefore need no fsync, which would delay the safety log on the same disk.
+//! Every read is checked against a hash, and what is lost is fetched or computed again. Writes are
+//! durable, because all members can lose power together, and the state holds only the hashes.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,6 +11,7 @@ use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_membership::Group;
 use dervanta_membership::participant::GroupStore;
+use dervanta_storage::{create_directory, write_file_atomically};
 use dervanta_types::GroupId;
 use dervanta_types::encoding::{decode_with_version, encode_with_version, hash_value};
 use serde::Serialize;
@@ -38,8 +39,9 @@ impl FileStore {
     fn write_file(&self, group_id: GroupId, file_name: &str, value: &impl Serialize) {
         let directory = self.directory.join(group_id.to_string());
         let path = directory.join(file_name);
-        let result = fs::create_dir_all(directory)
-            .and_then(|()| fs::write(&path, encode_with_version(FORMAT_VERSION, value)));
+        let result = create_directory(&directory).and_then(|()| {
+            write_file_atomically(&path, &encode_with_version(FORMAT_VERSION, value), 0o644)
+        });
         if let Err(error) = result {
             warn!(path = %path.display(), %error, "cannot write a group file");
         }
@@ -88,6 +90,19 @@ mod tests {
     use dervanta_crypto::dkg::{DecryptionKey, DkgParameters};
 
     use super::*;
+
+    /// A process cannot observe an fsync, so this checks that the write is the durable replacement.
+    #[test]
+    fn publishes_a_group_file_without_a_write_in_place() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, group_directory) =
+            (FileStore::new(directory.path()), directory.path().join("groups/1"));
+        store.write_file(GroupId(1), "current", &1u8);
+        fs::hard_link(group_directory.join("current"), group_directory.join("previous")).unwrap();
+        store.write_file(GroupId(1), "current", &2u8);
+        let values = ["previous", "current"].map(|name| store.read_file::<u8>(GroupId(1), name));
+        assert_eq!(values, [Some(1), Some(2)]);
+    }
 
     #[test]
     fn ignores_damaged_dealing_and_deletes_other_groups() {
