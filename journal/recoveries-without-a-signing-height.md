@@ -14,7 +14,7 @@ The cost is that they cannot set one after a removal, which needs a prepared tra
 The payer of a recovery stated a future height, or none. `inspect` did not show it and `sign` accepted it, so the payer could withhold the recovery and undo a later one. Listings already had this check.
 
 `inspect` now prints `recovery_height`. `sign`, `signTransaction` and `cosignTransaction` refuse an absent or future height if their signature authorizes the step. An offline signer must be given the current height,
-and a request that a client of version 2 prepared must be prepared again. Rust's `cosign_transaction` checks nothing, as for listings. `signs_no_recovery_that_a_later_one_could_not_revoke` shows the fix.
+and a request that a client of version 2 prepared must be prepared again. In Rust the check is [a separate call](rust-cosigner-had-no-height-check.md). `signs_no_recovery_that_a_later_one_could_not_revoke` shows the fix.
 
 TypeScript's check had a gap, which a model testing the clients found. Without `height` it bounded the height by the clock, and so signed height 45 in a pause at height 5. It also accepted one height more than it was given.
 It now accepts only a verified height, for listings too, and reads the state if the request states a later one. That read can take the read timeout before a refusal. `a cosigner takes no unverified height for final` shows it.

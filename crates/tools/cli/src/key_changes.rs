@@ -8,12 +8,11 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use dervanta_client::{Client, WalletFile, load_transaction, save_transaction};
+use dervanta_client::{Client, WalletFile, iter_steps, load_transaction, save_transaction};
 use dervanta_types::Operation::{ChangeKey, RecoverAccount, SetRecoveryKey};
 use dervanta_types::*;
 
 use crate::send::is_unresolved;
-use crate::transaction_description::iter_steps;
 use crate::wallet_state::{create_state_directory, get_state_directory};
 
 const FILE_NAME_PREFIX: &str = "key-change-";

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use dervanta_client::{Client, ClientError};
+use dervanta_client::{Client, ClientError, iter_steps};
 use dervanta_types::*;
 
-use crate::transaction_description::{iter_steps, list_literal_ids};
+use crate::transaction_description::list_literal_ids;
 
 /// What the effects depend on besides the transaction. Only `owners` can change.
 #[derive(Default)]

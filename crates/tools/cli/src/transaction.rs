@@ -24,9 +24,7 @@ use crate::key_changes::{
 use crate::options::GlobalOptions;
 use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
-use crate::transaction_review::{
-    check_effects, check_listing_height, check_recovery_height, print_review,
-};
+use crate::transaction_review::{check_effects, check_revocation, print_review};
 use crate::wallet::unlock_wallet;
 
 #[derive(clap::Subcommand)]
@@ -131,10 +129,7 @@ impl SignArguments {
         let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
         if !self.no_precheck {
             check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
-            check_listing_height(options, &transaction.body, signer, self.height.map(Height))
-                .await
-                .context("nothing was signed")?;
-            check_recovery_height(options, &transaction.body, signer, self.height.map(Height))
+            check_revocation(options, &transaction.body, signer, self.height.map(Height))
                 .await
                 .context("nothing was signed")?;
             check_wallet_key_changes(options, &chain_id, &transaction.body)

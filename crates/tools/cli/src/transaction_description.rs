@@ -1,6 +1,6 @@
 //! The readable form of a transaction, decoded from the bytes that its parties sign.
 
-use dervanta_client::{is_listing, list_missing_signers};
+use dervanta_client::{get_listing_height, get_recovery_height, iter_steps, list_missing_signers};
 use dervanta_types::*;
 use serde_json::{Map, Value, json};
 
@@ -44,34 +44,9 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
     })
 }
 
-/// Returns all operations of `body`, with their signers and references.
-pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation> {
-    let operation = body.operation.clone();
-    let first_step = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
-    std::iter::once(first_step).chain(body.get_group_operations().iter().cloned())
-}
-
 /// Returns the IDs in `step` that are not references to earlier steps.
 pub fn list_literal_ids(step: &GroupOperation) -> Vec<RecordId> {
     let is_reference = |bit| step.reference_mask.checked_shr(bit).is_some_and(|mask| mask & 1 == 1);
     let ids = (0..).zip(step.operation.list_record_ids());
     ids.filter_map(|(bit, id)| (!is_reference(bit)).then_some(id)).collect()
-}
-
-/// Returns the height at which the listings of `body` claim to be signed. Only a cancellation in a
-/// later block revokes them.
-pub fn get_listing_height(body: &TransactionBody) -> Option<Height> {
-    body.iter_operations().any(is_listing).then(|| get_signing_height(body.get_listing_sequence()))
-}
-
-/// Returns whether the ledger orders `operation` among the recoveries of an account.
-pub fn is_recovery_step(operation: &Operation) -> bool {
-    matches!(operation, Operation::RecoverAccount { .. } | Operation::SetRecoveryKey { .. })
-}
-
-/// Returns the height at which the recoveries and changes of a recovery key in `body` claim to be
-/// signed, if it states one. Only another in a later block revokes them.
-pub fn get_recovery_height(body: &TransactionBody) -> Option<Height> {
-    let has_recovery = body.iter_operations().any(is_recovery_step);
-    body.get_explicit_sequence().filter(|_| has_recovery).map(get_signing_height)
 }

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, bail};
+use dervanta_client::iter_steps;
 use dervanta_types::*;
 use serde_json::{Value, json};
 
 use crate::known_records::KnownRecords;
-use crate::transaction_description::{iter_steps, list_literal_ids};
+use crate::transaction_description::list_literal_ids;
 
 /// Step `i` creates the item, collection or draw `FIRST_NEW_ID + i`. No well-formed body names one.
 const FIRST_NEW_ID: u64 = 1 << 60;

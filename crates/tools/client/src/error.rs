@@ -206,6 +206,8 @@ pub enum ClientError {
     CheckpointPrecedesDraw(DrawId),
     #[error(transparent)]
     InvalidOperation(#[from] FormError),
+    #[error(transparent)]
+    Irrevocable(#[from] SigningHeightError),
     #[error("the validity is {round_count} rounds; expected 1 to {max_round_count}")]
     InvalidValidity { round_count: u64, max_round_count: u64 },
     #[error("the transaction would fail: {0}")]
@@ -226,6 +228,27 @@ pub enum ClientError {
     /// Certified data contradicts itself, which no other endpoint can repair.
     #[error("verification failed: {0}")]
     Verification(VerificationError),
+}
+
+/// Reason that a party could not revoke its signature of another party's transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum SigningHeightError {
+    #[error(
+        "a cancellation could not revoke this listing: listing_height is {height}; expected at \
+         most {final_height}"
+    )]
+    FutureListing { height: Height, final_height: Height },
+    #[error(
+        "a later recovery could not revoke this transaction: recovery_height is {height}; \
+         expected at most {final_height}"
+    )]
+    FutureRecovery { height: Height, final_height: Height },
+    #[error(
+        "a later recovery could not revoke this transaction: it has no recovery_height; create it \
+         again with a current client"
+    )]
+    UnorderedRecovery,
 }
 
 // `#[from]` would also make the cause a source, which a printed error chain then repeats.

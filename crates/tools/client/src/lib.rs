@@ -43,6 +43,7 @@ mod precheck;
 mod read;
 mod send;
 mod signer;
+mod signing_height;
 mod statement;
 mod transaction_file;
 mod trusted_keys;
@@ -65,7 +66,7 @@ pub use draw::{
     RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw, WonPrize, compute_odds_at_cap,
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
-pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
+pub use error::{ClientError, NodeError, PredictedFailure, SigningHeightError, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
@@ -73,6 +74,9 @@ pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer, SigningError, is_listing, list_missing_signers};
+pub use signing_height::{
+    check_signing_height, get_listing_height, get_recovery_height, iter_steps,
+};
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
 pub use transaction_file::{
     TransactionFileError, format_transaction, load_transaction, parse_transaction,

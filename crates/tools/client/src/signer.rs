@@ -222,7 +222,8 @@ impl Signer {
     }
 
     /// Adds the account's signature, which authorizes each of its operations, and the fee if it is
-    /// the payer. Check the body of another party's transaction first.
+    /// the payer. Check the body of another party's transaction first, also with
+    /// [`Client::check_signing_height`](crate::Client::check_signing_height).
     pub fn sign_transaction(
         &self,
         chain_id: &ChainId,

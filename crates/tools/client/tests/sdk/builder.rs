@@ -165,3 +165,41 @@ async fn keeps_every_signature_that_parties_save_concurrently() {
     assert!(message.contains("another signature of account 1"), "{message}");
     assert_eq!(load_transaction(&path, &chain_id).unwrap(), signed);
 }
+
+#[tokio::test]
+async fn detects_a_signing_height_that_its_cosigner_could_not_revoke() {
+    use SigningHeightError::*;
+
+    let client = connect_client(&create_chain(1_000), &[Honest]).await;
+    let final_height = client.get_state().await.unwrap().height;
+    let (payer, owner) = (AccountId(1), AccountId(2));
+    let (height, public_key) = (final_height.get_next(), Wallet::generate().get_public_key());
+    let listing = Operation::ListItem { item: ItemId(0), price: Amount(1) };
+    let recovery = Operation::RecoverAccount { account: owner, public_key };
+    for (builder, signer, expected) in [
+        (
+            TransactionBuilder::new(payer, TRANSFER).add_operation(owner, listing),
+            Cosigner::Account(owner),
+            FutureListing { height, final_height },
+        ),
+        (
+            TransactionBuilder::new(payer, recovery).add_cosigning_key(public_key),
+            Cosigner::Key(public_key),
+            FutureRecovery { height, final_height },
+        ),
+    ] {
+        let mut body = client.prepare_transaction(builder).await.unwrap().body;
+        client.check_signing_height(&body, signer).await.unwrap();
+
+        let sequence = get_first_listing_sequence(height);
+        body.extensions[0] = TransactionExtension::ListingSequence(sequence);
+        let error = client.check_signing_height(&body, signer).await.unwrap_err();
+        assert!(matches!(error, ClientError::Irrevocable(actual) if actual == expected), "{error}");
+        assert_eq!(check_signing_height(&body, signer, height), Ok(()));
+        assert_eq!(check_signing_height(&body, Cosigner::Account(payer), final_height), Ok(()));
+
+        body.extensions.remove(0);
+        let is_unordered = check_signing_height(&body, signer, height) == Err(UnorderedRecovery);
+        assert_eq!(is_unordered, signer == Cosigner::Key(public_key));
+    }
+}
