@@ -203,6 +203,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [resend-after-relaunch](resend-after-relaunch.md): Binding printed transaction bytes to their chain.
 - [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
 - [explorer-after-relaunch](explorer-after-relaunch.md): Finding the previous chain's wallets.
+- [rust-cosigner-had-no-height-check](rust-cosigner-had-no-height-check.md): The check of a signing height moved to the Rust SDK.
 
 ### Ledger rules
 
@@ -239,6 +240,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [restored-validator-proposes-twice](restored-validator-proposes-twice.md): Own signatures at the paused height as evidence of a rollback.
 - [backdated-block-after-pause](backdated-block-after-pause.md): Why no group signs a proposal that is older than a view.
 - [recovery-was-undone](recovery-was-undone.md): Making an operator's recovery last until the fence.
+- [dealings-lost-in-a-power-loss](dealings-lost-in-a-power-loss.md): Group files had no fsync, so one power loss could remove every copy.
 
 ### Peers and lanes
 
