@@ -4,7 +4,7 @@ A model testing as an operator relaunched a chain whose last block had closed a 
 
 **Cause.** The beacon of height 1 decides such a draw. Its inputs are in the genesis header, so no history entry proves them, but the file required one.
 
-**Fix.** `anchor.beacon` is `null` exactly at height 1, in both SDKs. A proof there is rejected instead of ignored, because its timestamp would pass as the closing time.
+**Fix.** `anchor.beacon` is `null` at height 1, in both SDKs, and for [a beacon of the previous chain](relaunch-keeps-winners.md). A proof there is rejected instead of ignored, because its timestamp would pass as the closing time.
 
 **Cost.** The Rust field is now an `Option`. Released verifiers cannot read such a file, which has no closing time.
 

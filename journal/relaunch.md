@@ -25,6 +25,6 @@ The other bonds are refunded at once. Keeping them locked would need the old key
 
 Four things refer to heights. The replay set is dropped, as no old signature is valid. A closed draw gets closing height 0. Finished draws are dropped, since their beacons are not the new chain's. Listing sequence numbers are reset: clients derive them from the height, so an owner could otherwise not cancel or reprice a listing until the new chain was as long as the old one.
 
-## What remains open
+## Published beacons
 
-This design drew a closed draw again even if the old group had published the next beacon, since nothing final had used it. That was [a bug](relaunch-keeps-winners.md), whose fix leaves such a draw without a proof file.
+This design drew a closed draw again even if the old group had published the next beacon, since nothing final had used it. That was [a bug](relaunch-keeps-winners.md).

@@ -66,6 +66,7 @@ export type {
   DrawRule,
   DrawStatus,
   DrawTerms,
+  PreviousBeacon,
   Prize,
   PrizeTier,
   Purchase,

@@ -61,7 +61,11 @@ import {
 import type { CallOptions } from './timing.js';
 import { checkOptions } from './unknown-keys.js';
 
-const WINNERS_RESPONSE = defineRecord({ beaconHeight: U53, winners: WINNERS });
+const WINNERS_RESPONSE = defineRecord({
+  beaconHeight: U53,
+  previousChainId: defineOptional(HASH),
+  winners: WINNERS,
+});
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
 const LISTING_FILTER = defineRecord({
   collection: defineOptional(U53),
@@ -118,7 +122,7 @@ export class UnverifiedReader {
   async getWinners(
     draw: number,
     options: CallOptions = {},
-  ): Promise<{ beaconHeight: number; winners: Winner[] }> {
+  ): Promise<{ beaconHeight: number; previousChainId: Hex | null; winners: Winner[] }> {
     checkOptions(options, {});
     const path = `draws/${checkArgument('draw', U53, draw)}/winners`;
     return this.#readCurrent(WINNERS_RESPONSE, { path }, options);

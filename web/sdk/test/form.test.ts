@@ -77,6 +77,23 @@ test.each<[string, GroupStep['operation'][]]>([
     [describeDraw(TIER, { type: 'fixed_date' }, { type: 'fixed_date' })],
   ],
   [
+    'operation.rules.1: only a relaunch can set previous_beacon',
+    [
+      describeDraw(TIER, {
+        type: 'previous_beacon',
+        chainId: '00'.repeat(32),
+        beacon: {
+          height: 1,
+          signature: '00'.repeat(48),
+          previousSignature: '00'.repeat(32),
+          randomness: '00'.repeat(32),
+          groupId: 0,
+          groupPublicKey: '00'.repeat(96),
+        },
+      }),
+    ],
+  ],
+  [
     'operation.rules.1.ticketCount: expected at most',
     [describeDraw(TIER, { type: 'min_ticket_count', ticketCount: 501 })],
   ],

@@ -1,9 +1,8 @@
 //! Construction of a ledger from a genesis allocation, a migrated state, or a previous chain.
 
-use dervanta_crypto::Hash;
 use dervanta_types::{
-    Account, AccountId, Amount, BlockResults, BondTotals, Draw, DrawId, DrawStatus, Height, Item,
-    MAX_EXPIRY_DISTANCE, Parameters, Purchase, TicketListFormat, TransactionId,
+    Account, AccountId, Amount, BondTotals, Draw, DrawId, DrawRule, DrawStatus, Height, Item,
+    MAX_EXPIRY_DISTANCE, Parameters, PreviousBeacon, Purchase, TicketListFormat, TransactionId,
 };
 
 use crate::draws::{DrawLayout, Draws, edit_draw};
@@ -99,12 +98,14 @@ impl LedgerBuilder {
 impl Ledger {
     /// Returns the genesis state of a chain that continues this one, with the same IDs and supply.
     /// Finished draws, the replay set and the key histories are dropped, and `bond_refunds` are paid to their accounts.
+    /// `next_beacon` is this chain's beacon of the next height, which then decides the closed draws.
     ///
     /// # Panics
     ///
     /// Panics if `bond_refunds` name an unknown account, or exceed the bonded coins.
     pub fn create_successor(
         &self,
+        next_beacon: Option<&PreviousBeacon>,
         bond_refunds: impl IntoIterator<Item = (AccountId, Amount)>,
         parameters: &Parameters,
     ) -> Result<Self, InvariantError> {
@@ -130,26 +131,14 @@ impl Ledger {
                 draw.record.status_height = Height(0);
                 if let DrawStatus::Closed { closing_height } = &mut draw.record.status {
                     *closing_height = Height(0);
+                    // A chain without a block still holds the beacon of the relaunch before it.
+                    if let (Some(beacon), None) = (next_beacon, draw.record.get_previous_beacon()) {
+                        draw.record.rules.push(DrawRule::PreviousBeacon(beacon.clone().into()));
+                    }
                 }
             });
         }
         builder.build(parameters)
-    }
-
-    /// Settles the closed draws with `next_randomness`, as this chain's next block would, and then
-    /// performs [`Self::create_successor`].
-    pub fn create_settled_successor(
-        &self,
-        next_randomness: &Hash,
-        bond_refunds: impl IntoIterator<Item = (AccountId, Amount)>,
-        parameters: &Parameters,
-    ) -> Result<Self, InvariantError> {
-        let mut ledger = self.clone();
-        let mut results =
-            BlockResults { height: self.height.get_next(), ..BlockResults::default() };
-        ledger.settle_closed_draws(next_randomness, &mut results);
-        ledger.commit_changes();
-        ledger.create_successor(bond_refunds, parameters)
     }
 }
 

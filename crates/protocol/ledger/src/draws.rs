@@ -232,7 +232,8 @@ impl Draws {
                 unreachable!("draw {id} is in Queue::Closed but is not closed");
             };
             let purchases: Vec<_> = draw.tickets.iter_purchases(0).collect();
-            let winners = select_winners(randomness, id, &purchases, draw.record.count_prizes());
+            let randomness = draw.record.select_randomness(randomness);
+            let winners = select_winners(&randomness, id, &purchases, draw.record.count_prizes());
             results.settled_draws.push(SettledDraw { draw: id, purchases });
             let status = DrawStatus::Settled { closing_height, winners };
             self.requeue_draw(id, |draw| draw.report_status(id, status, results));

@@ -203,7 +203,7 @@ impl Ledger {
     }
 
     /// Selects and pays the winners of the closed draws. `results` has no finished draw yet.
-    pub(crate) fn settle_closed_draws(&mut self, randomness: &Hash, results: &mut BlockResults) {
+    fn settle_closed_draws(&mut self, randomness: &Hash, results: &mut BlockResults) {
         self.draws.settle_draws(randomness, results);
         for finished in &results.finished_draws {
             self.pay_winners(finished.draw_id, &finished.draw);

@@ -157,7 +157,7 @@ impl Ledger {
         // Version 1 allowed more prizes than tickets.
         let terms = DrawTerms { ticket_cap: u32::MAX, ..draw.terms.clone() };
         terms
-            .check_form(&draw.rules)
+            .check_form(draw.get_creator_rules())
             .map_err(|cause| InvariantError::InvalidTerms { draw: id, cause })?;
 
         let height = self.height;

@@ -52,7 +52,7 @@ pub const fn compute_max_results_bytes(max_block_bytes: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use dervanta_crypto::Hash;
+    use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
     use dervanta_types::encoding::{encode_versioned, get_encoded_size};
     use dervanta_types::*;
 
@@ -61,6 +61,25 @@ mod tests {
 
     fn get_size(value: &impl serde::Serialize) -> u64 {
         get_encoded_size(value) as u64
+    }
+
+    /// Only block 1 settles draws with this rule, and it retires no ID of an earlier block.
+    #[test]
+    fn previous_beacons_fit_the_bound_of_the_retired_ids() {
+        let beacon = api::BeaconResponse {
+            height: Height(u64::MAX),
+            signature: BlsSignature([0; _]),
+            previous_signature: BlsSignature([0; _]).0.to_vec(),
+            randomness: Hash::ZERO,
+            group_id: GroupId(u32::MAX),
+            group_public_key: BlsPublicKey([0; _]),
+        };
+        let rule =
+            DrawRule::PreviousBeacon(PreviousBeacon { chain_id: ChainId([0; _]), beacon }.into());
+        let closed_count = 2 * CLOSING_BUDGET.div_ceil(compute_settlement_cost(1, 0));
+        assert!(
+            closed_count * get_size(&rule) <= MAX_BUCKET_LENGTH as u64 / 2 * MAX_RETIRED_ID_BYTES
+        );
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! Request and response bodies of the HTTP API, shared by the server and the Rust SDK.
 
 use dervanta_crypto::merkle::MerkleRoot;
-use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
+use dervanta_crypto::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use crate::beacon::BeaconResponse;
 pub use crate::diagnosis::*;
 use crate::encoding::serde_bytes;
 use crate::schema::build_record_proof_schema;
@@ -192,25 +193,6 @@ pub struct HistoryResponse<T> {
     pub proof: T,
 }
 
-/// `GET /v1/beacons/{height}`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct BeaconResponse {
-    /// Height of the beacon.
-    pub height: Height,
-    /// The beacon.
-    pub signature: BlsSignature,
-    /// The previous beacon, or the chain ID at height 1.
-    #[serde(with = "serde_bytes")]
-    #[schema(value_type = String, pattern = "^([0-9a-f]{64}|[0-9a-f]{96})$")]
-    pub previous_signature: Vec<u8>,
-    /// SHA-256 of `signature`.
-    pub randomness: Hash,
-    /// The signing group, which the previous beacon selected.
-    pub group_id: GroupId,
-    /// Key of the signing group.
-    pub group_public_key: BlsPublicKey,
-}
-
 /// `GET /v1/blocks/{height}`
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockResponse {
@@ -283,6 +265,10 @@ pub struct WinnersResponse {
     pub height: Height,
     /// Height of the deciding beacon.
     pub beacon_height: Height,
+    /// The chain of that beacon, if it precedes a relaunch. The draw's `rules` then hold the beacon.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub previous_chain_id: Option<ChainId>,
     /// Winners in prize order.
     pub winners: Vec<Winner>,
 }

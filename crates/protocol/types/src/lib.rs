@@ -8,6 +8,7 @@ pub mod api;
 mod balance_change;
 mod batch;
 mod batch_reference;
+mod beacon;
 mod block;
 mod bond;
 mod certificate;

@@ -191,11 +191,12 @@ impl Backend for Chain {
         let reject =
             |code, cause| Err(state.create_error(code, format!("draw {id} {cause}")).into());
         let prize_count = draw.count_prizes();
-        let (closing_height, winners) = match (draw.status, next_beacon) {
+        let (closing_height, winners) = match (draw.status.clone(), next_beacon) {
             (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
             // The next block settles a closed draw, so its `closing_height` is the tip's.
             (DrawStatus::Closed { closing_height }, Some(beacon)) => {
                 let randomness = compute_randomness(&self.genesis.chain_id, Some(&beacon));
+                let randomness = draw.select_randomness(&randomness);
                 let purchases = state.ledger.get_purchases(id).unwrap_or_default();
                 (closing_height, select_winners(&randomness, id, &purchases, prize_count))
             }
@@ -206,8 +207,14 @@ impl Backend for Chain {
             (DrawStatus::Cancelled, _) => return reject(ErrorCode::NotFound, "was cancelled"),
             (DrawStatus::Refunded { .. }, _) => return reject(ErrorCode::NotFound, "was refunded"),
         };
-        let beacon_height = closing_height.get_next();
-        Ok(WinnersResponse { height: state.tip.height, beacon_height, winners })
+        let previous = draw.get_previous_beacon();
+        Ok(WinnersResponse {
+            height: state.tip.height,
+            beacon_height: previous
+                .map_or(closing_height.get_next(), |previous| previous.beacon.height),
+            previous_chain_id: previous.map(|previous| previous.chain_id),
+            winners,
+        })
     }
 
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {

@@ -4,7 +4,34 @@ use dervanta_api::{Access, ReadError, ReadResult};
 use dervanta_types::api::{ErrorCode, HistoryResponse};
 use dervanta_types::*;
 
+use super::genesis::Genesis;
 use super::{Chain, ChainState};
+
+/// The draws that finished before a relaunch. Their IDs are taken, but no block has their records.
+#[derive(Default)]
+pub(super) struct DroppedDraws {
+    genesis_draw_count: u64,
+    /// The draws in the genesis ledger, ascending.
+    retained_ids: Vec<DrawId>,
+}
+
+impl DroppedDraws {
+    /// Reads the genesis ledger, if it has draws. The set is empty if that file is unreadable.
+    pub fn load(genesis: &Genesis) -> Self {
+        let genesis_draw_count =
+            genesis.header.state.get_summary().map_or(0, |summary| summary.ledger.draw_count);
+        let Some(Ok(state)) = (genesis_draw_count > 0).then(|| genesis.load_state()) else {
+            return Self::default();
+        };
+        let ids = (0..genesis_draw_count).map(DrawId);
+        let retained_ids = ids.filter(|&id| state.ledger.get_draw(id).is_some()).collect();
+        Self { genesis_draw_count, retained_ids }
+    }
+
+    fn has_draw(&self, id: DrawId) -> bool {
+        id.0 < self.genesis_draw_count && self.retained_ids.binary_search(&id).is_err()
+    }
+}
 
 impl Chain {
     /// Returns the draw `id` from `state`, or else from the results of the block that finished it.
@@ -75,6 +102,10 @@ impl Chain {
             Some(_) => {
                 Err(reject(ErrorCode::NotFinal, "is not settled or cancelled in the history"))
             }
+            None if self.dropped_draws.has_draw(id) => Err(reject(
+                ErrorCode::Pruned,
+                "finished before a relaunch; use an archive of the previous chain",
+            )),
             None if state.summary.is_some_and(|summary| id.0 < summary.ledger.draw_count) => {
                 access.require_disk()?;
                 let height = self.store.history.read_draw_height(id);

@@ -73,6 +73,7 @@ use self::certification::CertificateRecovery;
 use self::clock::NodeClock;
 pub use self::error::ChainError;
 use self::execution_thread::ExecutionThread;
+use self::finished_draws::DroppedDraws;
 use self::genesis::Genesis;
 use self::head::Head;
 pub use self::history_proofs::HistoryReader;
@@ -125,6 +126,7 @@ pub struct Chain {
     clock: Arc<NodeClock>,
     validator_owners: ValidatorOwners,
     version1_keys: Version1Keys,
+    dropped_draws: DroppedDraws,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
     snapshot_count: AtomicU64,
@@ -145,6 +147,11 @@ pub fn open_chain(
     let clock = Arc::new(NodeClock::new(&genesis.header.parameters, &options.data_directory));
     let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
     let execution_thread = ExecutionThread::start_thread()?;
+    // The genesis ledger is released before recovery loads another one.
+    let dropped_draws = match store.is_archive() {
+        true => execution_thread.run_task(|| DroppedDraws::load(&genesis)),
+        false => DroppedDraws::default(),
+    };
     let mut certificates = CertificateRecovery::open(&options.data_directory, genesis.chain_id)?;
     let state = Arc::new(execution_thread.run_task(|| {
         recovery::recover_state(&genesis, &options.rules, &store, &mut certificates)
@@ -166,6 +173,7 @@ pub fn open_chain(
         pending: Mutex::default(),
         validator_owners,
         version1_keys: Version1Keys::default(),
+        dropped_draws,
         indexed_height: AtomicU64::new(u64::MAX),
         diagnosis: SharedDiagnosis::default(),
         genesis,

@@ -94,7 +94,7 @@ impl ChainState {
     }
 
     /// Describes `beacon`, which is that of the height after the tip.
-    pub(super) fn describe_next_beacon(&self, beacon: BlsSignature) -> BeaconResponse {
+    pub fn describe_next_beacon(&self, beacon: BlsSignature) -> BeaconResponse {
         let Tip { height, beacon: previous_beacon, group, .. } = &self.tip;
         self.describe_beacon(height.get_next(), beacon, previous_beacon.as_ref(), group.get_key())
     }

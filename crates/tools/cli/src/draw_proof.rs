@@ -186,7 +186,7 @@ fn describe_draw(chain_id: ChainId, draw_id: DrawId, result: &VerifiedDraw) -> V
             json!({ "ticket": winner.ticket, "account": winner.account, "prize": prize })
         })
         .collect();
-    json!({
+    let mut description = json!({
         "draw": draw_id,
         "chain_id": chain_id,
         "name": result.draw.terms.name,
@@ -196,7 +196,11 @@ fn describe_draw(chain_id: ChainId, draw_id: DrawId, result: &VerifiedDraw) -> V
         "beacon_height": result.beacon.height,
         "randomness": result.beacon.randomness,
         "winners": winners,
-    })
+    });
+    if let Some(previous) = result.draw.get_previous_beacon() {
+        description["previous_chain_id"] = json!(previous.chain_id);
+    }
+    description
 }
 
 /// Returns a callback that prints a line on stderr for each tenth of a stage.

@@ -76,7 +76,8 @@ impl Verifier {
         }
         let proof = proof.ok_or(Error::MissingField("beacon proof"))?;
         let (previous_beacon, group) = verify_inputs(history_root, beacon, proof)?;
-        let beacon = self.check_beacon(beacon, Some(previous_beacon), group)?;
+        let beacon =
+            self.check_beacon(self.get_chain_id(), beacon, Some(previous_beacon), group)?;
         Ok(VerifiedBeacon { is_group_id_proven: proof.headers.is_empty(), ..beacon })
     }
 
@@ -93,16 +94,31 @@ impl Verifier {
             (height > Height(1)).then(|| parse_previous_beacon(beacon)).transpose()?;
         let randomness = compute_randomness(&self.get_chain_id(), previous_beacon.as_ref());
         let group = groups.get(select_group_index(&randomness, groups.len().max(1)));
-        self.check_beacon(beacon, previous_beacon, *group.ok_or(Error::MissingField("group_keys"))?)
+        let group = *group.ok_or(Error::MissingField("group_keys"))?;
+        self.check_beacon(self.get_chain_id(), beacon, previous_beacon, group)
+    }
+
+    /// Checks the beacon in a verified draw record. No proof links two chains, so its group is the
+    /// one that the relaunch's ceremony verified.
+    pub fn verify_previous_beacon(
+        &self,
+        PreviousBeacon { chain_id, beacon }: &PreviousBeacon,
+    ) -> Result<VerifiedBeacon, Error> {
+        let previous_beacon =
+            (beacon.height > Height(1)).then(|| parse_previous_beacon(beacon)).transpose()?;
+        let group = GroupKey { group_id: beacon.group_id, public_key: beacon.group_public_key };
+        let beacon = self.check_beacon(*chain_id, beacon, previous_beacon, group)?;
+        Ok(VerifiedBeacon { is_group_id_proven: false, ..beacon })
     }
 
     fn check_beacon(
         &self,
+        chain_id: ChainId,
         beacon: &BeaconResponse,
         previous_beacon: Option<BlsSignature>,
         group: GroupKey,
     ) -> Result<VerifiedBeacon, Error> {
-        let (chain_id, height) = (self.get_chain_id(), beacon.height);
+        let height = beacon.height;
         let reject_field = |field| Err(Error::InvalidBeacon { height, field });
         if beacon.previous_signature != get_beacon_bytes(&chain_id, previous_beacon.as_ref()) {
             return reject_field("previous_signature");

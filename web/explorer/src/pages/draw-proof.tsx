@@ -1,4 +1,4 @@
-import { type DrawProgress, redactUrl, type VerifiedDraw } from '@dervanta/sdk';
+import { type DrawProgress, filterRules, redactUrl, type VerifiedDraw } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useId, useState } from 'preact/hooks';
 
@@ -7,7 +7,7 @@ import { Icon } from '../components/icon.js';
 import { Section } from '../components/layout.js';
 import { FailureNotice } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
-import { IndexLink, SignerLink } from '../components/values.js';
+import { HexValue, IndexLink, SignerLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCount, formatNumber, formatTickets } from '../text/format.js';
 import { getErrorMessage } from '../text/sanitize.js';
@@ -93,16 +93,7 @@ function Steps(result: VerifiedDraw) {
   const { beacon, tickets, seed } = result;
   return (
     <ol class="steps">
-      <Step title="Group key" value={beacon.groupPublicKey}>
-        The previous beacon selects <SignerLink beacon={beacon} />
-        {beacon.selection &&
-          ` among ${formatCount(beacon.selection.activeGroupCount, 'active group')}`}
-        . The history in the current certified state proves its key.
-      </Step>
-      <Step title="Beacon signature" value={beacon.signature}>
-        The first after the draw closed is <IndexLink kind="beacon" index={beacon.height} />. Its
-        signature is valid under the group key, and no other signature is.
-      </Step>
+      <BeaconSteps {...result} />
       <Step title="Randomness" value={beacon.randomness}>
         The SHA-256 hash of that signature.
       </Step>
@@ -116,6 +107,39 @@ function Steps(result: VerifiedDraw) {
       </Step>
       <WinnerStep {...result} />
     </ol>
+  );
+}
+
+function BeaconSteps({ draw, beacon }: VerifiedDraw) {
+  const [previous] = filterRules(draw.rules, 'previous_beacon');
+  if (previous) {
+    return (
+      <>
+        <Step title="Group key" value={beacon.groupPublicKey}>
+          The draw closed before a relaunch, on chain{' '}
+          <HexValue hex={previous.chainId} label="previous chain ID" />. The operators of the
+          relaunch verified this key of that chain, and the draw’s certified record holds it.
+        </Step>
+        <Step title="Beacon signature" value={beacon.signature}>
+          The first after the draw closed is beacon {formatNumber(beacon.height)} of the previous
+          chain. Its signature is valid under the group key, and no other signature is.
+        </Step>
+      </>
+    );
+  }
+  return (
+    <>
+      <Step title="Group key" value={beacon.groupPublicKey}>
+        The previous beacon selects <SignerLink beacon={beacon} />
+        {beacon.selection &&
+          ` among ${formatCount(beacon.selection.activeGroupCount, 'active group')}`}
+        . The history in the current certified state proves its key.
+      </Step>
+      <Step title="Beacon signature" value={beacon.signature}>
+        The first after the draw closed is <IndexLink kind="beacon" index={beacon.height} />. Its
+        signature is valid under the group key, and no other signature is.
+      </Step>
+    </>
   );
 }
 

@@ -106,7 +106,11 @@ function Terms({
         {openTimeMs > 0 && <Fact label="Opened">{formatTimestamp(openTimeMs)}</Fact>}
         {'closingHeight' in status && (
           <Fact label="Closed in">
-            <IndexLink kind="block" index={status.closingHeight} />
+            {status.closingHeight === 0 ? (
+              'The last block before a relaunch'
+            ) : (
+              <IndexLink kind="block" index={status.closingHeight} />
+            )}
           </Fact>
         )}
         <Fact label="Creator">

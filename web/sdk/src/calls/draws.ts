@@ -1,5 +1,6 @@
 /** The wait for a draw, and the verification of its result. */
 
+import { filterRules } from '../draw.js';
 import { ClientError, VerificationError } from '../errors.js';
 import { fetchHistoryEntry, fetchTicketProof } from '../reads/history.js';
 import { fetchPlayerProof } from '../reads/player-proof.js';
@@ -12,6 +13,7 @@ import { DRAW_TABLE } from '../schema/proofs.js';
 import { TICKET_PAGE_SIZE } from '../schema/responses.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type VerifiedTickets, verifyAccountResult } from '../verify/account-tickets.js';
+import { verifyPreviousBeacon } from '../verify/beacon.js';
 import { type DrawOptions, getBeaconHeight, verifyTickets, verifyWinners } from '../verify/draw.js';
 import {
   checkClaims,
@@ -75,7 +77,9 @@ export async function verifyAccountTickets(
     options,
   );
   const isSettled = draw.status.type === 'settled';
-  const beacon = isSettled ? await getBeacon(reader, getBeaconHeight(drawId, draw), options) : null;
+  const beacon = isSettled
+    ? await getDrawBeacon(reader, draw, getBeaconHeight(drawId, draw), options)
+    : null;
   const inputs = { drawId, account, draw, beacon, purchases, isComplete };
   const isDecided = isSettled && purchases.length > 0;
   if (isComplete || (isDecided && draw.purchaseCount > TICKET_PAGE_SIZE))
@@ -119,6 +123,11 @@ function isFinished({ status }: Draw): boolean {
   return status.type !== 'open' && status.type !== 'closed';
 }
 
+/** Returns the beacon of `height` that decides the verified `draw`. */
+async function getDrawBeacon(reader: Reader, draw: Draw, height: number, options: CallOptions) {
+  return verifyPreviousBeacon(draw) ?? (await getBeacon(reader, height, options));
+}
+
 /** Returns the verified ticket list of the verified `draw`, whose sales have ended. */
 function downloadTickets(
   reader: Reader,
@@ -144,7 +153,9 @@ async function confirmDraw(
   options: DrawOptions,
 ) {
   const [{ drawId, anchor }, { signal }] = [proof, options];
-  const facts = await getDrawFacts(reader, drawId, options, proof.beacon.height);
+  // Block 1 settles a draw whose beacon has a height of the previous chain.
+  const [previous] = filterRules(anchor?.draw.record.leaf.draw.rules ?? [], 'previous_beacon');
+  const facts = await getDrawFacts(reader, drawId, options, previous ? 1 : proof.beacon.height);
   checkFacts(proof, facts);
   if (!anchor) return facts;
   openAnchor(proof, anchor);
@@ -189,6 +200,6 @@ async function getDrawFacts(
   );
   const beaconHeight = getBeaconHeight(drawId, draw);
   onProgress?.({ stage: 'beacon' });
-  const beacon = await getBeacon(reader, beaconHeight, { signal });
+  const beacon = await getDrawBeacon(reader, draw, beaconHeight, { signal });
   return { height: state.certificate.statement.height, state, draw, beacon };
 }

@@ -38,12 +38,14 @@ export async function fetchPlayerProof(
   if (purchases.length < tickets.purchases.length)
     throw new VerificationError('missing_field', `the proof omits a ticket of account ${account}`);
   const beaconHeight = getBeaconHeight(drawId, draw);
+  const previousBeacon = findPreviousBeaconJson(json.draw);
   const { leafCount, hash } = state.summary.history;
   const [{ chainId }, checkpoint] = [view.keys, view.keys.findPublicRoot(Date.now())];
   const [genesis, beacon, history, keyPath] = await Promise.all([
     fetchJson(GENESIS, 'genesis'),
-    fetchJson(BEACON, `beacons/${beaconHeight}`),
-    beaconHeight > 1 &&
+    previousBeacon ? Promise.resolve(previousBeacon) : fetchJson(BEACON, `beacons/${beaconHeight}`),
+    !previousBeacon &&
+      beaconHeight > 1 &&
       fetchJson(HISTORY_RESPONSE, `history/blocks/${beaconHeight - 1}`, { root_height: leafCount }),
     checkpoint && fetchKeyPathJson(attempt, checkpoint.height, state.certificate, shortPaths),
   ]);
@@ -66,6 +68,13 @@ export async function fetchPlayerProof(
   if (checkpoint) await verifyPlayerProof(text, { chainId, checkpoint, signal });
   else openPlayerProof(chainId, text);
   return text;
+}
+
+/** Returns the JSON of the beacon in the `previous_beacon` rule of a finished draw's proof, if any. */
+function findPreviousBeaconJson(proofJson: unknown): unknown {
+  type RuleJson = { previous_beacon?: { beacon: unknown } };
+  const { record } = proofJson as { record: { leaf: { draw: { rules: RuleJson[] } } } };
+  return record.leaf.draw.rules.at(-1)?.previous_beacon?.beacon;
 }
 
 /** Returns the JSON of the whole, unverified path from `startHeight` to the signer of `certificate`. */

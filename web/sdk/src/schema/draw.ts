@@ -1,5 +1,6 @@
 /** Draws and their ticket lists. */
 
+import { BEACON, type Beacon } from './chain.js';
 import {
   defineEnum,
   defineInteger,
@@ -73,6 +74,7 @@ export interface PrizeTier {
  * - `fixed_date`: the draw waits for its close time even if it is sold out.
  * - `admission_key`: a key that must cosign each purchase.
  * - `document`: the promoter's rules.
+ * - `previous_beacon`: the deciding beacon. Only a relaunch sets it, and no transaction can.
  */
 export type DrawRule =
   | ({ type: 'prize_tier' } & PrizeTier)
@@ -80,23 +82,31 @@ export type DrawRule =
   | { type: 'min_ticket_count'; ticketCount: number }
   | { type: 'fixed_date' }
   | { type: 'admission_key'; publicKey: Hex }
-  | ({ type: 'document' } & DocumentReference);
+  | ({ type: 'document' } & DocumentReference)
+  | ({ type: 'previous_beacon' } & PreviousBeacon);
 
-export const DRAW_RULES = defineList(
-  defineVariant<DrawRule>({
-    prize_tier: defineRecord<PrizeTier>({
-      winnerCount: defineInteger(1, MAX_WINNER_COUNT),
-      amount: U64,
-      revenueSharePpm: SHARE_PPM,
-    }),
-    account_limit: defineWrapper('ticketCount', TICKET_COUNT),
-    min_ticket_count: defineWrapper('ticketCount', defineInteger(1, MAX_REFUND_COUNT)),
-    fixed_date: null,
-    admission_key: defineWrapper('publicKey', ED25519_PUBLIC_KEY),
-    document: DOCUMENT_REFERENCE,
+/** The beacon that decides a draw, if the chain `chainId` published it before a relaunch. */
+export interface PreviousBeacon {
+  chainId: Hex;
+  /** Its height and its group are those of that chain. */
+  beacon: Beacon;
+}
+
+const DRAW_RULE = defineVariant<DrawRule>({
+  prize_tier: defineRecord<PrizeTier>({
+    winnerCount: defineInteger(1, MAX_WINNER_COUNT),
+    amount: U64,
+    revenueSharePpm: SHARE_PPM,
   }),
-  MAX_RULE_COUNT,
-);
+  account_limit: defineWrapper('ticketCount', TICKET_COUNT),
+  min_ticket_count: defineWrapper('ticketCount', defineInteger(1, MAX_REFUND_COUNT)),
+  fixed_date: null,
+  admission_key: defineWrapper('publicKey', ED25519_PUBLIC_KEY),
+  document: DOCUMENT_REFERENCE,
+  previous_beacon: defineRecord<PreviousBeacon>({ chainId: HASH, beacon: BEACON }),
+});
+
+export const DRAW_RULES = defineList(DRAW_RULE, MAX_RULE_COUNT);
 
 /** One entry of a ticket list. Tickets are numbered from 0 in order of purchase. */
 export interface Purchase {
@@ -128,7 +138,7 @@ export const WINNERS = defineList(
   MAX_WINNER_COUNT,
 );
 
-/** Stage of a draw. The beacon of `closingHeight + 1` decides the winners. */
+/** Stage of a draw. The beacon of `closingHeight + 1`, or a `previous_beacon` rule, decides the winners. */
 export type DrawStatus =
   | { type: 'open' }
   | { type: 'closed'; closingHeight: number }
@@ -178,5 +188,6 @@ export const DRAW = defineRecord<Draw>({
   statusHeight: U53,
   openTimeMs: U53,
   deposit: U64,
-  rules: DRAW_RULES,
+  // A relaunch can add `previous_beacon` to the creator's rules.
+  rules: defineList(DRAW_RULE, MAX_RULE_COUNT + 1),
 });

@@ -160,6 +160,12 @@ function checkDraw({ prizes, ticketCap }: DrawTerms, rules: DrawRule[]): void {
       'rules',
       index,
     );
+    checkCondition(
+      rule.type !== 'previous_beacon',
+      'only a relaunch can set previous_beacon',
+      'rules',
+      index,
+    );
     if (rule.type === 'admission_key') checkKey(rule.publicKey, 'rules', index, 'publicKey');
     if (rule.type === 'min_ticket_count') {
       checkCondition(

@@ -6,9 +6,11 @@
 import { isSignatureValid } from '../crypto/bls.js';
 import { encodeBigEndian, hashBytes, hashParts } from '../crypto/hash.js';
 import { Sampler } from '../crypto/sampler.js';
+import { filterRules } from '../draw.js';
 import { requireField, VerificationError } from '../errors.js';
 import type { Beacon, GroupKey, Header, MerkleRoot } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
+import type { Draw } from '../schema/draw.js';
 import type { BeaconProof, BlockRecord } from '../schema/history.js';
 import { verifyHeader } from './header.js';
 import { checkHeight, verifyHistory } from './proofs.js';
@@ -27,11 +29,11 @@ export interface GroupSelection {
 
 /** A beacon that the selected group signed, with the intermediate values of the check. */
 export interface VerifiedBeacon extends Beacon {
-  /** `null` at a height of protocol version 1, where `groupId` is not verified either. */
+  /** `null` under protocol version 1 and before a relaunch, where `groupId` is not verified either. */
   selection: GroupSelection | null;
   /** The signed message: SHA-256 of the chain ID, the height and the previous beacon. */
   message: Hex;
-  /** Timestamp of the block before this beacon; `null` at height 1 and under protocol version 1. */
+  /** Timestamp of the block before this beacon; `null` at height 1, under protocol version 1 and before a relaunch. */
   previousTimestampMs: number | null;
 }
 
@@ -90,6 +92,17 @@ export function verifyBeaconByHeader(chainId: Hex, header: Header, beacon: Beaco
     previousTimestampMs: null,
     message: verifySignature(chainId, beacon),
   };
+}
+
+/**
+ * Checks and returns the beacon that the verified `draw` holds, if any. No proof links two chains,
+ * so its group is the one that the relaunch's ceremony verified.
+ */
+export function verifyPreviousBeacon(draw: Draw): VerifiedBeacon | null {
+  const [previous] = filterRules(draw.rules, 'previous_beacon');
+  if (!previous) return null;
+  const message = verifySignature(previous.chainId, previous.beacon);
+  return { ...previous.beacon, selection: null, previousTimestampMs: null, message };
 }
 
 /** Checks `beacon` against a `proof` under the trusted `historyRoot`. */

@@ -2,7 +2,7 @@
 
 import { areRootsEqual } from '../crypto/merkle.js';
 import { NotAnchoredError, requireField, VerificationError } from '../errors.js';
-import { BEACON, type CertifiedState } from '../schema/chain.js';
+import { BEACON, type Beacon, type CertifiedState } from '../schema/chain.js';
 import { areValuesEqual, checkArgument, HASH, type Hex } from '../schema/codec.js';
 import {
   type DrawAnchor,
@@ -26,7 +26,12 @@ import {
   verifyAccountPurchases,
   verifyAccountResult,
 } from './account-tickets.js';
-import { type VerifiedBeacon, verifyBeaconProof, verifyFirstBeacon } from './beacon.js';
+import {
+  type VerifiedBeacon,
+  verifyBeaconProof,
+  verifyFirstBeacon,
+  verifyPreviousBeacon,
+} from './beacon.js';
 import {
   areWinnersEqual,
   type DrawOptions,
@@ -119,13 +124,20 @@ export function openAnchor(
   const draw = verifyFinishedDraw(anchor.historyRoot, drawId, anchor.draw);
   checkHeight(getBeaconHeight(drawId, draw), beacon.height);
   onProgress?.({ stage: 'beacon' });
-  if (beacon.height > 1) {
+  const previousBeacon = verifyPreviousBeacon(draw);
+  if (!previousBeacon && beacon.height > 1) {
     const beaconProof = requireField(anchor.beacon, 'beacon proof');
     return { draw, beacon: verifyBeaconProof(chainId, anchor.historyRoot, beaconProof, beacon) };
   }
   if (anchor.beacon)
-    throw new VerificationError('invalid_beacon', 'the beacon at height 1 has an invalid proof');
-  return { draw, beacon: verifyFirstBeacon(chainId, genesis.groupKeys, beacon) };
+    throw new VerificationError(
+      'invalid_beacon',
+      `the beacon at height ${beacon.height} has an invalid proof`,
+    );
+  if (!previousBeacon)
+    return { draw, beacon: verifyFirstBeacon(chainId, genesis.groupKeys, beacon) };
+  checkStatedBeacon(beacon, previousBeacon);
+  return { draw, beacon: previousBeacon };
 }
 
 /** Parses the proof `text`, and checks that it belongs to the chain `chainId`. */
@@ -133,6 +145,12 @@ export function openDrawProof(chainId: Hex, text: string): DrawProof {
   const proof = parseDrawProof(text);
   for (const id of [chainId, proof.chainId]) checkGenesis(id, proof.genesis);
   return proof;
+}
+
+function checkStatedBeacon(stated: Beacon, expected: Beacon): void {
+  if (areValuesEqual(BEACON, stated, expected)) return;
+  const message = `the proof's beacon is not that of height ${expected.height}`;
+  throw new VerificationError('false_beacon', message);
 }
 
 /** Compares the beacon and the record that `proof` states with the proven ones. */
@@ -143,10 +161,7 @@ export function checkFacts(
   const { drawId, anchor, record } = proof;
   // The group ID of a version 1 beacon is not proven, so a node's false one must not fail a true file.
   const { groupId } = beacon.selection ? beacon : proof.beacon;
-  if (!areValuesEqual(BEACON, proof.beacon, { ...beacon, groupId })) {
-    const message = `the proof's beacon is not that of height ${beacon.height}`;
-    throw new VerificationError('false_beacon', message);
-  }
+  checkStatedBeacon(proof.beacon, { ...beacon, groupId });
   if (
     (anchor && !areValuesEqual(DRAW, anchor.draw.record.leaf.draw, draw)) ||
     record?.leaf.some((stated) => !areValuesEqual(VERSION_1_DRAW, stated, draw))

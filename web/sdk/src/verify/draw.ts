@@ -2,7 +2,7 @@
 
 import { hashParts } from '../crypto/hash.js';
 import { type Sample, Sampler } from '../crypto/sampler.js';
-import { listAwardedPrizes } from '../draw.js';
+import { filterRules, listAwardedPrizes } from '../draw.js';
 import { requireField, VerificationError } from '../errors.js';
 import type { CertifiedState } from '../schema/chain.js';
 import { encodeValue, type Hex, U53 } from '../schema/codec.js';
@@ -39,9 +39,9 @@ export interface VerifiedDraw {
   draw: Draw;
   /** The complete ticket list. Its `hash` equals `draw.ticketListHash`. */
   tickets: TicketList;
-  /** The beacon of the height after the closing block. */
+  /** The beacon of the height after the closing block, or that of a `previous_beacon` rule. */
   beacon: VerifiedBeacon;
-  /** Timestamp of the closing block; `null` under protocol version 1. `draw` has the opening time. */
+  /** Timestamp of the closing block; `null` under protocol version 1 or before a relaunch. `draw` has the opening time. */
   closingTimeMs: number | null;
   /** Seed of the sampler, derived from the beacon's randomness and `drawId`. */
   seed: Hex;
@@ -63,9 +63,14 @@ export interface DrawOptions {
   onProgress?: (progress: DrawProgress) => void;
 }
 
-/** Returns the height of the beacon that decides `draw`, which must be closed or settled. */
-export function getBeaconHeight(drawId: number, { status }: Draw): number {
-  if (status.type === 'closed' || status.type === 'settled') return status.closingHeight + 1;
+/**
+ * Returns the height of the beacon that decides `draw`, which must be closed or settled. With a
+ * `previous_beacon` rule, it is a height of the previous chain.
+ */
+export function getBeaconHeight(drawId: number, { status, rules }: Draw): number {
+  const [previous] = filterRules(rules, 'previous_beacon');
+  if (status.type === 'closed' || status.type === 'settled')
+    return previous?.beacon.height ?? status.closingHeight + 1;
   const message = `draw ${drawId} is ${status.type}, so it has no winners`;
   throw new VerificationError('draw_not_closed', message);
 }

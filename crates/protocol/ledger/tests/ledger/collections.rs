@@ -47,7 +47,7 @@ fn one_block_mints_100_000_editions_at_the_state_price() {
     assert_eq!(fixture.ledger.get_summary().state_bytes - state_bytes, 3_200_000);
 
     let ledger =
-        restore_snapshot(&fixture.ledger.create_successor([], &fixture.parameters).unwrap());
+        restore_snapshot(&fixture.ledger.create_successor(None, [], &fixture.parameters).unwrap());
     let edition = Some(Edition { collection: COLLECTION, serial: 99_999 });
     let expected_item = Item { owner: Owner::Account(AccountId(1)), edition, ..build_item(0) };
     assert_eq!(ledger.get_item(ItemId(EDITION + 99_999)), Some(expected_item));

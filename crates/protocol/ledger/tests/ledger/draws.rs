@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use dervanta_crypto::merkle::MerkleTree;
+use dervanta_crypto::{BlsPublicKey, BlsSignature};
 use dervanta_ledger::Refusal;
 use dervanta_types::*;
 
@@ -232,7 +233,7 @@ fn successor_chain_settles_a_closed_draw_and_keeps_draw_ids() {
     ]);
     let total_coins = fixture.ledger.compute_total_coins();
     fixture.ledger =
-        restore_snapshot(&fixture.ledger.create_successor([], &build_parameters()).unwrap());
+        restore_snapshot(&fixture.ledger.create_successor(None, [], &build_parameters()).unwrap());
     assert_eq!(fixture.ledger.get_draw(DrawId(1)), None);
     let outcomes = fixture.execute_operations(&[(0, build_draw(10, 4, 9, &[COIN_PRIZE]))]);
     assert_eq!(outcomes, [Outcome::Applied(Created::Draw(DrawId(2)))]);
@@ -240,44 +241,63 @@ fn successor_chain_settles_a_closed_draw_and_keeps_draw_ids() {
     assert_eq!(fixture.ledger.compute_total_coins(), total_coins);
 }
 
-/// Returns a ledger whose last block closed draw 0, and its successor under the next beacon.
-fn relaunch_after_published_beacon() -> (Fixture, dervanta_ledger::Ledger) {
-    let mut fixture = Fixture::new();
-    let mut prizes = vec![ITEM_PRIZE];
-    prizes.extend((0..6).map(|exponent| Prize::Coins(Amount(1 << exponent))));
-    fixture.execute_operations(&[
-        (0, build_draw(1, 30, 9, &prizes)),
-        (1, build_ticket_purchase(0, 15)),
-        (2, build_ticket_purchase(0, 15)),
-    ]);
-    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(1) });
-    let randomness = derive_randomness(Height(2));
-    let successor = fixture.ledger.create_settled_successor(&randomness, [], &build_parameters());
-    (fixture, restore_snapshot(&successor.unwrap()))
+/// Returns a beacon with the fixture's randomness of `height`. The ledger verifies no signature.
+fn build_previous_beacon(height: Height) -> PreviousBeacon {
+    let beacon = api::BeaconResponse {
+        height,
+        signature: BlsSignature([0; _]),
+        previous_signature: Vec::new(),
+        randomness: derive_randomness(height),
+        group_id: GroupId(0),
+        group_public_key: BlsPublicKey([0; _]),
+    };
+    PreviousBeacon { chain_id: ChainId([1; _]), beacon }
 }
 
-/// Nodes serve a closed draw's winners as soon as the next beacon exists, before its block.
+/// Nodes serve a closed draw's winners as soon as the next beacon exists, before its block. A proof
+/// file needs a block that finishes the draw.
 #[test]
 fn relaunch_pays_the_winners_of_a_published_beacon() {
-    let (mut fixture, successor) = relaunch_after_published_beacon();
+    let mut prizes = vec![ITEM_PRIZE];
+    prizes.extend((0..6).map(|exponent| Prize::Coins(Amount(1 << exponent))));
+    let Operation::CreateDraw(terms) = build_draw(1, 60, 9, &prizes) else { unreachable!() };
+    let tier = PrizeTier { winner_count: 1, amount: Amount(1), revenue_share_ppm: 0 };
+    let rules = vec![DrawRule::PrizeTier(tier); MAX_RULE_COUNT];
+    let mut fixture = Fixture::new();
+    fixture.execute_operations(&[
+        (0, Operation::CreateDrawWithRules { terms, rules }),
+        (1, build_ticket_purchase(0, 30)),
+        (2, build_ticket_purchase(0, 30)),
+    ]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(1) });
+    let mut ledger = fixture.ledger.clone();
     fixture.execute_block(&[]);
-    for account in (0..3).map(AccountId) {
-        assert_eq!(successor.get_account(account), fixture.ledger.get_account(account));
+    let DrawStatus::Settled { winners, .. } = fixture.get_status(0) else { unreachable!() };
+    let expected_status = DrawStatus::Settled { closing_height: Height(0), winners };
+
+    // The second relaunch continues a chain that has published a beacon, but has no block.
+    for height in [2, 1].map(Height) {
+        let beacon = build_previous_beacon(height);
+        ledger = ledger.create_successor(Some(&beacon), [], &build_parameters()).unwrap();
+        let mut successor = Fixture::new();
+        successor.ledger = restore_snapshot(&ledger);
+        successor.execute_block(&[]);
+        assert_eq!(successor.get_status(0), expected_status);
+        let successor = restore_snapshot(&successor.ledger);
+        assert_eq!(successor.get_draw(DrawId(0)).unwrap().status_height, Height(1));
+        for account in (0..3).map(AccountId) {
+            assert_eq!(successor.get_account(account), fixture.ledger.get_account(account));
+        }
+        assert_eq!(successor.get_item(ItemId(0)), fixture.ledger.get_item(ItemId(0)));
+        assert_eq!(successor.compute_total_coins(), fixture.ledger.compute_total_coins());
     }
-    assert_eq!(successor.get_item(ItemId(0)), fixture.ledger.get_item(ItemId(0)));
-    assert_eq!(successor.compute_total_coins(), fixture.ledger.compute_total_coins());
-    assert_eq!(successor.iter_closed_draws().count(), 0);
 }
 
-/// A proof file needs the record in the `finished_draws` of a block.
 #[test]
-#[should_panic(expected = "known issue: no block finishes a draw that a relaunch pays")]
-fn known_issue_draw_that_a_relaunch_pays_has_no_proof_file() {
-    let (mut fixture, successor) = relaunch_after_published_beacon();
-    fixture.ledger = successor;
-    fixture.execute_block(&[]);
-    assert!(
-        fixture.ledger.get_draw(DrawId(0)).is_some_and(|draw| draw.is_finished()),
-        "known issue: no block finishes a draw that a relaunch pays"
-    );
+fn creator_cannot_set_the_deciding_beacon() {
+    let Operation::CreateDraw(terms) = build_draw(1, 2, 9, &[COIN_PRIZE]) else { unreachable!() };
+    let rules = vec![DrawRule::PreviousBeacon(build_previous_beacon(Height(1)).into())];
+    let operation = Operation::CreateDrawWithRules { terms, rules };
+    assert_eq!(operation.check_form(), Err(FormError::ReservedRule));
+    assert!(encoding::decode::<Operation>(&encoding::encode(&operation)).is_err());
 }

@@ -91,7 +91,7 @@ fn failed_group_changes_no_key() {
 fn successor_chain_keeps_the_keys_and_accepts_them_at_once() {
     let mut fixture = create_protected_fixture();
     fixture.execute_group(build_change(9));
-    fixture.ledger = fixture.ledger.create_successor([], &fixture.parameters).unwrap();
+    fixture.ledger = fixture.ledger.create_successor(None, [], &fixture.parameters).unwrap();
     assert_eq!(restore_snapshot(&fixture.ledger).get_public_key(AccountId(1)), Some(derive_key(9)));
     assert_eq!(fixture.execute_operations(&[(1, build_transfer(0, 1))]), [APPLIED]);
     assert_eq!(fixture.execute_group(build_recovery(RECOVERY_SEED)).outcome, APPLIED);

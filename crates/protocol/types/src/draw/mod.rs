@@ -142,7 +142,7 @@ pub struct Draw {
     #[schema(required)]
     pub deposit: Amount,
     /// The optional rules.
-    #[serde(default, deserialize_with = "deserialize_bounded_list::<MAX_RULE_COUNT, _, _>")]
+    #[serde(default, deserialize_with = "deserialize_bounded_list::<MAX_RECORD_RULE_COUNT, _, _>")]
     #[schema(required)]
     pub rules: Vec<DrawRule>,
 }
@@ -176,7 +176,7 @@ impl Draw {
 
 /// Returns the winners of `prize_count` prizes, uniformly and without replacement over tickets.
 ///
-/// `randomness` is that of the height after the closing block. The ticket counts of `purchases`
+/// `randomness` is the result of [`Draw::select_randomness`]. The ticket counts of `purchases`
 /// must sum to at most `u32::MAX`, which the ticket cap ensures.
 pub fn select_winners(
     randomness: &Hash,

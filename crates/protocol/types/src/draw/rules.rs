@@ -1,13 +1,16 @@
 //! The optional rules of a draw, and the prizes that follow from them.
 
-use dervanta_crypto::Ed25519PublicKey;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Amount, Document, Draw, DrawTerms, Prize};
+use crate::beacon::BeaconResponse;
+use crate::{Amount, ChainId, Document, Draw, DrawTerms, Prize};
 
-/// Maximum number of rules of one draw.
+/// Maximum number of rules that the creator of a draw sets.
 pub const MAX_RULE_COUNT: usize = 32;
+/// Maximum number of rules in a record, including [`DrawRule::PreviousBeacon`].
+pub(super) const MAX_RECORD_RULE_COUNT: usize = MAX_RULE_COUNT + 1;
 /// Maximum number of prizes of one draw, including those of its tiers.
 pub const MAX_WINNER_COUNT: usize = 12_000;
 /// Maximum of [`DrawRule::MinTicketCount`]. It bounds the refunds of one draw.
@@ -22,6 +25,15 @@ pub struct PrizeTier {
     pub amount: Amount,
     /// Millionths of the ticket revenue that the tier's winners also share equally.
     pub revenue_share_ppm: u32,
+}
+
+/// A beacon that the chain before a relaunch published after its last final block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PreviousBeacon {
+    /// ID of that chain.
+    pub chain_id: ChainId,
+    /// The beacon, with the height and the group that it has on that chain.
+    pub beacon: BeaconResponse,
 }
 
 /// An optional rule of a draw. Only `PrizeTier` may repeat.
@@ -40,6 +52,9 @@ pub enum DrawRule {
     AdmissionKey(Ed25519PublicKey),
     /// The promoter's rules.
     Document(Document),
+    /// The beacon that decides the draw, instead of that of `closing_height + 1`. Only the genesis
+    /// of a relaunch sets this rule, as the last one of a closed draw.
+    PreviousBeacon(Box<PreviousBeacon>),
 }
 
 fn iter_tiers(rules: &[DrawRule]) -> impl Iterator<Item = &PrizeTier> {
@@ -102,6 +117,24 @@ impl Draw {
             DrawRule::AdmissionKey(key) => Some(key),
             _ => None,
         })
+    }
+
+    /// Returns the beacon of a previous chain that decides the draw, if there is one.
+    pub fn get_previous_beacon(&self) -> Option<&PreviousBeacon> {
+        match self.rules.last()? {
+            DrawRule::PreviousBeacon(beacon) => Some(beacon),
+            _ => None,
+        }
+    }
+
+    /// Returns the rules that the creator set.
+    pub fn get_creator_rules(&self) -> &[DrawRule] {
+        &self.rules[..self.rules.len() - usize::from(self.get_previous_beacon().is_some())]
+    }
+
+    /// Returns the randomness that decides the draw. `block_randomness` is that of the settling block.
+    pub fn select_randomness(&self, block_randomness: &Hash) -> Hash {
+        self.get_previous_beacon().map_or(*block_randomness, |previous| previous.beacon.randomness)
     }
 
     /// Returns whether the draw is refunded if it closes with its current tickets.

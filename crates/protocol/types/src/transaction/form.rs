@@ -40,6 +40,8 @@ pub enum FormError {
     WeakKey(&'static str),
     #[error("rule {0} has the kind of an earlier rule; only prize tiers may repeat")]
     RepeatedRule(usize),
+    #[error("only a relaunch can set the rule previous_beacon")]
+    ReservedRule,
     #[error("the new public_key must cosign the transaction, which proves its possession")]
     NewKeyNotCosigner,
     #[error("signer {0} equals an earlier signer")]
@@ -148,6 +150,7 @@ fn check_rules(rules: &[DrawRule], ticket_cap: u32) -> Result<(), FormError> {
             DrawRule::FixedDate => Ok(()),
             DrawRule::AdmissionKey(key) => check_key("admission_key", key),
             DrawRule::Document(document) => check_document(document),
+            DrawRule::PreviousBeacon(_) => Err(FormError::ReservedRule),
         }?;
     }
     check_maximum("the sum of revenue_share_ppm", total_share_ppm, MAX_SHARE_PPM.into())

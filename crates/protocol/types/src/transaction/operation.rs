@@ -1,7 +1,8 @@
 //! The operations that a transaction can request.
 
 use dervanta_crypto::Ed25519PublicKey;
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::deserialize_bounded_list;
@@ -125,7 +126,7 @@ pub enum Operation {
         /// The terms. They need no prize if `rules` has a tier.
         terms: Box<DrawTerms>,
         /// The rules.
-        #[serde(deserialize_with = "deserialize_bounded_list::<MAX_RULE_COUNT, _, _>")]
+        #[serde(deserialize_with = "deserialize_creator_rules")]
         rules: Vec<DrawRule>,
     },
     /// Performs `BuyTickets` only at the price that the buyer expects.
@@ -186,4 +187,16 @@ impl Operation {
             _ => None,
         }
     }
+}
+
+/// Decodes the rules of an operation. Every release must decode the same set of transactions, so
+/// [`DrawRule::PreviousBeacon`] is a decoding error.
+fn deserialize_creator_rules<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<DrawRule>, D::Error> {
+    let rules: Vec<DrawRule> = deserialize_bounded_list::<MAX_RULE_COUNT, _, _>(deserializer)?;
+    if rules.iter().any(|rule| matches!(rule, DrawRule::PreviousBeacon(_))) {
+        return Err(D::Error::custom("a transaction cannot have the rule previous_beacon"));
+    }
+    Ok(rules)
 }

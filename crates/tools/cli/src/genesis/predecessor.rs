@@ -11,7 +11,7 @@ use dervanta_chain::{ChainState, load_final_state, load_next_beacon};
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_types::{
-    AccountId, Amount, ChainId, Height, Parameters, ValidatorId, ValidatorStage, compute_randomness,
+    AccountId, Amount, ChainId, Height, Parameters, PreviousBeacon, ValidatorId, ValidatorStage,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -154,7 +154,7 @@ impl PreviousState {
     }
 
     /// Builds the genesis ledger, in which each bond that no registration continues is refunded,
-    /// and each draw that the plan's beacon decides is paid.
+    /// and each closed draw holds the plan's beacon.
     pub fn build_ledger(
         &self,
         registrations: &[SignedFile<Application>],
@@ -182,11 +182,11 @@ impl PreviousState {
             let is_continued = continued_keys.contains(&validator.identity_key);
             (owner, if is_continued { Amount(bond.0 - parameters.bond.0) } else { bond })
         });
-        let Some(beacon) = &expected.beacon else {
-            return Ok(state.ledger.create_successor(refunds, parameters)?);
-        };
-        let randomness = compute_randomness(&state.chain_id, Some(beacon));
-        Ok(state.ledger.create_settled_successor(&randomness, refunds, parameters)?)
+        let next_beacon = expected.beacon.map(|signature| PreviousBeacon {
+            chain_id: state.chain_id,
+            beacon: state.describe_next_beacon(signature),
+        });
+        Ok(state.ledger.create_successor(next_beacon.as_ref(), refunds, parameters)?)
     }
 
     pub fn describe_state(&self, predecessor: &Predecessor) -> Value {

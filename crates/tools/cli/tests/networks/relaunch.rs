@@ -11,6 +11,7 @@ use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_storage::HeightLog;
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::*;
+use serde_json::json;
 
 use crate::support::Workspace;
 
@@ -139,6 +140,26 @@ fn run_ceremony(
     );
 }
 
+/// Starts the survivors as archives, and returns their processes and the flags of a client.
+fn start_new_chain(
+    workspace: &Workspace,
+    devnet: &Devnet,
+    chain_id: ChainId,
+) -> (impl Sized, String) {
+    let endpoints = devnet.get_manifest().list_api_urls()[..SURVIVOR_COUNT].to_vec();
+    let nodes = Vec::from_iter(endpoints.iter().enumerate().map(|(index, url)| {
+        workspace.spawn_command(&format!(
+            "node --genesis genesis --key-directory keys-{index} --data-directory data-{index} \
+             --threads 1 --archive --index --listen {} --api-listen {}",
+            devnet.get_peer_address(index),
+            url.trim_start_matches("http://")
+        ))
+    }));
+    let client_flags = format!("--chain-id {chain_id} --endpoint {}", endpoints[0]);
+    workspace.wait_for_result(&format!("status {client_flags}"), |status| status["synced"] == true);
+    (nodes, client_flags)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     let workspace = Workspace::new();
@@ -172,17 +193,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     assert_eq!(owners, Vec::from_iter(ACCOUNT_COUNT..first_lost_owner));
     assert_eq!(state.ledger.compute_total_coins(), previous.ledger.compute_total_coins());
 
-    let endpoints = manifest.list_api_urls()[..SURVIVOR_COUNT].to_vec();
-    let _nodes = Vec::from_iter(endpoints.iter().enumerate().map(|(index, url)| {
-        workspace.spawn_command(&format!(
-            "node --genesis genesis --key-directory keys-{index} --data-directory data-{index} \
-             --threads 1 --index --listen {} --api-listen {}",
-            devnet.get_peer_address(index),
-            url.trim_start_matches("http://")
-        ))
-    }));
-    let client_flags = format!("--chain-id {} --endpoint {}", state.chain_id, endpoints[0]);
-    workspace.wait_for_result(&format!("status {client_flags}"), |status| status["synced"] == true);
+    let (_nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
     // The old wallets work, and the first change of a listing is not older than its last one.
     for (account, command) in [(1, "item list 1 --price 60"), (3, "draw buy 1"), (3, "item burn 3")]
     {
@@ -196,12 +207,14 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     }
     let config = ClientConfig {
         checkpoint_directory: None,
-        ..ClientConfig::new(endpoints[..1].to_vec(), state.chain_id)
+        ..ClientConfig::new(manifest.list_api_urls()[..1].to_vec(), state.chain_id)
     };
     let draw = Client::connect(config).await.unwrap().verify_draw(OPEN_DRAW).await.unwrap();
     let expected = [(2, 4), (3, 1)]
         .map(|(buyer, ticket_count)| Purchase { buyer: AccountId(buyer), ticket_count });
     assert_eq!((draw.purchases, draw.winners.len()), (expected.to_vec(), 2));
+    workspace
+        .assert_failure(&format!("draw verify 0 {client_flags}"), "finished before a relaunch");
 }
 
 /// Opens the data directory that `format_previous_flags(index)` names.
@@ -220,7 +233,7 @@ fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, Chai
 }
 
 /// Two further directories receive a devnet's blocks up to the one that closes a draw, and one of
-/// them also the next beacon. The genesis must pay what the devnet's next block paid.
+/// them also the next beacon. The new chain must pay and prove what the devnet's next block paid.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     let workspace = Workspace::new();
@@ -292,8 +305,29 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     assert_eq!(chain.read_winners(DrawId(0), Access::Disk).unwrap().winners, served_winners);
     writer.apply_block(&next_block).unwrap();
     let state = Genesis::open(&workspace.get_path("genesis")).unwrap().load_state().unwrap();
+    let (_nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
+    let run_client = |command: &str| workspace.run_command(&format!("{command} {client_flags}"));
+    run_client("draw export 0 --output proof.json");
+    run_client("draw export 0 --account 1 --output tickets.json");
+    run_client("draw anchor proof.json --output anchored.json");
     for id in (0..3).map(AccountId) {
-        assert_eq!(state.ledger.get_account(id), chain.read_state().ledger.get_account(id));
+        let expected = chain.read_state().ledger.get_account(id).unwrap().balance;
+        assert_eq!(run_client(&format!("account show {id}"))["balance"], json!(expected));
     }
-    assert_eq!(state.ledger.iter_closed_draws().count(), 0);
+    let run_offline =
+        |command| workspace.run_command(&format!("{command} --chain-id {}", state.chain_id));
+    for result in [
+        run_client("draw verify 0"),
+        run_client("draw verify --file anchored.json"),
+        run_offline("draw verify --file proof.json"),
+    ] {
+        let winners: Vec<Winner> = serde_json::from_value(result["winners"].clone()).unwrap();
+        assert_eq!(winners, served_winners);
+        assert_eq!(result["beacon_height"], next_block.get_height().0);
+        assert_eq!(result["previous_chain_id"], json!(previous.chain_id));
+    }
+    assert_eq!(
+        run_offline("draw tickets --file tickets.json")["prizes"].as_array().unwrap().len(),
+        served_winners.iter().filter(|winner| winner.account == AccountId(1)).count()
+    );
 }

@@ -14,6 +14,11 @@ use crate::{
     Client, ClientError, NodeClient, NodeError, VerificationError, Verified, VerifiedBeacon,
 };
 
+/// Returns the height of the block that settles a draw with `beacon` and the rule `previous`.
+fn get_settling_height(previous: Option<&PreviousBeacon>, beacon: &api::BeaconResponse) -> Height {
+    if previous.is_some() { Height(1) } else { beacon.height }
+}
+
 impl Client {
     /// Verifies a draw, and returns a proof of it. If the draw is only closed, it waits for the
     /// block that settles it.
@@ -71,14 +76,16 @@ impl Client {
             Ok(draw) if draw.value.is_finished() => draw,
             // A state below the stated settlement refutes nothing.
             Ok(_) | Err(ClientError::NotFound { .. }) => {
-                self.reach_height(stated_beacon.height).await?;
+                let previous =
+                    anchor.and_then(|anchor| anchor.draw.record.leaf.draw.get_previous_beacon());
+                self.reach_height(get_settling_height(previous, stated_beacon)).await?;
                 self.get_draw(draw_id).await?
             }
             Err(error) => return Err(error),
         };
         let beacon_height = get_beacon_height(&draw.value)
             .ok_or_else(|| VerificationError::DrawNotClosed(draw_id, draw.value.status.clone()))?;
-        let beacon = self.get_beacon(beacon_height).await?;
+        let beacon = self.get_draw_beacon(&draw.value, beacon_height).await?;
         if !beacon.matches_response(stated_beacon) {
             return Err(VerificationError::FalseBeacon(beacon_height).into());
         }
@@ -106,7 +113,8 @@ impl Client {
         on_progress: ProgressObserver<'_>,
     ) -> Result<DrawProof, ClientError> {
         let draw = self.verify_draw_proof(proof, on_progress).await?;
-        let root = self.get_anchor_root(proof.draw_id, &draw.beacon, checkpoint).await?;
+        let height = get_settling_height(draw.draw.get_previous_beacon(), &draw.beacon);
+        let root = self.get_anchor_root(proof.draw_id, height, checkpoint).await?;
         self.build_proof(proof.draw_id, draw, Some(root)).await
     }
 
@@ -117,19 +125,21 @@ impl Client {
         checkpoint: &Checkpoint,
     ) -> Result<PlayerProof, ClientError> {
         let (_, beacon) = self.confirm_player_proof(proof).await?;
-        let root = self.get_anchor_root(proof.draw_id, &beacon, checkpoint).await?;
+        let previous = proof.anchor.draw.record.leaf.draw.get_previous_beacon();
+        let height = get_settling_height(previous, &beacon);
+        let root = self.get_anchor_root(proof.draw_id, height, checkpoint).await?;
         let anchor = self.get_anchor(proof.draw_id, &beacon, Some(root)).await?;
         Ok(PlayerProof { anchor, ..proof.clone() })
     }
 
-    /// Returns the history root of `checkpoint`, if that includes the draw that `beacon` decides.
+    /// Returns the history root of `checkpoint`, if that includes `settling_height`.
     async fn get_anchor_root(
         &self,
         draw_id: DrawId,
-        beacon: &VerifiedBeacon,
+        settling_height: Height,
         checkpoint: &Checkpoint,
     ) -> Result<MerkleRoot, ClientError> {
-        if checkpoint.history_hash.is_none() || checkpoint.height < beacon.height {
+        if checkpoint.history_hash.is_none() || checkpoint.height < settling_height {
             return Err(ClientError::CheckpointPrecedesDraw(draw_id));
         }
         self.endpoints.read_with_failover(|node| self.fetch_checkpoint_root(node, checkpoint)).await
@@ -179,15 +189,18 @@ impl Client {
     ) -> Result<DrawAnchor, NodeError> {
         let response = node.get_finished_draw(draw_id, get_root_height(root)).await?;
         let history_root = self.accept_history_root(node, &response, root).await?;
-        verify_finished_draw(&history_root, draw_id, &response.proof)?;
-        let (_, beacon_proof) =
-            self.fetch_beacon_proof(node, beacon.height, Some(history_root)).await?.unzip();
-        self.verifier.verify_beacon_under_root(
-            &history_root,
-            beacon.height,
-            beacon,
-            beacon_proof.as_ref(),
-        )?;
+        let draw = verify_finished_draw(&history_root, draw_id, &response.proof)?;
+        let mut beacon_proof = None;
+        if draw.get_previous_beacon().is_none() {
+            (_, beacon_proof) =
+                self.fetch_beacon_proof(node, beacon.height, Some(history_root)).await?.unzip();
+            self.verifier.verify_beacon_under_root(
+                &history_root,
+                beacon.height,
+                beacon,
+                beacon_proof.as_ref(),
+            )?;
+        }
 
         let roots = [self.config.checkpoint, Some(Checkpoint::from_genesis(self.get_genesis()))];
         let now_ms = self.verifier.get_time_ms();

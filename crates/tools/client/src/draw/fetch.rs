@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{DrawProgress, DrawStage, ProgressObserver, VerifiedDraw};
 use super::{get_beacon_height, recompute_winners};
 use crate::read::check_entry_count;
-use crate::{Client, ClientError, NodeClient, NodeError, Verified};
+use crate::{Client, ClientError, NodeClient, NodeError, Verified, VerifiedBeacon};
 
 /// Maximum number of pages of a ticket list that are requested at once.
 const MAX_CONCURRENT_PAGE_COUNT: usize = 4;
@@ -32,10 +32,22 @@ impl Client {
         };
         let (Verified { height, value: draw }, beacon_height) =
             self.retry_draw_read(read_draw).await?;
-        let beacon = self.get_beacon(beacon_height).await?;
+        let beacon = self.get_draw_beacon(&draw, beacon_height).await?;
         let purchases = self.download_tickets(draw_id, &draw, on_progress).await?;
         let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;
         Ok(VerifiedDraw { height, draw, purchases, beacon, winners })
+    }
+
+    /// Returns the beacon of `height` that decides the verified `draw`.
+    pub(super) async fn get_draw_beacon(
+        &self,
+        draw: &Draw,
+        height: Height,
+    ) -> Result<VerifiedBeacon, ClientError> {
+        match draw.get_previous_beacon() {
+            Some(previous) => Ok(self.verifier.verify_previous_beacon(previous)?),
+            None => self.get_beacon(height).await,
+        }
     }
 
     /// Returns the verified ticket list of the verified `draw`, whose sales have ended.

@@ -113,11 +113,13 @@ fn recompute_winners(
     }
 }
 
-/// Returns the height of the beacon that decides `draw`, or `None` if none does.
+/// Returns the height of the beacon that decides `draw`, or `None` if none does. With
+/// [`Draw::get_previous_beacon`], it is a height of the previous chain.
 fn get_beacon_height(draw: &Draw) -> Option<Height> {
     match draw.status {
         DrawStatus::Closed { closing_height } | DrawStatus::Settled { closing_height, .. } => {
-            Some(closing_height.get_next())
+            let previous = draw.get_previous_beacon();
+            Some(previous.map_or(closing_height.get_next(), |previous| previous.beacon.height))
         }
         DrawStatus::Open | DrawStatus::Cancelled | DrawStatus::Refunded { .. } => None,
     }

@@ -195,12 +195,21 @@ fn create_fixed_chain(timestamp_ms: u64) -> SharedChain {
     SharedChain::new(chain.into())
 }
 
-/// Returns the successor of a chain whose last block closed the draw. Height 1 settles it.
-pub fn create_relaunched_chain(timestamp_ms: u64) -> SharedChain {
-    let old_chain = create_fixed_chain(timestamp_ms);
+/// Returns the successor of a chain whose last block closed the draw. Height 1 settles it, with
+/// the old chain's next beacon if `is_beacon_published`.
+pub fn create_relaunched_chain(timestamp_ms: u64, is_beacon_published: bool) -> SharedChain {
+    let old_chain = create_fixed_chain(timestamp_ms - 1);
     close_draw(&old_chain, 3);
     let mut chain = create_chain_from_genesis(Parameters::default(), timestamp_ms);
-    chain.ledger = old_chain.lock().ledger.create_successor([], &Parameters::default()).unwrap();
+    let old_chain = old_chain.lock();
+    let next_beacon = is_beacon_published.then(|| PreviousBeacon {
+        chain_id: old_chain.chain_id,
+        beacon: old_chain.sign_beacon(old_chain.ledger.get_height().get_next(), None),
+    });
+    chain.ledger = old_chain
+        .ledger
+        .create_successor(next_beacon.as_ref(), [], &Parameters::default())
+        .unwrap();
     chain.fixed_timestamp_ms = Some(timestamp_ms);
     chain.produce_block(&[]);
     SharedChain::new(chain.into())
@@ -208,13 +217,33 @@ pub fn create_relaunched_chain(timestamp_ms: u64) -> SharedChain {
 
 #[tokio::test]
 async fn exports_a_draw_that_was_closed_at_a_relaunch() {
-    let chain = create_relaunched_chain(clock::get_unix_time_ms());
+    let chain = create_relaunched_chain(clock::get_unix_time_ms(), false);
     let proof = export_proof(create_config(&chain, &[Honest]).await).await;
     assert_eq!(verify_proof(&proof, None).unwrap().beacon.height, Height(1));
     let client = connect_client(&chain, &[Honest]).await;
     let player_proof = proof.create_player_proof(proof.winners[0].account).unwrap();
     assert!(!client.verify_player_proof(&player_proof).await.unwrap().prizes.is_empty());
     assert_eq!(player_proof.anchor.get_closing_time_ms(), None);
+}
+
+/// The beacon's height is above the tip of the new chain.
+#[tokio::test]
+async fn exports_and_anchors_a_draw_that_a_previous_chain_decided() {
+    let chain = create_relaunched_chain(clock::get_unix_time_ms(), true);
+    let draw = chain.lock().ledger.get_draw(DRAW).unwrap();
+    let expected_beacon = &draw.get_previous_beacon().unwrap().beacon;
+    let checkpoint = chain.lock().get_checkpoint();
+    assert!(expected_beacon.height > checkpoint.height);
+    let proof = export_proof(create_config(&chain, &[Honest]).await).await;
+    assert_eq!(*verify_proof(&proof, None).unwrap().beacon, *expected_beacon);
+
+    let client = connect_client(&chain, &[Honest]).await;
+    let anchored_proof = client.anchor_draw_proof(&proof, &checkpoint, &|_| ()).await.unwrap();
+    anchored_proof.verify_offline(proof.chain_id, Some(checkpoint), u64::MAX, &|_| ()).unwrap();
+    let player_proof = proof.create_player_proof(proof.winners[0].account).unwrap();
+    let player_proof = client.anchor_player_proof(&player_proof, &checkpoint).await.unwrap();
+    let tickets = player_proof.verify_offline(proof.chain_id, Some(checkpoint), u64::MAX).unwrap();
+    assert!(!tickets.prizes.is_empty());
 }
 
 /// Both chains have the same genesis, beacons and draw record.

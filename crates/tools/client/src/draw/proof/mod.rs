@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::file::Version1Draw;
 use self::file::{DrawProofFile, serialize_pairs};
 use super::{ProgressObserver, VerifiedDraw, get_beacon_height, recompute_winners};
-use crate::verifier::verify_finished_draw;
+use crate::verifier::{check_height, verify_finished_draw};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
 /// The winners of one draw, what decides them, and their link to the chain's history.
@@ -48,7 +48,8 @@ pub struct DrawAnchor {
     pub history_root: MerkleRoot,
     /// The draw's record.
     pub draw: FinishedDrawProof,
-    /// The inputs of the beacon; `None` at height 1, whose inputs are in the genesis header.
+    /// The inputs of the beacon; `None` at height 1, whose inputs are in the genesis header, and
+    /// for a beacon of a previous chain, which is in the record.
     pub beacon: Option<BeaconProof>,
     /// A certified state with that root.
     pub certification: Option<Certification>,
@@ -162,10 +163,17 @@ impl DrawAnchor {
         let draw = verify_finished_draw(root, draw_id, &self.draw)?;
         let height = get_beacon_height(&draw)
             .ok_or_else(|| Error::DrawNotClosed(draw_id, draw.status.clone()))?;
-        if height == Height(1) && self.beacon.is_some() {
+        let previous = draw.get_previous_beacon();
+        if (height == Height(1) || previous.is_some()) && self.beacon.is_some() {
             return Err(Error::InvalidBeacon { height, field: "proof" });
         }
-        Ok((draw, verifier.verify_beacon_under_root(root, height, beacon, self.beacon.as_ref())?))
+        check_height(height, beacon.height)?;
+        let beacon = match previous {
+            Some(previous) if previous.beacon != *beacon => Err(Error::FalseBeacon(height)),
+            Some(previous) => verifier.verify_previous_beacon(previous),
+            None => verifier.verify_beacon_under_root(root, height, beacon, self.beacon.as_ref()),
+        }?;
+        Ok((draw, beacon))
     }
 
     /// Returns the root of trust that confirms `history_root` at the time `now_ms`. The caller has

@@ -160,6 +160,8 @@ fn describe_draw_case(chain: &MockChain) -> Value {
     let foreign_checkpoint =
         Checkpoint::from_state(&ChainId([7; 32]), &state.certificate.statement, &state.summary);
     let expiry_ms = TIME_MS + chain.genesis.get_max_key_age_ms();
+    let mut false_group_patch = describe_relaunched_draw(&proof, true, None);
+    false_group_patch["/proof"]["beacon"]["group_id"] = json!(GROUP_COUNT);
     let variants = json!({
         "beacon of an unselected group": {
             "/proof/beacon": chain.sign_beacon(beacon.height, Some(other_group)),
@@ -175,9 +177,13 @@ fn describe_draw_case(chain: &MockChain) -> Value {
         "missing steps beside a checkpoint of the root": {
             "/proof/anchor/certification/key_path/steps": [], "/checkpoint": checkpoint,
         },
-        "closed at a relaunch": describe_relaunched_draw(&proof, None),
+        "closed at a relaunch": describe_relaunched_draw(&proof, false, None),
         "closing block before a relaunch":
-            describe_relaunched_draw(&proof, proof.anchor.clone().unwrap().beacon),
+            describe_relaunched_draw(&proof, false, proof.anchor.clone().unwrap().beacon),
+        "decided before a relaunch": describe_relaunched_draw(&proof, true, None),
+        "closing block beside a beacon of the previous chain":
+            describe_relaunched_draw(&proof, true, proof.anchor.clone().unwrap().beacon),
+        "false group in a beacon of the previous chain": false_group_patch,
         "no anchor": {"/proof/anchor": null},
         "no certification": {"/proof/anchor/certification": null},
         "last millisecond of genesis": {"/now_ms": expiry_ms},
@@ -255,11 +261,17 @@ fn get_error_code(error: &VerificationError) -> String {
     code[1..].to_lowercase()
 }
 
-/// Returns the patch that replaces `proof` by that of a draw whose beacon has height 1.
-fn describe_relaunched_draw(proof: &DrawProof, beacon_proof: Option<BeaconProof>) -> Value {
-    let chain = create_relaunched_chain(TIME_MS);
+/// Returns the patch that replaces `proof` by that of a draw that was closed at a relaunch.
+fn describe_relaunched_draw(
+    proof: &DrawProof,
+    is_beacon_published: bool,
+    beacon_proof: Option<BeaconProof>,
+) -> Value {
+    let chain = create_relaunched_chain(TIME_MS, is_beacon_published);
     let chain = chain.lock();
-    let (beacon, purchases) = (chain.beacons[0].clone(), chain.get_purchases(DRAW_ID));
+    let draw = chain.ledger.get_draw(DRAW_ID).unwrap();
+    let beacon = draw.get_previous_beacon().map_or(&chain.beacons[0], |previous| &previous.beacon);
+    let (beacon, purchases) = (beacon.clone(), chain.get_purchases(DRAW_ID));
     let anchor = DrawAnchor {
         history_root: chain.get_state().summary.history,
         draw: chain.prove_finished_draw(DRAW_ID, None).unwrap(),
