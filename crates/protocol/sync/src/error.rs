@@ -43,11 +43,6 @@ pub enum CheckpointError {
     )]
     HistoryMismatch { height: Height, origin: CheckpointSource },
     #[error(
-        "the stored block {height} differs from the history of the trusted checkpoint, so the chain \
-         above the expired tip is forged; restore an earlier backup of the data directory, or delete it"
-    )]
-    ForgedTip { height: Height },
-    #[error(
         "cannot compare the checkpoint from {origin} with the local chain, which has no record of \
          height {height}; restart with a current checkpoint in its place, or without it if an earlier \
          release has verified it. A --checkpoint-url also verifies it, unless that URL's node \

@@ -3,8 +3,7 @@
 //! A peer's claim to be ahead starts only a survey, and only while the local tip is stale. A
 //! download needs a final anchor above the tip, so no peer can move a node backwards. Consensus
 //! keeps fetching blocks throughout, and blocks that arrive too slowly do not postpone a download,
-//! so no peer can stall a node here either. The tip is frozen only if its next block would need a
-//! proof: during a download, and at an expired genesis until the node has compared the costs.
+//! so no peer can stall a node here either.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use std::time::Duration;
 use dervanta_crypto::Hash;
 use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockPiece;
-use dervanta_types::{BlockId, Header, Height, ValidatorId};
+use dervanta_types::{Header, Height, ValidatorId};
 
 use crate::block_progress::BlockProgress;
 use crate::block_repair::BlockRepair;
@@ -35,12 +34,6 @@ const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// Covers a dial, a handshake and one round trip. It doubles while most answers come too late.
 const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
-/// A complete download waits this long for the proof of an unverified tip.
-const TIP_PROOF_TIMEOUT: Duration = Duration::from_secs(120);
-/// A survey waits this long for that proof, because the only peer that has it may answer last.
-const TIP_PROOF_SURVEY_TIMEOUT: Duration = Duration::from_secs(8);
-/// A new node with an index waits this long for an offer before it extends an expired genesis.
-const FIRST_OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 const HISTORY_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Few validators are archives, so each attempt asks several.
 const HISTORY_SAMPLE_SIZE: usize = 4;
@@ -91,13 +84,6 @@ pub struct Fetcher {
     block_progress: BlockProgress,
     pinned_block: Option<PinnedBlock>,
     unconfirmed_block: Option<PinnedBlock>,
-    /// The tip of [`Self::set_unverified_tip`].
-    unverified_tip: Option<PinnedBlock>,
-    proven_tip: Option<PinnedBlock>,
-    /// When the complete download is discarded, unless the tip is proven.
-    tip_proof_deadline: Option<Duration>,
-    /// Until when an expired genesis is frozen without a download; `None` if genesis is not expired.
-    first_offer_deadline: Option<Duration>,
     min_snapshot_height: Height,
     height: Height,
     progress_time: Duration,
@@ -132,10 +118,6 @@ impl Fetcher {
             block_progress: BlockProgress::default(),
             pinned_block: config.pinned_block,
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
-            unverified_tip: None,
-            proven_tip: None,
-            tip_proof_deadline: None,
-            first_offer_deadline: None,
             min_snapshot_height: Height(0),
             height: config.height,
             progress_time: Duration::ZERO,
@@ -156,40 +138,9 @@ impl Fetcher {
         self.has_claim = true;
     }
 
-    /// Requires a peer's proof of `tip` before any snapshot. An archive or an index would otherwise
-    /// keep forged data below a true snapshot.
-    pub fn set_unverified_tip(&mut self, tip: Option<PinnedBlock>) {
-        self.unverified_tip = tip;
-    }
-
-    /// Returns whether the tip of [`Self::set_unverified_tip`] still lacks its proof.
-    pub fn has_unverified_tip(&self) -> bool {
-        self.find_unproven_tip().is_some()
-    }
-
-    /// Records that the first block would be an unverified tip. Only the first call's `now` counts.
-    pub fn record_expired_genesis(&mut self, now: Duration) {
-        if self.has_index && !self.is_archive {
-            self.first_offer_deadline.get_or_insert(now + FIRST_OFFER_TIMEOUT);
-        }
-    }
-
-    /// Returns whether the host must accept no block, since each would need another proof of the tip
-    /// before a snapshot can be installed.
-    pub fn needs_frozen_tip(&self) -> bool {
-        match self.first_offer_deadline.filter(|_| self.height == Height(0)) {
-            Some(deadline) => self.env.now < deadline || self.download.is_some(),
-            None => self.unverified_tip.is_some() && self.download.is_some(),
-        }
-    }
-
     /// Ignores the offers of snapshots below `height`.
     pub fn set_min_snapshot_height(&mut self, height: Height) {
         self.min_snapshot_height = height;
-    }
-
-    fn find_unproven_tip(&self) -> Option<PinnedBlock> {
-        self.unverified_tip.filter(|&tip| self.proven_tip != Some(tip))
     }
 
     /// Handles a response, and ignores an unsolicited one.
@@ -278,9 +229,8 @@ impl Fetcher {
                 .take_if(|pinned_block| new_heights.contains(&pinned_block.height));
             (self.height, self.progress_time) = (local.height, now);
         }
-        if !self.is_survey_awaiting_proof()
-            && let Some(survey) =
-                self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
+        if let Some(survey) =
+            self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
         {
             self.conclude_survey(survey)?;
         }
@@ -299,7 +249,7 @@ impl Fetcher {
         {
             self.next_survey_time = now + SURVEY_INTERVAL;
             let trusted_height = verifier.select_root();
-            let block = self.unconfirmed_block.or(self.find_unproven_tip()).or(self.pinned_block);
+            let block = self.unconfirmed_block.or(self.pinned_block);
             self.survey = Some(Survey::start(&mut self.env, block, self.height, trusted_height));
         }
         let mut heights = local.damaged_heights;
@@ -312,40 +262,12 @@ impl Fetcher {
         Ok(std::mem::take(&mut self.env.effects))
     }
 
-    /// Returns whether the survey's candidates need a proof that a pending peer may still send.
-    fn is_survey_awaiting_proof(&self) -> bool {
-        self.has_unverified_tip()
-            && self.survey.as_ref().is_some_and(|survey| {
-                survey.pinned_block.is_some()
-                    && survey.pinned_block_id.is_none()
-                    && !survey.candidates.is_empty()
-                    && !survey.pending_peers.is_empty()
-                    && self.env.now < survey.start_time + TIP_PROOF_SURVEY_TIMEOUT
-            })
-    }
-
     fn check_final_header(&mut self, header: &Header) -> Result<(), CheckpointError> {
         if let Some(pinned_block) = self.unconfirmed_block
             && pinned_block.check_header(header)?
         {
             self.unconfirmed_block = None;
         }
-        Ok(())
-    }
-
-    /// Compares the `block` that a survey asked for with the proven ID at its height.
-    fn apply_block_proof(
-        &mut self,
-        block: PinnedBlock,
-        proven_id: BlockId,
-    ) -> Result<(), CheckpointError> {
-        if self.pinned_block == Some(block) {
-            block.check_block(block.height, proven_id)?;
-            self.unconfirmed_block = None;
-        } else if block.block_id != proven_id {
-            return Err(CheckpointError::ForgedTip { height: block.height });
-        }
-        self.proven_tip = Some(block);
         Ok(())
     }
 
@@ -363,21 +285,10 @@ impl Fetcher {
             (self.has_claim, self.next_survey_time) = (true, self.env.now);
         }
         if let Some((block, block_id)) = survey.pinned_block.zip(survey.pinned_block_id) {
-            self.apply_block_proof(block, block_id)?;
+            block.check_block(block.height, block_id)?;
+            self.unconfirmed_block = None;
         }
-        // The proof of an earlier tip starts a download, during which the tip is frozen.
-        let is_provable = !self.has_unverified_tip()
-            || (survey.pinned_block_id.is_some() && survey.pinned_block != self.pinned_block);
-        let had_candidates = !survey.candidates.is_empty();
-        (survey.candidates)
-            .retain(|candidate| is_provable && candidate.offer.height >= self.min_snapshot_height);
-        if had_candidates && survey.candidates.is_empty() {
-            tracing::info!(
-                event = "snapshot_unverifiable",
-                tip_height = self.height.0,
-                "ignoring snapshots until the stored blocks above the expired tip are executed and proven"
-            );
-        }
+        survey.candidates.retain(|candidate| candidate.offer.height >= self.min_snapshot_height);
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;
         }
@@ -389,7 +300,7 @@ impl Fetcher {
         });
         if let Some(download) = &mut self.download {
             download.apply_survey(&self.env, &survey);
-            if download.is_confirmed(now) && !self.has_unverified_tip() {
+            if download.is_confirmed(now) {
                 self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
             }
         }
@@ -403,7 +314,7 @@ impl Fetcher {
             None => self.is_download_due(&survey, best),
         };
         if is_due {
-            (self.has_unfinished_download, self.tip_proof_deadline) = (true, None);
+            self.has_unfinished_download = true;
             let download = self.download.insert(Download::start(&mut self.env, best.clone()));
             download.apply_survey(&self.env, &survey);
         }
@@ -431,17 +342,9 @@ impl Fetcher {
 
     fn advance_download(&mut self) {
         let Some(mut download) = self.download.take() else { return };
-        let (awaits_proof, env) = (self.has_unverified_tip(), &mut self.env);
+        let env = &mut self.env;
         if download.offer.height <= self.height {
             return env.effects.push(Effect::DiscardDownload);
-        }
-        if download.is_complete() && awaits_proof {
-            self.next_survey_time = self.next_survey_time.min(env.now + SURVEY_INTERVAL);
-            if env.now >= *self.tip_proof_deadline.get_or_insert(env.now + TIP_PROOF_TIMEOUT) {
-                return env.effects.push(Effect::DiscardDownload);
-            }
-            self.download = Some(download);
-            return;
         }
         if download.is_complete() {
             (self.has_downloaded, self.has_unfinished_download) = (true, false);

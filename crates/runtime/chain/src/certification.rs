@@ -66,7 +66,7 @@ impl Chain {
     }
 
     /// Returns the newest state whose certificate has arrived and has a key path. Its height never
-    /// falls.
+    /// falls, but a snapshot that replaces unverified blocks removes it.
     pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
         self.head.lock().get_certified_states().newest
     }

@@ -32,6 +32,11 @@ pub enum ChainError {
     Genesis(#[from] GenesisError),
     #[error("cannot read {path}: {cause}")]
     UnreadableMarker { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot read {path}, which lists the stored blocks that may be forged: {cause}; restore it \
+         from a backup, or delete it to serve those blocks unverified"
+    )]
+    UnlinkedRanges { path: PathBuf, cause: io::Error },
     #[error("cannot use {path}: {cause}")]
     UnsupportedMarker { path: PathBuf, cause: DecodeError },
     #[error(

@@ -54,12 +54,20 @@ impl Chain {
         self.store.unavailable_height.store(height.0, Ordering::Relaxed);
     }
 
-    /// Returns the height of [`Self::set_unavailable_height`], or 0.
+    /// Returns the height of [`Self::set_unavailable_height`] or the one after a forged block, or 0.
     pub(super) fn get_unavailable_height(&self) -> Height {
-        Height(self.store.unavailable_height.load(Ordering::Relaxed))
+        let forgery_end_height = self.store.forgery_end_height.load(Ordering::Relaxed);
+        Height(self.store.unavailable_height.load(Ordering::Relaxed).max(forgery_end_height))
     }
 
-    /// Returns the heights up to the tip that are missing from `log`.
+    /// Returns the heights whose blocks are missing or withheld.
+    pub(super) fn get_unreadable_block_heights(&self) -> HeightSet {
+        let withheld_heights = self.store.unlinked.get_withheld_heights();
+        withheld_heights.union(&self.get_missing_heights(&self.store.blocks)).collect()
+    }
+
+    /// Returns the heights up to the tip that are missing from `log`, except the withheld ones, at
+    /// which nothing can verify a repair.
     pub(super) fn get_missing_heights(&self, log: &HeightLog) -> HeightSet {
         let mut heights = log.get_damaged_heights();
         if let Some(range) = log.get_range().filter(|range| self.is_archive() && *range.start() > 1)
@@ -67,6 +75,11 @@ impl Chain {
             heights.insert(1..=range.start() - 1);
         }
         heights.remove(self.get_height().get_next().0..=u64::MAX);
+        self.store
+            .unlinked
+            .get_withheld_heights()
+            .into_iter()
+            .for_each(|range| heights.remove(range));
         heights
     }
 }

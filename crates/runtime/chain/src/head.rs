@@ -132,6 +132,13 @@ impl Head {
         stored.iter_states().for_each(|state| self.insert_certificate(state.certificate));
     }
 
+    /// Removes the certified states and the beacons of a chain that may be forged.
+    pub fn clear_signatures(&mut self) {
+        self.certified_states = CertifiedStates::default();
+        self.replace_provable_state(None);
+        self.beacons.clear();
+    }
+
     /// Returns the certified states that inserting `certificate` would give.
     pub fn preview_certificate(&self, &certificate: &StateCertificate) -> CertifiedStates {
         let (mut states, tip_state) = (self.certified_states, &self.tip_state);

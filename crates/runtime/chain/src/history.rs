@@ -128,8 +128,9 @@ impl Chain {
         if self.is_pruned(log, height) {
             return self.create_pruned_error(record_name, height);
         }
+        let cause = self.store.unlinked.filter_height(height).map_or("unverified", |_| "damaged");
         let message = format!(
-            "the {record_name} of height {height} is damaged at this node; use another node"
+            "the {record_name} of height {height} is {cause} at this node; use another node"
         );
         self.create_error(ErrorCode::Unavailable, message)
     }

@@ -83,7 +83,7 @@ impl HistoryReader<'_> {
             return Err(chain.create_pruned_error("history entry", height).into());
         }
         self.access.require_disk()?;
-        let record = store.read_record(height).map(Arc::new);
+        let record = chain.store.read_history_record(height).map(Arc::new);
         record.ok_or_else(|| chain.create_absence_error(&store.log, "history entry", height).into())
     }
 

@@ -11,12 +11,12 @@ impl Chain {
     /// Returns the record of `height` for a peer's repair, also if it is pruned for clients.
     pub fn read_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>> {
         let record = self.read_state().history.get_record(height).cloned();
-        record.or_else(|| self.store.history.read_record(height).map(Arc::new))
+        record.or_else(|| self.store.read_history_record(height).map(Arc::new))
     }
 
     /// Reads the stored history record of `height`, and returns whether it is missing.
     pub fn is_history_damaged(&self, height: Height) -> bool {
-        self.store.history.read_record(height).is_none() && self.is_history_missing(height)
+        self.store.read_history_record(height).is_none() && self.is_history_missing(height)
     }
 
     /// Returns the highest height of each run of missing history records.

@@ -40,9 +40,11 @@ impl ChainSource for Chain {
 
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
         self.store.blocks.find_lost_records();
-        !self
-            .get_missing_heights(&self.store.blocks)
-            .overlaps(&(heights.start().0..=heights.end().0))
+        !self.get_unreadable_block_heights().overlaps(&(heights.start().0..=heights.end().0))
+    }
+
+    fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool {
+        self.store.unlinked.get_withheld_heights().overlaps(&(heights.start().0..=heights.end().0))
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
@@ -158,7 +160,9 @@ impl Replay for StateReplay {
     fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence> {
         let Self { chain, state } = self;
         let height = state.tip.height.get_next();
-        let Some(block) = chain.store.read_block(height).map(|block| block.block) else {
+        let parent_height = chain.store.unlinked.filter_height(state.tip.height);
+        let block = parent_height.and_then(|_| chain.store.read_block(height));
+        let Some(block) = block.map(|block| block.block) else {
             // An archive also fetches the blocks below its oldest one.
             let is_retained = (chain.is_archive() || height >= chain.get_oldest_height())
                 && height > chain.get_unavailable_height();

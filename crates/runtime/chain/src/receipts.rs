@@ -300,7 +300,8 @@ impl Search<'_> {
             if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
                 return Ok(Err(self.explain_absence(height)));
             }
-            let (read_count, cause) = match log.is_damaged(height.0) {
+            let is_withheld = self.chain.store.unlinked.filter_height(height).is_none();
+            let (read_count, cause) = match is_withheld || log.is_damaged(height.0) {
                 true => (&mut read_counts.damaged, UnknownCause::Unavailable),
                 false => (&mut read_counts.intact, UnknownCause::ReadLimit),
             };

@@ -35,6 +35,7 @@ pub(super) fn recover_state(
             }
         };
     let base_height = state.tip.height;
+    store.unlinked.set_base_height(base_height);
     if skipped_snapshots.is_empty() && is_installation_unfinished(store, base_height) {
         store.remove_replaced_chain()?;
     }

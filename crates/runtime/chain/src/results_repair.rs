@@ -19,6 +19,7 @@ impl Chain {
 
     /// Opens the intact record of `height` for ranged reads, in the format in which it is stored.
     pub fn open_results_record(&self, height: Height) -> Option<RecordReader> {
+        let height = self.store.unlinked.filter_height(height)?;
         let reader = self.store.results.open_record(height.0).ok()??;
         reader.verify_checksum().is_ok().then_some(reader)
     }

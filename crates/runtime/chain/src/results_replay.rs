@@ -74,7 +74,7 @@ impl Chain {
                 return Ok(None);
             }
             let Some(block) = store.read_block(height).map(|block| block.block) else {
-                let is_gap = self.get_missing_heights(&store.blocks).contains(&height.0);
+                let is_gap = self.get_unreadable_block_heights().contains(&height.0);
                 return Ok((!is_gap).then(|| format!("cannot read block {height}")));
             };
             if let Err(error) = state.check_header(&block.header) {
@@ -95,7 +95,7 @@ impl Chain {
 
     /// Returns, for each gap that can be filled now, the blocks from its base up to its first height.
     fn list_replays(&self, excluded_heights: &[Height]) -> Vec<RangeInclusive<u64>> {
-        let missing_blocks = self.get_missing_heights(&self.store.blocks);
+        let missing_blocks = self.get_unreadable_block_heights();
         let replays = self.get_incomplete_heights().into_iter().filter_map(|gap| {
             Some(self.find_base_height(*gap.start(), excluded_heights)?.get_next().0..=*gap.start())
         });

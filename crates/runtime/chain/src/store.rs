@@ -15,7 +15,9 @@ use dervanta_transfer::erase_lane_signatures;
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
-use dervanta_types::{BlockResults, ChainId, FinalBlock, Height, History, StateStatement};
+use dervanta_types::{
+    BlockResults, ChainId, FinalBlock, Height, History, HistoryRecord, StateStatement,
+};
 use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
@@ -23,6 +25,7 @@ use super::log_reads::read_log_record;
 use super::recent::IndexedResults;
 use super::results_digests::{DigestFile, has_digest_from};
 use super::stored_ids::{ResultsRecord, decode_without_ids};
+use super::unlinked_ranges::UnlinkedRanges;
 use super::{AppliedBlock, ChainError};
 
 /// Version of the data directory. It rises with each new format of a record, so that an older
@@ -61,6 +64,10 @@ pub(super) struct Store {
     pub min_provable_height: AtomicU64,
     /// The height above which no checkpoint has verified the records, and a state that is not above it.
     pub expired_tip: Mutex<Option<(Height, StateStatement)>>,
+    /// No read returns a record of a height that it withholds.
+    pub unlinked: UnlinkedRanges,
+    /// The height after the highest withheld block that is known to be forged, or 0.
+    pub forgery_end_height: AtomicU64,
     /// Held while pruning, and by a repair between its range check and its write.
     pub pruning_lock: Mutex<()>,
     marker_path: PathBuf,
@@ -121,6 +128,8 @@ impl Store {
             unavailable_height: AtomicU64::new(0),
             min_provable_height: AtomicU64::new(u64::MAX),
             expired_tip: Mutex::default(),
+            unlinked: UnlinkedRanges::open(directory)?,
+            forgery_end_height: AtomicU64::new(0),
             pruning_lock: Mutex::default(),
             installation_path: directory.join(INSTALLATION_FILE_NAME),
             marker_path: directory.join(MARKER_FILE_NAME),
@@ -156,6 +165,7 @@ impl Store {
 
     /// Returns the checksummed record of a block, and remembers `height` if it is damaged.
     pub fn read_block_bytes(&self, height: Height) -> Option<Vec<u8>> {
+        let height = self.unlinked.filter_height(height)?;
         // Earlier releases stored the signatures that peers had sent.
         read_log_record(&self.blocks, "a block", height).map(erase_lane_signatures)
     }
@@ -175,6 +185,7 @@ impl Store {
 
     /// Reads the results of `height` for a client. The retired IDs of a large record stay on the disk.
     pub fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
+        let height = self.unlinked.filter_height(height)?;
         if let Ok(Some(reader)) = self.results.open_record(height.0)
             && reader.get_payload_bytes() > MAX_FULL_DECODE_BYTES
             && let Some((results, ids)) = decode_without_ids(reader)
@@ -188,7 +199,11 @@ impl Store {
 
     /// Returns the results record of `height` as it is stored, unless it is absent or damaged.
     pub fn read_results_bytes(&self, height: Height) -> Option<Vec<u8>> {
-        read_log_record(&self.results, "block results", height)
+        read_log_record(&self.results, "block results", self.unlinked.filter_height(height)?)
+    }
+
+    pub fn read_history_record(&self, height: Height) -> Option<HistoryRecord> {
+        self.history.read_record(self.unlinked.filter_height(height)?)
     }
 
     /// Stores the results and the history records of `block`.

@@ -88,7 +88,8 @@ impl LocalChain for Chain {
     }
 
     fn list_snapshot_heights(&self) -> Vec<Height> {
-        Chain::list_snapshot_heights(self)
+        let heights = Chain::list_snapshot_heights(self).into_iter();
+        heights.filter_map(|height| self.store.unlinked.filter_height(height)).collect()
     }
 
     fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {

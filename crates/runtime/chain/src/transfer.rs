@@ -80,7 +80,8 @@ impl Chain {
     }
 
     /// Replaces the state with `snapshot`, which is above the tip. An archive keeps its logs, with
-    /// a gap, and so does a node whose stored blocks reach beyond `snapshot`.
+    /// a gap, and so does a node whose stored blocks reach beyond `snapshot`. It must be above every
+    /// unverified record.
     ///
     /// Recovery starts from the newest snapshot, so a crash at any step recovers either the old tip
     /// or `snapshot`.
@@ -88,8 +89,19 @@ impl Chain {
         let (store, height) = (&self.store, snapshot.get_height());
         store.results.sync()?;
         store.history.sync_files()?;
+        // No certificate of the old tip can arrive while this lock is held.
+        let mut certificate_file = self.certificate_file.lock();
+        if let Some(expired_height) = self.get_expired_height()
+            && expired_height < self.get_stored_height()
+        {
+            self.record_unlinked_ranges(expired_height)?;
+            self.validator_owners.clear_owners()?;
+            certificate_file.clear_states().map_err(ChainError::Certificates)?;
+            self.head.lock().clear_signatures();
+        }
         store.record_installation(height)?;
         snapshot.download.finish()?;
+        store.unlinked.set_base_height(height);
         if self.is_archive()
             || store.blocks.get_range().is_some_and(|range| *range.end() > height.0)
         {

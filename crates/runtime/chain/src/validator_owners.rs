@@ -17,7 +17,7 @@ use dervanta_types::encoding::{decode_with_version, encode_with_version};
 use dervanta_types::{AccountId, ChainId, Created, Header, Height, Outcome, ValidatorId};
 use parking_lot::Mutex;
 
-use super::Chain;
+use super::{Chain, ChainError};
 
 /// Holds a checksum, and then [`FORMAT_VERSION`] and the owners by ID.
 const FILE_NAME: &str = "validator-owners";
@@ -52,6 +52,13 @@ impl ValidatorOwners {
         if membership.iter_validators().any(|(id, _)| Some(id) > last_id) {
             self.insert_owners(list_owners(membership));
         }
+    }
+
+    /// Durably removes every owner, because a forged chain can have assigned the same IDs.
+    pub fn clear_owners(&self) -> Result<(), ChainError> {
+        let (mut searched_heights, mut owners) = (self.searched_heights.lock(), self.owners.lock());
+        (*searched_heights, *owners) = Default::default();
+        Ok(write_file_atomically(&self.path, &[], 0o644)?)
     }
 
     fn get_owner(&self, id: ValidatorId) -> Option<AccountId> {

@@ -43,6 +43,10 @@ impl ChainSource for StaticChain {
         None
     }
 
+    fn has_withheld_height(&self, _: std::ops::RangeInclusive<Height>) -> bool {
+        false
+    }
+
     fn has_blocks(&self, _: std::ops::RangeInclusive<Height>) -> bool {
         false
     }

@@ -44,6 +44,10 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns whether the node has stored every block of `heights`. It can open each of its files.
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool;
 
+    /// Returns whether the node withholds any of `heights`, because a snapshot has replaced blocks
+    /// that may be forged.
+    fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool;
+
     /// Starts a replay at the tip if that is at or below `height`, or else at the state of
     /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>>;

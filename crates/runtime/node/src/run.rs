@@ -79,7 +79,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let submit = create_submit_callback(lanes.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     chain.check_protocol_support()?;
-    restore_tip_trust(&chain, &options.data_directory);
+    restore_tip_trust(&chain, &options.data_directory)?;
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
         Arc::new(KeySetupHandle::new(genesis.chain_id, identity.clone(), &options.data_directory));

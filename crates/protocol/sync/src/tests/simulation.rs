@@ -35,8 +35,6 @@ static PAYLOAD: [u8; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT] = {
 pub enum Behavior {
     Correct,
     Silent,
-    /// Proves any block, and sends its offers after 3 s.
-    SlowArchive,
     /// Offers the true manifest and sends no chunk.
     Stalling,
     /// Sends chunks and block bodies that do not match their hashes.
@@ -101,25 +99,6 @@ pub fn create_manifest(is_true: bool, chunk_count: usize) -> Arc<SnapshotManifes
     })
 }
 
-/// Returns a proof that [`StubVerifier`] accepts for any height.
-pub fn create_block_proof() -> Box<BlockProof> {
-    let mut history = History::default();
-    let root = history.get_root();
-    history.append_entry(HistoryEntry {
-        block: HistoryBlock::AncestorOf(Height(1)),
-        receipt_root: root,
-        retired_root: root,
-        draw_root: root,
-        activated_keys: Vec::new(),
-        retired_groups: Vec::new(),
-    });
-    let load_record = |height| history.get_record(height).cloned();
-    Box::new(BlockProof {
-        root,
-        entry: prove_history_entry(Height(1), Height(1), load_record).unwrap(),
-    })
-}
-
 pub static LARGE_MANIFEST: LazyLock<Arc<SnapshotManifest>> =
     LazyLock::new(|| create_manifest(true, LARGE_CHUNK_COUNT));
 
@@ -150,8 +129,6 @@ pub struct Simulation {
     pub has_leases: bool,
     /// Time for which a chunk occupies the local node's downlink.
     pub chunk_duration: Duration,
-    /// What the peers send as the proof of any block.
-    pub block_proof: Option<Box<BlockProof>>,
     /// The local node's state.
     pub is_registered: bool,
     pub height: Height,
@@ -203,7 +180,6 @@ impl Simulation {
             // With these blocks, the snapshot is cheaper from 64 heights.
             skipped_bytes: Some(8 << 20),
             false_skipped_bytes: None,
-            block_proof: None,
             is_registered: true,
             height: Height(0),
             is_synced: false,
@@ -309,7 +285,6 @@ impl Simulation {
                 let delay = match (self.get_behavior(peer), request) {
                     (Behavior::Silent, _) | (Behavior::Stalling, SyncRequest::Chunk(_)) => return,
                     (Behavior::SlowFalseManifest, SyncRequest::Chunk(_)) => Duration::from_secs(9),
-                    (Behavior::SlowArchive, SyncRequest::Offers { .. }) => Duration::from_secs(3),
                     _ => Duration::from_millis(50 + self.sampler.sample_below(800)),
                 };
                 let response = self.answer_request(self.get_behavior(peer), request);
@@ -411,10 +386,7 @@ impl Simulation {
                         .unwrap_or(self.oldest_height),
                     snapshots,
                     certification: None,
-                    pinned_proof: match behavior {
-                        Behavior::SlowArchive => Some(create_block_proof()),
-                        _ => self.block_proof.clone(),
-                    },
+                    pinned_proof: None,
                 })
             }
             SyncRequest::Chunk(id @ ChunkId { height, index }) => {

@@ -3,14 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use dervanta_block_fixture::create_block;
 use dervanta_types::Height;
 
 use super::simulation::Behavior::*;
-use super::simulation::{
-    Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_block_proof, create_manifest,
-};
-use crate::PinnedBlock;
+use super::simulation::{Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_manifest};
 use crate::download::MAX_MINORITY_CHUNK_COUNT;
 use crate::message::SyncRequest;
 use crate::survey::FAR_BEHIND_HEIGHT_COUNT;
@@ -288,69 +284,6 @@ fn small_network_confirms_a_download_with_its_first_survey() {
     simulation.snapshot_height = Height(480);
     simulation.run_for(95).unwrap();
     simulation.run_until(|state| state.height == Height(240));
-}
-
-#[test]
-fn freezes_an_unverified_tip_that_advances_during_every_survey() {
-    for is_proof_repeated in [true, false] {
-        let mut simulation = Simulation::new(8, vec![Correct; 3]);
-        (simulation.snapshot_height, simulation.oldest_height) = (Height(6_000), Height(5_000));
-        simulation.block_proof = Some(create_block_proof());
-        while !simulation.fetcher.needs_frozen_tip() {
-            assert!(simulation.height < Height(600), "no download within 60 s");
-            let height = simulation.height.get_next();
-            let block_id = create_block(height).block.header.compute_id();
-            simulation.height = height;
-            simulation.fetcher.set_unverified_tip(Some(PinnedBlock { height, block_id }));
-            simulation.run_step().unwrap();
-        }
-        simulation.block_proof.take_if(|_| !is_proof_repeated);
-        simulation.run_for(150).unwrap();
-        assert_eq!(simulation.height == Height(6_000), is_proof_repeated);
-        assert!(!simulation.fetcher.needs_frozen_tip());
-    }
-}
-
-/// The tip is true, but no peer has its history record.
-#[test]
-#[should_panic(expected = "known issue: an unverified tip without a proof prevents every snapshot")]
-fn known_issue_unprovable_tip_prevents_every_snapshot() {
-    let mut simulation = Simulation::new(8, vec![Correct; 3]);
-    let height = Height(1);
-    let block_id = create_block(height).block.header.compute_id();
-    simulation.height = height;
-    simulation.fetcher.set_unverified_tip(Some(PinnedBlock { height, block_id }));
-    simulation.run_for(300).unwrap();
-    assert!(
-        simulation.height > height,
-        "known issue: an unverified tip without a proof prevents every snapshot"
-    );
-}
-
-#[test]
-fn waits_for_the_proof_of_an_unverified_tip_from_the_slowest_peer() {
-    let mut simulation = Simulation::new(8, vec![Correct, Correct, Correct, SlowArchive]);
-    let height = Height(1);
-    let block_id = create_block(height).block.header.compute_id();
-    simulation.height = height;
-    simulation.fetcher.set_unverified_tip(Some(PinnedBlock { height, block_id }));
-    simulation.run_until(|state| state.height == Height(240));
-}
-
-#[test]
-fn new_indexed_node_freezes_an_expired_genesis_until_it_has_chosen_blocks_or_a_snapshot() {
-    // No peer proves any block. The snapshot of height 10 costs more than its blocks.
-    for (behavior, snapshot_height, expected_height) in
-        [(Correct, 240, 240), (Correct, 10, 0), (Silent, 240, 0)]
-    {
-        let mut simulation = Simulation::with_index(vec![behavior; 3], Height(0));
-        (simulation.snapshot_height, simulation.oldest_height) =
-            (Height(snapshot_height), Height(1));
-        simulation.fetcher.record_expired_genesis(Duration::ZERO);
-        assert!(simulation.fetcher.needs_frozen_tip());
-        simulation.run_until(|state| !state.fetcher.needs_frozen_tip());
-        assert_eq!(simulation.height, Height(expected_height));
-    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod key_paths;
 mod lag;
 mod leases;
 mod limits;
+mod linking;
 mod marketplace;
 mod reads;
 mod receipts;

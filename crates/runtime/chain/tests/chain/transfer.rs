@@ -45,7 +45,7 @@ impl Scenario {
     }
 }
 
-fn verify_payload(
+pub fn verify_payload(
     node: &Node,
     payload: &[u8],
     anchor: &Header,
@@ -62,6 +62,26 @@ fn verify_payload(
 pub fn install_snapshot(node: &mut Node, payload: &[u8], anchor: &Header) {
     let snapshot = verify_payload(node, payload, anchor).unwrap();
     assert!(node.writer.install_snapshot(snapshot).unwrap());
+}
+
+/// Runs an installation until it fails to replace or remove `file_name`, and stops `node`.
+pub async fn interrupt_installation(
+    fixture: &Fixture,
+    mut node: Node,
+    snapshot: VerifiedSnapshot,
+    file_name: &str,
+) {
+    let path = fixture.get_data_path(file_name);
+    let bytes = fs::read(&path).ok().inspect(|_| fs::remove_file(&path).unwrap());
+    fs::create_dir(&path).unwrap();
+    node.writer.install_snapshot(snapshot).expect_err(file_name);
+    node.stop_node().await;
+    fs::remove_dir(&path).unwrap();
+    bytes.inspect(|bytes| fs::write(&path, bytes).unwrap());
+}
+
+pub fn format_snapshot_name(height: u64) -> String {
+    format!("snapshots/{height:020}.snapshot")
 }
 
 #[tokio::test]
@@ -127,28 +147,27 @@ async fn installs_snapshot_once_and_continues_from_it() {
     assert_eq!(scenario.fixture.start_node().await.get_statement(), statement);
 }
 
-/// Repeats each prefix of the writes of an installation. No prefix lowers the height.
+/// Stops an installation at each of its files, and then repeats each prefix of its removal of the
+/// logs. No prefix lowers the height.
 #[tokio::test]
 async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
-    for (write_count, expected_height) in (0..).zip([45, 90, 90, 90, 90, 90, 90]) {
-        let Scenario { fixture, blocks, payload } = Scenario::create().await;
-        let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
+    let mut file_names = vec!["installed-snapshot".to_owned()];
+    file_names.extend([90, 30, 40].map(format_snapshot_name));
+    for (write_count, expected_height) in [45, 45, 90, 90, 90, 90, 90, 90].into_iter().enumerate() {
+        let scenario = Scenario::create().await;
+        let Scenario { fixture, blocks, payload } = &scenario;
+        let node = fixture.start_node().await;
+        let snapshot = verify_payload(&node, payload, scenario.get_anchor()).unwrap();
+        let file_index = write_count.min(file_names.len() - 1);
+        interrupt_installation(fixture, node, snapshot, &file_names[file_index]).await;
         let open_log = |name| HeightLog::open(fixture.get_data_path(name)).unwrap();
-        let publish_snapshot = || {
-            fs::write(fixture.get_data_path("installed-snapshot"), "90").unwrap();
-            let mut writer = snapshots.begin_snapshot(SNAPSHOT_HEIGHT.0)?;
-            std::io::Write::write_all(&mut writer, &payload).unwrap();
-            writer.finish()
-        };
-        let writes: [&dyn Fn() -> dervanta_storage::Result<()>; 6] = [
-            &publish_snapshot,
-            &|| snapshots.remove_snapshot(30),
-            &|| snapshots.remove_snapshot(40),
+        let writes: [&dyn Fn() -> dervanta_storage::Result<()>; 4] = [
+            &|| SnapshotStore::open(fixture.get_data_path("snapshots"))?.remove_snapshot(40),
             &|| open_log("blocks").truncate_after(32),
             &|| open_log("blocks").clear(),
             &|| open_log("results").clear(),
         ];
-        writes[..write_count].iter().for_each(|write| write().unwrap());
+        writes[..write_count - file_index].iter().for_each(|write| write().unwrap());
 
         let mut node = fixture.start_node().await;
         assert_eq!(node.chain.get_height(), Height(expected_height), "write_count {write_count}");

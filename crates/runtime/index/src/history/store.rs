@@ -175,7 +175,7 @@ impl HistoryStore {
     }
 
     /// Returns the height of the state after which the history starts.
-    pub(super) fn get_base_height(&self) -> Height {
+    pub fn get_base_height(&self) -> Height {
         self.partitions[0].base_height
     }
 

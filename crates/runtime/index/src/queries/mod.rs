@@ -13,7 +13,9 @@ use tokio::sync::watch;
 
 use self::records::{collect_draws, collect_items, collect_records};
 use crate::Index;
-use crate::history::{EventPage, HistoryReader, HistoryResult, Position, StateReader};
+use crate::history::{
+    EventPage, HistoryReader, HistoryResult, HistoryStore, Position, StateReader,
+};
 use crate::records::list_keys;
 
 impl IndexBackend for Index {
@@ -132,7 +134,13 @@ impl IndexBackend for Index {
     }
 
     fn find_block(&self, height: Height) -> IndexResult<Option<BlockResponse>> {
-        match self.history.read().as_ref().map(HistoryReader::new) {
+        match self
+            .history
+            .read()
+            .as_ref()
+            .filter(|store| self.is_verified(store))
+            .map(HistoryReader::new)
+        {
             Some(reader) if (reader.first_height..=reader.height).contains(&height) => {
                 self.check_result(reader.find_block(height))
             }
@@ -200,12 +208,24 @@ impl Index {
         Ok(ListPage { height, first_height: Some(first_height), entries, next_cursor })
     }
 
+    /// Returns whether no visible row of `store`, nor its base state, comes from a withheld block.
+    fn is_verified(&self, store: &HistoryStore) -> bool {
+        // The block after the store's height may be appended during the read.
+        !self.chain.has_withheld_height(store.get_base_height()..=store.get_height().get_next())
+    }
+
     fn read_state<T>(
         &self,
         min_height: Height,
         read: impl FnOnce(&StateReader) -> IndexResult<T>,
     ) -> IndexResult<T> {
-        match self.history.read().as_ref().and_then(StateReader::new) {
+        match self
+            .history
+            .read()
+            .as_ref()
+            .filter(|store| self.is_verified(store))
+            .and_then(StateReader::new)
+        {
             Some(reader) if reader.height >= min_height => read(&reader),
             reader => Err(self.create_lag_error(reader.map(|reader| reader.height), min_height)),
         }
@@ -216,7 +236,13 @@ impl Index {
         min_height: Height,
         read: impl FnOnce(&HistoryReader) -> IndexResult<T>,
     ) -> IndexResult<T> {
-        match self.history.read().as_ref().map(HistoryReader::new) {
+        match self
+            .history
+            .read()
+            .as_ref()
+            .filter(|store| self.is_verified(store))
+            .map(HistoryReader::new)
+        {
             Some(reader) if reader.height >= min_height => read(&reader),
             reader => Err(self.create_lag_error(reader.map(|reader| reader.height), min_height)),
         }

@@ -110,6 +110,10 @@ impl ChainSource for TestChain {
         Some(self.availability.lock().base_height.max(snapshot_height))
     }
 
+    fn has_withheld_height(&self, _: RangeInclusive<Height>) -> bool {
+        false
+    }
+
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
         self.availability.lock().damaged_height.is_none_or(|height| !heights.contains(&height))
     }

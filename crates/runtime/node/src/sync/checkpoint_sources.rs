@@ -21,7 +21,8 @@ use super::verified_checkpoints::VerifiedCheckpoints;
 use crate::checkpoint_option::CheckpointOption;
 use crate::index;
 
-/// A data directory has this file once a release that records its expired tips has run on it.
+/// A data directory has this file once each of its blocks is verified or above its expired height.
+/// Earlier releases did not record whether they had extended an expired tip.
 const TRACKING_FILE_NAME: &str = "expiry-tracked";
 
 /// The checkpoints in a node's options.
@@ -42,11 +43,10 @@ pub(super) struct CheckpointSources {
     tracking_marker: MarkerFile,
     /// Whether this run has had an unexpired checkpoint, or a trusted statement of a pause.
     has_current_source: bool,
-    /// Whether the node accepts no block, so that a peer can prove its tip for a snapshot.
-    pub is_tip_frozen: bool,
     index_directory: PathBuf,
     configured_checkpoint: Option<Checkpoint>,
     confirmed_checkpoint: Option<Checkpoint>,
+    pinned_block: Option<PinnedBlock>,
     /// The pinned block, until the chain is known to contain it.
     pending_block: Option<PinnedBlock>,
     /// The checkpoint and the tip's height of the last call of [`prove_local_chain`].
@@ -68,25 +68,19 @@ impl CheckpointSources {
         let mut trust_root = TrustRoot::new(chain.clone(), genesis, checkpoint, required.clone());
         let urls = CheckpointUrls::new(urls, data_directory);
         trust_root.set_download_pending(urls.is_download_required());
-        let verified = VerifiedCheckpoints::load(data_directory);
-        for entry in verified.get_entries() {
-            if let &CheckpointOption::Root(checkpoint) = entry {
-                required.restore_verified_checkpoint(checkpoint);
-            }
-        }
         Self {
             trust_root,
             expired_height: ExpiredHeight::load(chain.clone(), data_directory),
             chain,
             urls,
             required,
-            verified,
+            verified: VerifiedCheckpoints::load(data_directory),
             tracking_marker: MarkerFile::load(data_directory.join(TRACKING_FILE_NAME), true),
             has_current_source: false,
-            is_tip_frozen: false,
             index_directory: data_directory.join(index::DIRECTORY_NAME),
             configured_checkpoint: checkpoint,
             confirmed_checkpoint: None,
+            pinned_block,
             pending_block: pinned_block,
             attempted_proof: None,
             key_directory,
@@ -98,6 +92,7 @@ impl CheckpointSources {
     /// Polls the sources for the first time, and applies [`TrustRoot::check_start`]. It also fails if
     /// nothing can ever verify one of the checkpoints.
     pub fn check_start(&mut self, local_id: ValidatorId) -> Result<()> {
+        self.restore_verified_entries()?;
         self.poll_checkpoints()?;
         if self.urls.is_empty()
             && let Some(error) = self.find_incomparable_checkpoint(self.chain.get_height())
@@ -131,6 +126,7 @@ impl CheckpointSources {
             }
             _ => {}
         }
+        chain.link_ranges(self.pinned_block)?;
         self.trust_root.check_chain()?;
         self.prove_passed_checkpoint(tip_height, now_ms)?;
         self.check_pinned_block(tip_height)?;
@@ -141,7 +137,8 @@ impl CheckpointSources {
             self.confirmed_checkpoint.is_some() || self.urls.has_pause_report(tip_height);
         self.has_current_source |= is_paused
             || self.configured_checkpoint.is_some_and(|value| !value.is_expired(genesis, now_ms));
-        self.update_expired_height(tip_height, !pending.is_empty())?;
+        let target_height = pending.iter().map(|(checkpoint, _)| checkpoint.height).max();
+        self.update_expired_height(tip_height, target_height)?;
 
         let incomparable_error = self.find_incomparable_checkpoint(tip_height);
         let needs_checkpoint = self.trust_root.needs_checkpoint();
@@ -150,9 +147,7 @@ impl CheckpointSources {
             || (self.urls.has_marker() && self.urls.is_download_required());
         chain.set_tip_trust(TipTrust {
             is_unverified: !pending.is_empty() || self.is_pin_overdue(tip_height) || awaits_source,
-            is_suspended: incomparable_error.is_some()
-                || (awaits_source && !is_paused)
-                || self.is_tip_frozen,
+            is_suspended: incomparable_error.is_some() || (awaits_source && !is_paused),
             may_extend_expired_tip: is_paused
                 || self.required.has_current_target(genesis, tip_height, now_ms),
         });
@@ -160,44 +155,50 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Returns the tip if it extends an expired one, no checkpoint has verified it, and an archive or
-    /// an index would keep its data below a snapshot.
-    pub fn find_unverified_tip(&self) -> Option<PinnedBlock> {
-        let tip = &self.chain.read_state().tip;
-        (self.expired_height.is_below(tip.height) && self.retains_history())
-            .then_some(PinnedBlock { height: tip.height, block_id: tip.block_id })
-    }
-
-    /// Returns the lowest height of a snapshot that would leave no unverified record in the logs.
-    ///
-    /// A proof of the tip does not cover the records that recovery keeps above a damaged block.
+    /// Returns the lowest height of a snapshot that is above every unverified record. Recovery keeps
+    /// the records above a damaged block, and so above the tip.
     pub fn get_min_snapshot_height(&self) -> Height {
         let stored_height = self.chain.get_stored_height();
-        if stored_height <= self.chain.get_height() || !self.expired_height.is_below(stored_height)
-        {
-            return Height(0);
+        match self.expired_height.is_below(stored_height) {
+            true => stored_height.get_next(),
+            false => Height(0),
         }
-        if self.retains_history() { Height(u64::MAX) } else { stored_height }
     }
 
     fn retains_history(&self) -> bool {
         self.chain.is_archive() || self.index_directory.exists()
     }
 
-    /// Records that the snapshot of `height` is about to replace the chain. While any checkpoint is
+    /// Records that the snapshot of `tip` is about to replace the chain. While any checkpoint is
     /// pending, only a trusted checkpoint can have proven it.
-    pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
-        if !self.trust_root.has_reached_checkpoints() {
-            self.required.record_proven_height(height);
-            self.store_verified(|checkpoint| checkpoint.height <= height)?;
-        }
+    pub fn record_snapshot(&mut self, tip: PinnedBlock) -> Result<()> {
         // The fetcher jumps over a pinned block only once a peer has proven it.
-        let block = self.pending_block.filter(|block| block.height <= height);
-        block.map_or(Ok(()), |block| self.verified.insert_entry(CheckpointOption::Block(block)))
+        let block = self.pending_block.filter(|block| block.height <= tip.height);
+        let mut entries = Vec::from_iter(block.map(CheckpointOption::Block));
+        if !self.trust_root.has_reached_checkpoints() {
+            self.required.record_proven_height(tip.height);
+            let checkpoints = (self.configured_checkpoint.into_iter())
+                .chain(self.confirmed_checkpoint)
+                .filter(|checkpoint| checkpoint.height <= tip.height);
+            entries.extend(checkpoints.map(CheckpointOption::Root));
+        }
+        entries.into_iter().try_for_each(|entry| self.verified.stage_entry(entry, tip))
+    }
+
+    /// Accepts the stored checkpoints, and the staged ones whose snapshot is installed.
+    fn restore_verified_entries(&mut self) -> Result<()> {
+        self.verified.commit_entries(|block| check_local_chain(&self.chain, block) == Ok(true))?;
+        for entry in self.verified.get_entries() {
+            if let &CheckpointOption::Root(checkpoint) = entry {
+                self.required.restore_verified_checkpoint(checkpoint);
+            }
+        }
+        Ok(())
     }
 
     /// Records that the snapshot of `height` has replaced the chain. Call it before the next block.
     pub fn finish_snapshot(&mut self, height: Height) -> Result<()> {
+        self.restore_verified_entries()?;
         self.expired_height.clear_height()?;
         if self.trust_root.is_tip_expired() {
             self.expired_height.record_height(height)?;
@@ -205,29 +206,30 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Records the expired tip while `has_target`, and removes that record once the chain contains a
-    /// current checkpoint.
-    fn update_expired_height(&mut self, tip_height: Height, has_target: bool) -> Result<()> {
-        let is_expired = self.trust_root.is_tip_expired();
-        if has_target {
-            // Release d33159a wrote the URLs' marker when its tip expired, but no height. Only that
-            // marker with an unexpired tip shows that it has extended the tip. Any other archive must
-            // need no proof, since pruning peers have none. No peer can prove a tip of version 1.
-            let has_untracked_blocks = !self.tracking_marker.is_set()
-                && self.urls.has_marker()
-                && !is_expired
-                && self.chain.is_archive()
-                && self.chain.read_state().tip.version > 1;
-            if has_untracked_blocks && tip_height > Height(0) {
-                self.expired_height.record_height(Height(0))?;
-            } else if is_expired {
-                // Every node records it, because a later start can add `--archive` or `--index`.
-                self.expired_height.record_height(tip_height)?;
-            }
-        } else if !self.lacks_current_source() {
+    /// Records the expired tip while a checkpoint of `target_height` is pending, and removes that record
+    /// once the chain contains a current checkpoint.
+    fn update_expired_height(
+        &mut self,
+        tip_height: Height,
+        target_height: Option<Height>,
+    ) -> Result<()> {
+        if !self.tracking_marker.is_set()
+            && target_height > Some(tip_height)
+            && self.retains_history()
+        {
+            self.expired_height.record_height(Height(0))?;
+        }
+        let has_target = target_height.is_some();
+        if has_target && self.trust_root.is_tip_expired() {
+            // Every node records it, because a later start can add `--archive` or `--index`.
+            self.expired_height.record_height(tip_height)?;
+        } else if !has_target && !self.lacks_current_source() {
             self.expired_height.clear_height()?;
         }
-        if has_target || tip_height == Height(0) || !(is_expired || self.urls.has_marker()) {
+        if self.chain.get_stored_height() == Height(0)
+            || self.chain.get_expired_height() == Some(Height(0))
+            || (self.has_current_source && !has_target)
+        {
             self.tracking_marker.set_flag(true)?;
         }
         Ok(())
@@ -326,8 +328,7 @@ impl CheckpointSources {
 
     /// Logs why the node has stopped following the chain, unless a URL is about to end that.
     fn report_suspension(&mut self, incomparable_error: Option<CheckpointError>) {
-        let is_following =
-            self.chain.may_follow_chain() || self.urls.is_answer_expected() || self.is_tip_frozen;
+        let is_following = self.chain.may_follow_chain() || self.urls.is_answer_expected();
         if std::mem::replace(&mut self.was_following, is_following) && !is_following {
             let tip = self.chain.read_state().create_checkpoint();
             let error = incomparable_error.unwrap_or(match self.chain.get_expired_height() {

@@ -45,9 +45,11 @@ use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 
 /// Withholds what [`start_sync`] has yet to compare with the checkpoints. Call it before the API starts.
-pub(crate) fn restore_tip_trust(chain: &Arc<Chain>, data_directory: &Path) {
-    ExpiredHeight::load(chain.clone(), data_directory);
+pub(crate) fn restore_tip_trust(chain: &Arc<Chain>, data_directory: &Path) -> Result<()> {
+    let mut expired_height = ExpiredHeight::load(chain.clone(), data_directory);
     chain.set_tip_trust(TipTrust { is_unverified: true, ..TipTrust::default() });
+    let height = chain.find_height_below_unlinked_tip();
+    height.map_or(Ok(()), |height| expired_height.record_height(height))
 }
 
 /// Starts the synchronization, scrub and gap threads, which report a failure to the executor's mailbox.

@@ -10,11 +10,11 @@ use dervanta_context::find_local_id;
 use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
 use dervanta_sync::{
-    Effect, Fetcher, LocalState, Offer, RequestQueue, SyncMessage, SyncRequest,
+    Effect, Fetcher, LocalState, Offer, PinnedBlock, RequestQueue, SyncMessage, SyncRequest,
     verify_tip_certificate,
 };
 use dervanta_types::api::SnapshotProgress;
-use dervanta_types::{ChainId, Height, HistoryRecord, ValidatorId};
+use dervanta_types::{ChainId, HistoryRecord, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
@@ -49,17 +49,11 @@ impl Worker {
     /// Runs until a write fails or the chain contradicts the checkpoint.
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
-            self.update_tip_freeze();
             self.checkpoints.poll_checkpoints()?;
-            // That poll can have received the checkpoint that permits blocks on an expired genesis.
-            if self.update_tip_freeze() {
-                self.checkpoints.poll_checkpoints()?;
-            }
             if let Some(certificate) = self.checkpoints.trust_root.take_verified_certificate() {
                 self.chain.publish_state_certificate(certificate)?;
             }
             self.chain.store_certified_states()?;
-            self.fetcher.set_unverified_tip(self.checkpoints.find_unverified_tip());
             self.fetcher.set_min_snapshot_height(self.checkpoints.get_min_snapshot_height());
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
@@ -85,15 +79,6 @@ impl Worker {
                 }
             }
         }
-    }
-
-    /// Sets `is_tip_frozen` for the next poll of the checkpoints, and returns whether it changed.
-    fn update_tip_freeze(&mut self) -> bool {
-        if self.chain.get_expired_height() == Some(Height(0)) {
-            self.fetcher.record_expired_genesis(self.origin.elapsed());
-        }
-        let is_frozen = self.fetcher.needs_frozen_tip();
-        std::mem::replace(&mut self.checkpoints.is_tip_frozen, is_frozen) != is_frozen
     }
 
     fn read_local_state(&self) -> LocalState {
@@ -223,14 +208,13 @@ impl Worker {
             Ok(snapshot) => {
                 // With the lock held, no block can overtake the snapshot after this check.
                 let mut executor = self.executor.lock();
-                self.fetcher.set_unverified_tip(self.checkpoints.find_unverified_tip());
-                if self.fetcher.has_unverified_tip()
-                    || offer.height <= self.chain.get_height()
+                if offer.height <= self.chain.get_height()
                     || offer.height < self.checkpoints.get_min_snapshot_height()
                 {
                     return Ok(());
                 }
-                self.checkpoints.record_snapshot(offer.height)?;
+                let block = PinnedBlock { height: offer.height, block_id: offer.anchor.parent_id };
+                self.checkpoints.record_snapshot(block)?;
                 executor.install_snapshot(snapshot)?;
                 self.checkpoints.finish_snapshot(offer.height)
             }

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use dervanta_api::Backend;
+use dervanta_chain::VerifiedSnapshot;
 use dervanta_crypto::Hash;
+use dervanta_index::ChainSource;
 use dervanta_storage::HeightLog;
 use dervanta_sync::{CheckpointError, CheckpointSource, FinalityVerifier, PinnedBlock};
 use dervanta_transfer::{BlockPiece, BlockRequest};
@@ -64,6 +66,30 @@ fn create_node(genesis_age_ms: u64) -> (Fixture, Checkpoint, PinnedBlock) {
 fn forget_first_height(fixture: &mut Fixture) {
     fixture.prune_tip();
     fs::remove_file(fixture.get_path("data/pruned-roots")).unwrap();
+}
+
+/// Performs the steps that precede the installation of a peer's snapshot, and returns it.
+fn prepare_snapshot(fixture: &Fixture, sources: &mut CheckpointSources) -> VerifiedSnapshot {
+    let snapshot = fixture.download_snapshot();
+    let tip = &snapshot.get_state().tip;
+    sources.record_snapshot(PinnedBlock { height: tip.height, block_id: tip.block_id }).unwrap();
+    snapshot
+}
+
+/// Installs a peer's snapshot, and returns whether the node then serves each of the blocks 1 and 2.
+fn install_snapshot(fixture: &mut Fixture, sources: &mut CheckpointSources) -> [bool; 2] {
+    let snapshot = prepare_snapshot(fixture, sources);
+    assert!(sources.get_min_snapshot_height() <= snapshot.get_height());
+    assert!(fixture.writer.install_snapshot(snapshot).unwrap());
+    sources.finish_snapshot(fixture.chain.get_height()).unwrap();
+    sources.poll_checkpoints().unwrap();
+    assert!(!fixture.chain.has_unverified_blocks());
+    [1, 2].map(|height| fixture.chain.load_final_block(Height(height)).is_some())
+}
+
+/// Returns a current checkpoint at a height that [`Fixture::download_snapshot`] skips.
+fn create_skipped_checkpoint(fixture: &Fixture) -> Checkpoint {
+    Checkpoint { height: Height(3), timestamp_ms: u64::MAX, ..fixture.create_current_checkpoint() }
 }
 
 fn create_key_directory(fixture: &Fixture) -> KeyDirectory {
@@ -173,18 +199,39 @@ fn remembers_a_verified_checkpoint_and_pinned_block_after_their_height_is_gone()
     }
 }
 
+/// The node crashes between the installation and `finish_snapshot`.
 #[test]
 fn remembers_a_checkpoint_and_a_pinned_block_that_a_snapshot_skips() {
-    let (mut fixture, checkpoint, block) = create_node(0);
-    let checkpoint = Some(Checkpoint { height: Height(2), timestamp_ms: u64::MAX, ..checkpoint });
+    let (mut fixture, _, block) = create_node(0);
+    let checkpoint = Some(create_skipped_checkpoint(&fixture));
     let pinned_block = Some(PinnedBlock { height: Height(2), ..block });
     let create_config = || CheckpointConfig { checkpoint, pinned_block, urls: Vec::new() };
-    start_sources(&fixture, create_config()).unwrap().record_snapshot(Height(100)).unwrap();
+    let snapshot =
+        prepare_snapshot(&fixture, &mut start_sources(&fixture, create_config()).unwrap());
     assert!(fixture.chain.read_checkpoint().is_err());
-    fixture.apply_block(get_unix_time_ms() + 2);
+    fixture.writer.install_snapshot(snapshot).unwrap();
+    for _ in 0..2 {
+        start_sources(&fixture, create_config()).unwrap();
+        assert!(fixture.chain.read_checkpoint().is_ok());
+        forget_first_height(&mut fixture);
+    }
+}
+
+/// After the crash, the old chain passes both heights in a run with other options.
+#[test]
+fn snapshot_that_was_never_installed_verifies_no_checkpoint_or_pinned_block() {
+    let (mut fixture, _, block) = create_node(0);
+    let checkpoint = create_skipped_checkpoint(&fixture);
+    let block = PinnedBlock { height: Height(2), ..block };
+    let list_configs = || [configure_checkpoint(checkpoint), configure_pin(block)];
+    let config = CheckpointConfig { pinned_block: Some(block), ..configure_checkpoint(checkpoint) };
+    prepare_snapshot(&fixture, &mut start_sources(&fixture, config).unwrap());
+    (0..2).for_each(|_| fixture.apply_block(get_unix_time_ms() + 1));
     forget_first_height(&mut fixture);
-    start_sources(&fixture, create_config()).unwrap();
-    assert!(fixture.chain.read_checkpoint().is_ok());
+    for config in list_configs() {
+        let error = start_sources(&fixture, config).err();
+        assert!(matches!(error, Some(CheckpointError::Incomparable { .. })), "{error:?}");
+    }
 }
 
 #[test]
@@ -229,31 +276,30 @@ fn extends_an_expired_tip_only_if_its_url_has_stopped_there_too() {
 fn archive_distrusts_the_blocks_above_its_expired_tip_until_it_reaches_a_checkpoint() {
     let mut fixture = Fixture::with_options(YEAR_MS, true);
     let checkpoint = fixture.create_current_checkpoint();
-    let find_height = |fixture: &Fixture, checkpoint| {
-        let sources = start_sources(fixture, configure_checkpoint(checkpoint)).unwrap();
-        sources.find_unverified_tip().map(|tip| tip.height)
+    let is_unverified = |fixture: &Fixture, checkpoint| {
+        start_sources(fixture, configure_checkpoint(checkpoint)).unwrap();
+        fixture.chain.has_unverified_blocks()
     };
-    assert_eq!(find_height(&fixture, checkpoint), None);
+    assert!(!is_unverified(&fixture, checkpoint));
     for timestamp_ms in [fixture.genesis.header.timestamp_ms + 1, checkpoint.timestamp_ms] {
         fixture.apply_block(timestamp_ms);
-        assert_eq!(find_height(&fixture, checkpoint), Some(fixture.chain.get_height()));
+        assert!(is_unverified(&fixture, checkpoint));
     }
-    assert_eq!(find_height(&fixture, fixture.chain.read_state().create_checkpoint()), None);
+    assert!(!is_unverified(&fixture, fixture.chain.read_state().create_checkpoint()));
 }
 
 #[test]
-fn pruning_node_records_its_expired_tip_and_distrusts_it_with_an_index() {
+fn pruning_node_records_its_expired_tip_and_withholds_higher_heights_from_an_index() {
     let mut fixture = Fixture::new(YEAR_MS);
-    let config = || configure_checkpoint(fixture.create_current_checkpoint());
+    let config = || configure_checkpoint(create_skipped_checkpoint(&fixture));
     let (first_config, second_config) = (config(), config());
     start_sources(&fixture, first_config).unwrap();
     assert_eq!(fs::read_to_string(fixture.get_path("data/expired-height")).unwrap(), "0");
 
     fixture.apply_block(fixture.genesis.header.timestamp_ms + 1);
-    let sources = start_sources(&fixture, second_config).unwrap();
-    assert_eq!(sources.find_unverified_tip(), None);
-    fs::create_dir(fixture.get_path("data/index")).unwrap();
-    assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(1)));
+    let mut sources = start_sources(&fixture, second_config).unwrap();
+    install_snapshot(&mut fixture, &mut sources);
+    assert!(ChainSource::has_withheld_height(&*fixture.chain, Height(1)..=Height(1)));
 }
 
 /// Returns a node that has executed block 2 on its expired tip, below a current checkpoint.
@@ -282,7 +328,7 @@ fn withholds_a_block_above_an_expired_tip_until_a_current_checkpoint_verifies_it
     };
     check_withholding(&fixture, true);
     let fixture = fixture.restart_node(|_| {});
-    restore_tip_trust(&fixture.chain, &fixture.get_path("data"));
+    restore_tip_trust(&fixture.chain, &fixture.get_path("data")).unwrap();
     check_withholding(&fixture, true);
 
     // The block's timestamp is recent, and this start has no checkpoint.
@@ -314,19 +360,18 @@ fn expired_checkpoint_of_a_url_does_not_replace_a_confirmation() {
 
 #[test]
 fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
-    for (is_archive, expected_height) in [(true, u64::MAX), (false, 2)] {
+    for is_archive in [true, false] {
         let (mut fixture, sources) = extend_expired_tip(is_archive);
         // The next block makes the writer store the results of block 2.
         fixture.apply_block(get_unix_time_ms() + 1);
-        assert_eq!(sources.get_min_snapshot_height(), Height(0));
         drop(sources);
         let fixture = fixture.restart_node(|directory| {
             HeightLog::open(directory.join("blocks")).unwrap().truncate_after(1).unwrap();
         });
         let config = configure_checkpoint(fixture.create_current_checkpoint());
         let sources = start_sources(&fixture, config).unwrap();
-        assert_eq!((fixture.chain.get_height(), sources.find_unverified_tip()), (Height(1), None));
-        assert_eq!(sources.get_min_snapshot_height(), Height(expected_height));
+        assert_eq!(fixture.chain.get_height(), Height(1));
+        assert_eq!(sources.get_min_snapshot_height(), Height(3));
         assert!(fixture.chain.has_unverified_blocks());
     }
 }
@@ -336,12 +381,24 @@ fn distrusts_its_tip_after_a_crash_before_the_installation_of_a_snapshot() {
     let (fixture, _) = extend_expired_tip(true);
     let checkpoint = fixture.create_current_checkpoint();
     let mut sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
-    sources.record_snapshot(checkpoint.height).unwrap();
+    prepare_snapshot(&fixture, &mut sources);
     drop(sources);
     let fixture = fixture.restart_node(|_| {});
-    let sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
-    assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(2)));
+    start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
     assert!(fixture.chain.has_unverified_blocks());
+}
+
+#[test]
+fn archive_takes_a_snapshot_above_an_unprovable_tip_and_distrusts_that_tip_if_it_is_lost() {
+    let (mut fixture, _) = extend_expired_tip(true);
+    let config = configure_checkpoint(create_skipped_checkpoint(&fixture));
+    let mut sources = start_sources(&fixture, config).unwrap();
+    assert_eq!(install_snapshot(&mut fixture, &mut sources), [true, false]);
+    drop(sources);
+    let fixture = fixture.restart_node(|path| fs::remove_dir_all(path.join("snapshots")).unwrap());
+    restore_tip_trust(&fixture.chain, &fixture.get_path("data")).unwrap();
+    assert_eq!(fixture.chain.get_height(), Height(2));
+    assert_eq!(fixture.chain.get_expired_height(), Some(Height(1)));
 }
 
 #[test]
@@ -366,42 +423,36 @@ fn create_untracked_archive(is_expired: bool, has_marker: bool) -> Fixture {
     fixture
 }
 
-/// Starts with a current checkpoint above the tip, both as an option and from a URL.
-fn start_below_checkpoint(fixture: &Fixture) -> CheckpointSources {
-    let checkpoint = fixture.create_current_checkpoint();
-    let urls = vec![serve_checkpoint(checkpoint)];
-    start_sources(fixture, CheckpointConfig { urls, ..configure_checkpoint(checkpoint) }).unwrap()
-}
-
+/// Block 1 extends an expired genesis, of which release d33159a left no reliable record.
 #[test]
-fn archive_of_the_previous_release_distrusts_its_tip_below_a_checkpoint() {
-    let fixture = create_untracked_archive(false, true);
-    for _ in 0..2 {
-        let sources = start_below_checkpoint(&fixture);
-        assert_eq!(sources.find_unverified_tip().map(|tip| tip.height), Some(Height(1)));
-    }
-}
-
-#[test]
-fn archive_of_the_previous_release_needs_no_proof_of_its_tip_after_an_outage() {
-    for (is_expired, has_marker) in [(false, false), (true, false), (true, true)] {
+fn upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_pinned() {
+    for (is_expired, has_marker) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut fixture = create_untracked_archive(is_expired, has_marker);
-        for _ in 0..2 {
-            assert_eq!(start_below_checkpoint(&fixture).find_unverified_tip(), None);
-            assert!(!fixture.chain.has_unverified_blocks());
+        let block_id = fixture.chain.read_state().tip.block_id;
+        let checkpoint = create_skipped_checkpoint(&fixture);
+        start_sources(&fixture, CheckpointConfig::default()).unwrap();
+        start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+        let mut sources = start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+        assert!(fixture.chain.has_unverified_blocks());
+        assert_eq!(install_snapshot(&mut fixture, &mut sources), [false, false]);
+
+        for (block_id, expected) in [(BlockId([1; 32]), false), (block_id, true)] {
+            let config = configure_pin(PinnedBlock { height: Height(1), block_id });
+            assert_eq!(start_sources(&fixture, config).is_ok(), expected);
+            assert_eq!(fixture.chain.load_final_block(Height(1)).is_some(), expected);
         }
-        fixture.apply_block(get_unix_time_ms() + 1);
-        assert_eq!(fixture.chain.has_unverified_blocks(), is_expired);
     }
 }
 
-/// Block 1 extends an expired genesis, but without a URL release d33159a wrote no marker.
 #[test]
-#[should_panic(expected = "known issue: the tip needs no proof")]
-fn known_issue_upgraded_archive_keeps_unverified_blocks_of_the_previous_release() {
-    let fixture = create_untracked_archive(false, false);
-    let tip = start_below_checkpoint(&fixture).find_unverified_tip();
-    assert!(tip.is_some(), "known issue: the tip needs no proof");
+fn upgraded_archive_that_has_matched_a_checkpoint_serves_its_blocks_below_a_later_snapshot() {
+    let mut fixture = create_untracked_archive(false, false);
+    let checkpoint = fixture.chain.read_state().create_checkpoint();
+    start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
+    let config = configure_checkpoint(create_skipped_checkpoint(&fixture));
+    let mut sources = start_sources(&fixture, config).unwrap();
+    assert!(!fixture.chain.has_unverified_blocks());
+    assert_eq!(install_snapshot(&mut fixture, &mut sources), [true, false]);
 }
 
 #[test]

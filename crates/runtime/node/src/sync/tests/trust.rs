@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dervanta_block_fixture::create_block;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
+use dervanta_chain::{Chain, ChainOptions, ChainWriter, VerifiedSnapshot, open_chain};
 use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
 use dervanta_crypto::bls::aggregate_signatures;
@@ -36,7 +36,7 @@ pub struct Fixture {
     identities: Vec<Identity>,
     pub genesis: Arc<Genesis>,
     pub chain: Arc<Chain>,
-    writer: ChainWriter,
+    pub writer: ChainWriter,
     directory: TempDir,
 }
 
@@ -150,6 +150,23 @@ impl Fixture {
         }
     }
 
+    /// Downloads the snapshot of height 100 from another chain with this genesis and current blocks.
+    pub fn download_snapshot(&self) -> VerifiedSnapshot {
+        let (directory, height) = (tempfile::tempdir().unwrap(), Height(100));
+        let (chain, writer) = open_data_directory(&self.genesis, directory.path(), true);
+        let genesis = self.genesis.clone();
+        let mut peer = Self { identities: Vec::new(), genesis, chain, writer, directory };
+        (0..height.0).for_each(|_| peer.apply_block(get_unix_time_ms()));
+        peer.writer.run_maintenance().unwrap();
+        peer.writer.wait_for_snapshot().unwrap();
+        peer.apply_block(get_unix_time_ms());
+        let manifest = peer.chain.read_snapshot_manifest(height).unwrap();
+        let mut download = self.chain.begin_download(height, manifest).unwrap();
+        download.write_chunk(0, &peer.chain.read_snapshot_chunk(height, 0).unwrap()).unwrap();
+        let anchor = peer.chain.load_final_block(height.get_next()).unwrap().block.header;
+        self.chain.verify_download(download, &anchor).unwrap()
+    }
+
     fn sign_vote(&self, vote: Vote, signer_count: usize) -> Certificate {
         let (Self { identities, genesis, .. }, state) = (self, self.chain.read_state());
         let message = vote.compute_message(&genesis.chain_id);
@@ -247,14 +264,6 @@ fn open_data_directory(
 
 /// Returns whether a fetcher downloads the snapshot in `offers`.
 pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
-    survey_offers(sources, offers, None).unwrap()
-}
-
-fn survey_offers(
-    sources: &mut CheckpointSources,
-    offers: Offers,
-    unverified_tip: Option<PinnedBlock>,
-) -> Result<bool, CheckpointError> {
     let (peer, height, now) = (ValidatorId(1), Height(0), Duration::ZERO);
     let mut fetcher = Fetcher::new(FetcherConfig {
         height,
@@ -273,29 +282,11 @@ fn survey_offers(
         validators: [peer].into(),
         seeds: Vec::new(),
     };
-    fetcher.set_unverified_tip(unverified_tip);
     fetcher.record_claim();
     fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
     fetcher.handle_response(now, &mut sources.trust_root, peer, SyncMessage::Offers(offers));
-    let effects = fetcher.poll_effects(now, &mut sources.trust_root, create_state())?;
-    Ok(effects.iter().any(|effect| matches!(effect, Effect::StartDownload(_))))
-}
-
-#[test]
-fn downloads_a_snapshot_above_an_unverified_tip_only_with_a_proof_of_that_tip() {
-    let (fixture, height) = (Fixture::new(0), DISTANT_HEIGHT);
-    let offers = fixture.sign_offers(height);
-    let offer = &offers.snapshots[0];
-    let (true_id, proof) = (offer.anchor.compute_id(), offer.anchor_proof.clone());
-    for (block_id, pinned_proof, expected) in [
-        (true_id, None, Ok(false)),
-        (true_id, proof.clone(), Ok(true)),
-        (BlockId([1; 32]), proof, Err(CheckpointError::ForgedTip { height })),
-    ] {
-        let (offers, tip) =
-            (Offers { pinned_proof, ..offers.clone() }, PinnedBlock { height, block_id });
-        assert_eq!(survey_offers(&mut fixture.create_sources(None), offers, Some(tip)), expected);
-    }
+    let effects = fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
+    effects.iter().any(|effect| matches!(effect, Effect::StartDownload(_)))
 }
 
 #[test]

@@ -1,0 +1,116 @@
+//! Withholds the unverified records below a snapshot until the verified chain above names them.
+//!
+//! They stay on the disk, because they are usually true and may be the only copy.
+
+use std::sync::atomic::Ordering;
+
+use dervanta_sync::PinnedBlock;
+use dervanta_types::{BlockId, Height, HistoryBlock, HistoryRecord};
+
+use super::unlinked_ranges::UnlinkedRange;
+use super::{Chain, ChainError};
+
+impl Chain {
+    /// Serves each withheld range whose last block is `pinned_block`, or is named by the block or the
+    /// history record above it.
+    pub fn link_ranges(&self, pinned_block: Option<PinnedBlock>) -> Result<(), ChainError> {
+        let store = &self.store;
+        for range in store.unlinked.list_ranges() {
+            let UnlinkedRange { first_height, last_height, last_block_id } = range;
+            if last_height >= self.get_height() {
+                continue;
+            }
+            let pinned_block = pinned_block.filter(|block| block.height == last_height);
+            let true_id =
+                self.find_linked_id(last_height).or(pinned_block.map(|block| block.block_id));
+            let is_match = true_id.map(|block_id| last_block_id == Some(block_id));
+            let child_height = last_height.get_next().0;
+            // The expired height covers a range that the tip has passed without a snapshot.
+            if is_match == Some(true) || !store.unlinked.is_withheld(&range) {
+                store.unlinked.edit_ranges(|ranges| ranges.retain(|other| *other != range))?;
+                tracing::info!(event = "blocks_linked", %first_height, %last_height, "linked stored blocks to the chain above them");
+            } else if is_match == Some(false)
+                && store.forgery_end_height.fetch_max(child_height, Ordering::Relaxed)
+                    < child_height
+            {
+                tracing::error!(
+                    event = "blocks_forged",
+                    %first_height,
+                    %last_height,
+                    "the stored block of last_height is forged or lost, so the node serves none of \
+                     these heights; restore an earlier backup of the data directory, or delete it if \
+                     another archive has every block"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the height below the unlinked ranges that the tip has not passed. Only the loss of a
+    /// snapshot, or a crash before its publication, leaves such a range.
+    pub fn find_height_below_unlinked_tip(&self) -> Option<Height> {
+        let ranges = self.store.unlinked.list_ranges().into_iter();
+        (ranges.filter(|range| range.last_height >= self.get_height()))
+            .filter_map(|range| range.first_height.get_previous())
+            .min()
+    }
+
+    /// Logs each range that an archive withholds.
+    pub fn report_withheld_ranges(&self) {
+        let unlinked = &self.store.unlinked;
+        for range in unlinked.list_ranges() {
+            if self.is_archive() && unlinked.is_withheld(&range) {
+                tracing::warn!(
+                    event = "blocks_withheld",
+                    first_height = range.first_height.0,
+                    last_height = range.last_height.0,
+                    "nothing links these stored blocks to the verified chain; add an archive that has \
+                     the blocks above them as --seed, or pass --checkpoint HEIGHT:BLOCK_ID with \
+                     last_height and its ID from a trusted source"
+                );
+            }
+        }
+    }
+
+    /// Durably lists the stored heights above `expired_height`, for the snapshot that follows them.
+    pub(super) fn record_unlinked_ranges(&self, expired_height: Height) -> Result<(), ChainError> {
+        let (store, stored_height) = (&self.store, self.get_stored_height());
+        let tip = &self.read_state().tip;
+        let executed_range = UnlinkedRange {
+            first_height: expired_height.get_next(),
+            last_height: tip.height,
+            last_block_id: Some(tip.block_id),
+        };
+        // The records that recovery has kept above a damaged block may not extend the tip.
+        let unexecuted_range = UnlinkedRange {
+            first_height: expired_height.max(tip.height).get_next(),
+            last_height: stored_height,
+            last_block_id: (store.read_block(stored_height))
+                .map(|block| block.block.header.compute_id())
+                .or_else(|| get_recorded_id(&store.history.read_record(stored_height)?)),
+        };
+        store.unlinked.edit_ranges(|ranges| {
+            for range in [executed_range, unexecuted_range] {
+                if range.first_height <= range.last_height && !ranges.contains(&range) {
+                    ranges.push(range);
+                }
+            }
+        })
+    }
+
+    /// Returns the block ID of `height` to which a served record of the next height commits.
+    fn find_linked_id(&self, height: Height) -> Option<BlockId> {
+        if let Some(child) = self.load_final_block(height.get_next()) {
+            return Some(child.block.header.parent_id);
+        }
+        let root = self.read_history_record(height.get_next())?.frontier.get_root();
+        let record = self.store.history.read_record(height)?;
+        get_recorded_id(&record).filter(|_| record.compute_root() == root)
+    }
+}
+
+/// The history holds no block IDs of protocol version 1.
+fn get_recorded_id(record: &HistoryRecord) -> Option<BlockId> {
+    let HistoryBlock::Recorded(block) = record.entry.block else { return None };
+    Some(block.block_id)
+}
