@@ -232,7 +232,10 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [restart-after-a-reported-pause](restart-after-a-reported-pause.md): A lagging checkpoint URL counted as a report of a pause.
 - [unverified-blocks-were-served](unverified-blocks-were-served.md): A node served blocks above its expired tip before its checkpoint had verified them.
 - [upgraded-archive-never-caught-up](upgraded-archive-never-caught-up.md): An archive of the previous release waited for a proof of its tip that no peer had.
-- [unprovable-tip](unprovable-tip.md): Open: a new archive or index stops at a gap of the only archive.
+- [unprovable-tip](unprovable-tip.md): A new archive stopped at a gap of the only archive.
+- [forged-blocks-of-the-previous-release](forged-blocks-of-the-previous-release.md): An upgraded archive served them below a true snapshot.
+- [certificate-of-a-replaced-chain](certificate-of-a-replaced-chain.md): A stale read after a snapshot described the unverified chain.
+- [checkpoint-verified-before-its-snapshot](checkpoint-verified-before-its-snapshot.md): A crash before an installation left its checkpoints stored as verified.
 - [forged-blocks-below-a-snapshot](forged-blocks-below-a-snapshot.md): An archive kept forged blocks below a true snapshot.
 - [index-journal-behind-its-tables](index-journal-behind-its-tables.md): A truncated journal replayed a clear over newer tables.
 - [index-of-a-converted-archive](index-of-a-converted-archive.md): A node that became an archive never indexed the blocks that it downloaded.

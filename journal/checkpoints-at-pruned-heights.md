@@ -24,7 +24,7 @@ nothing could ever verify it, so the node refuses to start and names the option.
 | Only refuse to start | A validator whose `checkpoint_file` is renewed daily would fail at most restarts. |
 | Retain the history records for an evidence period | About 700 bytes for each height instead of 72. |
 
-The entry in `verified-checkpoints` is written before a snapshot is installed. That is safe after a crash in between, because the entry counts only if the height cannot be compared.
+The entry in `verified-checkpoints` is written before a snapshot is installed. That seemed safe after a crash in between, because the entry counts only if the height cannot be compared. [It was not](checkpoint-verified-before-its-snapshot.md).
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # Forged blocks below an archive's snapshot
 
+[Withholding the blocks](unprovable-tip.md) has replaced this fix.
+
 ## Problem
 
 A model testing checkpoints let withdrawn validators forge 13 blocks on an archive's expired tip, below its true checkpoint. After 60 s without a block, the archive installed a true snapshot. It was then synced, and served the forged blocks as final, also after a restart.

@@ -1,5 +1,7 @@
 # A new indexed node took no snapshot
 
+[Withholding the blocks](unprovable-tip.md) has replaced this fix.
+
 ## Problem
 
 A model testing storage started a new node with `--index` on a chain older than `evidence_period`. It executed every block from genesis, and over a slow link to the only archive it never synced.

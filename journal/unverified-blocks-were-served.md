@@ -33,7 +33,7 @@ Models reading the code suspected four more. Each was real.
 - A node that was down for over 7 days serves no data until it has reached its checkpoint. For an archive that includes its old history, and for a new archive the whole replay.
 - `/v1/status` does not show the progress of that catch-up, and describes genesis after a restart within it.
 - A node that followed a forged chain under `d33159a`, and gets no checkpoint after the upgrade, cannot notice that.
-- Not examined: between a snapshot and the next certificate, `/v1/state` with `allow_stale` and `min_height` may still describe a certified state of the replaced chain.
+- After a snapshot, `/v1/state` [still described the replaced chain](certificate-of-a-replaced-chain.md).
 
 ## Evidence
 

@@ -20,8 +20,7 @@ Any other is treated like an archive of this release: it records its tip if that
 
 ## Cost and limits
 
-- If `d33159a` accepted forged blocks without a checkpoint URL, or their timestamps have expired too, the directory is indistinguishable from that of an honest outage. The archive keeps serving those blocks, also below a later snapshot:
-  `known_issue_upgraded_archive_keeps_unverified_blocks_of_the_previous_release`.
+- If `d33159a` accepted forged blocks without a checkpoint URL, or their timestamps have expired too, the directory is indistinguishable from that of an honest outage. The archive kept serving those blocks, until [a later fix](forged-blocks-of-the-previous-release.md) replaced this one.
 - An archive that has extended an expired tip [still needs the proof](forged-blocks-below-a-snapshot.md#cost), or the remaining blocks.
 
 ## Evidence

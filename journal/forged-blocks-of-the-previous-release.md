@@ -1,0 +1,22 @@
+# Forged blocks of the previous release
+
+## Problem
+
+The model that [let an upgraded archive catch up](upgraded-archive-never-caught-up.md) recorded that such an archive trusted whatever `d33159a` had accepted above an expired tip. After a true snapshot, it was synced and served those blocks.
+
+## Fix
+
+No file distinguishes that directory from one after an honest outage, so the guess by `checkpoint-required` is gone. An archive or indexed node of an earlier release counts all of its blocks as unverified when it is first below a checkpoint.
+It still catches up, because [a snapshot needs no proof of them](unprovable-tip.md). A start without a checkpoint no longer writes `expiry-tracked`, which had ended the suspicion without any evidence.
+
+## Cost and limits
+
+- Such a node answers 503 until it reaches that checkpoint or installs a snapshot.
+- A sole archive that is by then over 16,384 heights behind its peers' retention serves its old history only after its operator pins the old tip.
+- Until it gets a checkpoint, a node cannot notice that an earlier release followed a forged chain.
+
+## Evidence
+
+`upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_pinned`.
+On five processes, an archive of `d33159a` followed a second chain, and was upgraded. It synced and answered 503 for those blocks and index rows, also after a restart.
+After an honest outage beyond its peers' retention, it linked its blocks by their history records and served them (one run each).
