@@ -18,5 +18,5 @@ It still catches up, because [a snapshot needs no proof of them](unprovable-tip.
 ## Evidence
 
 `upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_pinned`.
-On five processes, an archive of `d33159a` followed a second chain, and was upgraded. It synced and answered 503 for those blocks and index rows, also after a restart.
+On five processes, an archive of `d33159a` followed a second chain, and was upgraded. Before the fix it served a block of that chain while synced. After it, the archive synced and answered 503 for those blocks and index rows, also after a restart.
 After an honest outage beyond its peers' retention, it linked its blocks by their history records and served them (one run each).
