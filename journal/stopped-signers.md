@@ -16,7 +16,23 @@ A report now says that its node's log is incomplete, and that node is absent fro
 That release skips such a collector's votes, and its own nodes set no flag. Not answering at all would have left no tally where every running node has lost its log.
 `signer_that_has_lost_its_safety_log_is_absent_from_votes_and_still_collects` shows it.
 
-Each question may cost a dial, so only steps with at most 128 signers are probed. **Larger steps still count stopped signers**, which
-`known_issue_large_step_counts_stopped_signers` records. They would need aggregators to report their rows' links, in a new message.
-
 `signer_that_has_stopped_since_its_signature_is_absent` shows the fix, and the finder's reproduction no longer shows the bug.
+
+## Steps with over 128 signers
+
+Each question may cost a dial, so both fixes covered only small steps, and a real network has none.
+
+| Option | Verdict |
+| --- | --- |
+| Ask every signer | One API request would open 10,000 connections, and a few hundred such nodes would exceed every signer's 128 answers a second. |
+| Take the median of a few reporters in each row | Five reporters have a faulty majority in 16% of the rows. Those rows would be absent, and too many operators would run `recover`. |
+| Reports of links only decide who is not asked | Chosen. A signer is absent only if it fails to answer, or says that it cannot vote. |
+
+Each asked signer reports the links of its row and its column. A node with an incomplete log tells its neighbours, which then omit it.
+The question is a flag in the query's height, because the previous release bans the sender of an unknown message. Among nodes of that release, every signer is asked.
+
+Faulty neighbours can still hide a stopped signer, which lowers `missing_count`, as their own withheld votes do. They cannot raise it.
+A query takes one batch of 1.2 s for every 512 stopped signers, so `dervanta status` now waits for its end.
+
+`large_step_omits_stopped_signers`, `counts_10_000_validators_exactly_and_asks_few_of_those_that_vote` and `false_link_reports_make_no_running_signer_absent` show it.
+With 10 processes of a group of 300, of which two then stopped, the count stayed at 10 before the fix, and is now 8.

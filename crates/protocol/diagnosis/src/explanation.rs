@@ -45,7 +45,8 @@ fn describe_state(diagnosis: &DiagnosisResponse) -> String {
             };
             let shortfalls = diagnosis.shortfalls.iter().map(describe_shortfall);
             let sentences = [start, describe_reason(diagnosis)].into_iter().chain(shortfalls);
-            sentences.collect::<Vec<_>>().join(" ")
+            let notice = diagnosis.querying.then(|| "A new count is in progress.".to_owned());
+            sentences.chain(notice).collect::<Vec<_>>().join(" ")
         }
     }
 }

@@ -6,6 +6,7 @@
 mod clock;
 mod event_log;
 mod explanation;
+mod link_scores;
 mod message;
 mod monitor;
 mod neighbours;

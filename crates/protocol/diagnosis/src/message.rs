@@ -2,20 +2,41 @@
 
 use dervanta_consensus::{HeldSignatures, RoundProgress};
 use dervanta_types::api::Participation;
-use dervanta_types::{Height, View};
+use dervanta_types::{Bitmap, Height, View};
 use serde::{Deserialize, Serialize};
 
 /// The bit of [`CollectorReport::view`] that marks a node that cannot vote. A new field would be
 /// malformed for a release of version 2, which only skips the votes of a report with this bit.
 const NON_VOTING_FLAG: u32 = 1 << 31;
+/// The bit of a query's height that asks for [`DiagnosisMessage::Links`]. A release of version 2
+/// ignores such a query, and would ban the sender of a new variant.
+pub(crate) const LINK_QUERY_FLAG: u64 = 1 << 63;
 
 /// A message about a height that does not become final. It never reaches the replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiagnosisMessage {
     /// Asks a collector whose signatures it holds for a height.
     Query(Height),
-    /// Answers [`DiagnosisMessage::Query`].
+    /// Answers [`DiagnosisMessage::Query`]. A node that cannot vote also sends it to its neighbours.
     Report(CollectorReport),
+    /// Answers [`DiagnosisMessage::create_link_query`].
+    Links(LinkReport),
+}
+
+impl DiagnosisMessage {
+    /// Returns the query for a validator's links at `height`.
+    pub fn create_link_query(height: Height) -> Self {
+        Self::Query(Height(height.0 | LINK_QUERY_FLAG))
+    }
+}
+
+/// One validator's unverifiable claim about its grid neighbours.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// The validator's height in progress.
+    pub height: Height,
+    /// Those that are connected and can vote, by position in its row and then its column.
+    pub available_neighbours: Bitmap,
 }
 
 /// One collector's unverifiable claim.

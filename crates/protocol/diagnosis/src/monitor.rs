@@ -1,5 +1,6 @@
 //! Derives the node's diagnosis, and during a pause asks collectors on demand.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::{Replica, RoundProgress, StepRoles};
@@ -10,17 +11,20 @@ use dervanta_types::{Height, Parameters, ValidatorId};
 
 use super::clock::ClockCheck;
 use super::event_log::EventLog;
+use super::link_scores::list_grid_neighbours;
 use super::message::{CollectorReport, DiagnosisMessage};
 use super::neighbours::Neighbours;
-use super::query::Query;
+use super::query::{Query, QueryPoll};
 use super::responder::{Responder, WINDOW_DURATION};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
-/// Upper bound on the wait for answers, which includes a dial. An API request waits for it.
+/// Upper bound on the wait for the answers to one batch, which includes a dial.
 const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval between queries for metrics is this times the number of validators, so a collector
 /// gets about 10 a second if every validator is scraped, whatever the size of the network.
 const SCRAPE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(100);
+/// A neighbour's report that it cannot vote lasts this many query intervals. It repeats it in each.
+const ANNOUNCEMENT_LIFETIME_FACTOR: u32 = 3;
 
 /// Who has read the diagnosis of a pause. Without a reader, a node asks no collector.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,8 +39,8 @@ pub enum Demand {
 pub struct HostStatus {
     /// Whether the tip is recent.
     pub is_synced: bool,
-    /// Size of the validator set.
-    pub validator_count: u32,
+    /// The validator set of the height in progress, in position order.
+    pub validators: Arc<[ValidatorId]>,
     /// The node's clock.
     pub clock: ClockReading,
     /// The current snapshot download.
@@ -51,8 +55,8 @@ pub struct DiagnosisUpdate {
     pub diagnosis: DiagnosisResponse,
     /// Whether the tallies are old, and a [`Demand`] would start a query.
     pub needs_query: bool,
-    /// A query that the host sends, with its recipients.
-    pub query: Option<(Vec<ValidatorId>, DiagnosisMessage)>,
+    /// The messages that the host sends, each with its recipients.
+    pub messages: Vec<(Vec<ValidatorId>, DiagnosisMessage)>,
 }
 
 /// What the monitor remembers about the height that is stalled.
@@ -73,6 +77,7 @@ pub struct Monitor {
     query_timeout: Duration,
     query_interval: Duration,
     next_update_time: Duration,
+    next_announcement_time: Duration,
     stall: Option<Stall>,
     responder: Responder,
     event_log: EventLog,
@@ -89,6 +94,7 @@ impl Monitor {
             query_timeout: (4 * network_delay).clamp(WINDOW_DURATION / 2, MAX_QUERY_TIMEOUT),
             query_interval: (10 * network_delay).max(2 * WINDOW_DURATION),
             next_update_time: Duration::ZERO,
+            next_announcement_time: Duration::ZERO,
             stall: None,
             responder: Responder::default(),
             event_log: EventLog::default(),
@@ -104,10 +110,16 @@ impl Monitor {
         message: DiagnosisMessage,
     ) -> Option<DiagnosisMessage> {
         match message {
-            DiagnosisMessage::Query(height) => {
-                self.responder.answer_query(now, peer, height).map(DiagnosisMessage::Report)
+            DiagnosisMessage::Query(height) => self.responder.answer_query(now, peer, height),
+            DiagnosisMessage::Links(report) => {
+                self.stall.as_mut()?.open_query.as_mut()?.add_link_report(peer, &report);
+                None
             }
             DiagnosisMessage::Report(report) => {
+                if !report.can_vote() {
+                    let expiry = now + ANNOUNCEMENT_LIFETIME_FACTOR * self.query_interval;
+                    self.neighbours.record_non_voting_peer(peer, expiry);
+                }
                 self.stall.as_mut()?.open_query.as_mut()?.add_report(peer, report);
                 None
             }
@@ -133,15 +145,30 @@ impl Monitor {
                 .is_stalled
                 .then(|| CollectorReport::from_progress(&progress, replica.list_held_signatures())),
         );
+        if progress.is_stalled {
+            let peers = list_grid_neighbours(&host.validators, progress.local_id);
+            self.responder.available_neighbours = self.neighbours.find_available_peers(now, &peers);
+        }
         let mut diagnosis =
             self.neighbours.classify_progress(&progress, host.is_synced, host.snapshot);
         self.clock_check.add_faults(now, &mut diagnosis, host.clock, host.is_synced);
-        let update = if diagnosis.state == NodeState::Paused {
+        let mut update = if diagnosis.state == NodeState::Paused {
             self.investigate_stall(now, replica, &progress, host, diagnosis)
         } else {
             self.stall = None;
-            DiagnosisUpdate { diagnosis, needs_query: false, query: None }
+            DiagnosisUpdate { diagnosis, needs_query: false, messages: Vec::new() }
         };
+        if progress.participation == Participation::IncompleteLog
+            && now >= self.next_announcement_time
+        {
+            // Its neighbours then omit this node from their link reports.
+            self.next_announcement_time = now + self.query_interval;
+            let report = self.responder.get_report().cloned().unwrap_or_else(|| {
+                CollectorReport::from_progress(&progress, replica.list_held_signatures())
+            });
+            let recipients = self.neighbours.list_connected_peers();
+            update.messages.push((recipients, DiagnosisMessage::Report(report)));
+        }
         self.event_log.record_diagnosis(now, &update.diagnosis);
         update
     }
@@ -155,7 +182,7 @@ impl Monitor {
         host: &HostStatus,
         mut diagnosis: DiagnosisResponse,
     ) -> DiagnosisUpdate {
-        let scrape_interval = SCRAPE_INTERVAL_PER_VALIDATOR * host.validator_count;
+        let scrape_interval = SCRAPE_INTERVAL_PER_VALIDATOR * host.validators.len() as u32;
         let mut stall = (self.stall.take().filter(|stall| stall.height == progress.height))
             .unwrap_or_else(|| Stall {
                 height: progress.height,
@@ -178,9 +205,23 @@ impl Monitor {
             .filter_map(|step| Some((step, replica.get_step_roles(step)?)))
             .collect();
 
-        if let Some(query) = stall.open_query.take_if(|query| query.is_complete(now)) {
-            stall.last_query = Some(query);
+        let is_allowed =
+            !steps.is_empty() && stall.open_query.is_none() && now >= stall.next_query_time;
+        let is_demanded = match host.demand {
+            Some(Demand::Request) => true,
+            Some(Demand::Scrape) => now >= stall.next_scrape_time,
+            None => false,
+        };
+        if is_allowed && is_demanded {
+            let RoundProgress { height, view, .. } = *progress;
+            let validators = host.validators.clone();
+            stall.open_query =
+                Some(Query::new(height, view, steps.clone(), validators, self.query_timeout));
+            stall.next_query_time = now + self.query_interval;
+            stall.next_scrape_time = now + scrape_interval;
         }
+        let messages = self.advance_query(now, progress.local_id, &mut stall);
+
         let describe_step = |(step, roles): &(PauseReason, StepRoles)| Shortfall {
             step: *step,
             group_id: roles.group_id,
@@ -193,34 +234,34 @@ impl Monitor {
         };
         diagnosis.shortfalls = steps.iter().map(describe_step).collect();
         diagnosis.reason = Some(stall.reason);
-
-        let is_allowed = !steps.is_empty() && now >= stall.next_query_time;
-        let is_demanded = match host.demand {
-            Some(Demand::Request) => true,
-            Some(Demand::Scrape) => now >= stall.next_scrape_time,
-            None => false,
-        };
-        let query = (is_allowed && is_demanded).then(|| {
-            let query = stall.open_query.insert(self.start_query(now, progress, steps));
-            stall.next_query_time = now + self.query_interval;
-            stall.next_scrape_time = now + scrape_interval;
-            (query.list_pending_peers(), DiagnosisMessage::Query(progress.height))
-        });
         diagnosis.querying = stall.open_query.is_some();
         self.stall = Some(stall);
-        DiagnosisUpdate { diagnosis, needs_query: is_allowed && !is_demanded, query }
+        DiagnosisUpdate { diagnosis, needs_query: is_allowed && !is_demanded, messages }
     }
 
-    fn start_query(
-        &self,
+    /// Completes the open query of `stall`, or returns the messages of its next batch.
+    fn advance_query(
+        &mut self,
         now: Duration,
-        progress: &RoundProgress,
-        steps: Vec<(PauseReason, StepRoles)>,
-    ) -> Query {
-        let mut query = Query::new(progress.height, progress.view, steps, now + self.query_timeout);
-        if let Some(report) = self.responder.get_report() {
-            query.add_report(progress.local_id, report.clone());
+        local_id: ValidatorId,
+        stall: &mut Stall,
+    ) -> Vec<(Vec<ValidatorId>, DiagnosisMessage)> {
+        let Some(query) = &mut stall.open_query else { return Vec::new() };
+        match query.poll_batch(now, &mut self.sampler) {
+            QueryPoll::Send { mut recipients, messages } => {
+                recipients.retain(|&peer| peer != local_id);
+                if let Some(report) = self.responder.get_report() {
+                    query.add_report(local_id, report.clone());
+                }
+                messages.into_iter().map(|message| (recipients.clone(), message)).collect()
+            }
+            QueryPoll::Pending => Vec::new(),
+            QueryPoll::Complete => {
+                stall.last_query = stall.open_query.take();
+                // Waiting API requests see the result before they can start another query.
+                stall.next_query_time = stall.next_query_time.max(now + WINDOW_DURATION);
+                Vec::new()
+            }
         }
-        query
     }
 }

@@ -1,10 +1,11 @@
 //! Tells a paused chain from a node that is behind or cut off, by what its neighbours report.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use dervanta_consensus::RoundProgress;
 use dervanta_types::api::*;
-use dervanta_types::{Height, ValidatorId};
+use dervanta_types::{Bitmap, Height, ValidatorId};
 
 use super::explanation::STUCK_SYNC_ADVICE;
 
@@ -14,6 +15,8 @@ pub struct Neighbours {
     /// The final height that each neighbour has reported. Other peers are ignored.
     heights: BTreeMap<ValidatorId, Height>,
     connected_peers: BTreeSet<ValidatorId>,
+    /// The expiry of each neighbour's report that it cannot vote.
+    non_voting_expiries: BTreeMap<ValidatorId, Duration>,
 }
 
 impl Neighbours {
@@ -21,6 +24,7 @@ impl Neighbours {
     pub fn set_peers(&mut self, neighbours: &[ValidatorId]) {
         let get_height = |peer| self.heights.get(peer).copied().unwrap_or_default();
         self.heights = neighbours.iter().map(|peer| (*peer, get_height(peer))).collect();
+        self.non_voting_expiries.retain(|peer, _| self.heights.contains_key(peer));
     }
 
     /// Records whether `peer` is connected.
@@ -37,6 +41,26 @@ impl Neighbours {
         if let Some(final_height) = self.heights.get_mut(&peer) {
             *final_height = Height(height.0.saturating_sub(1));
         }
+    }
+
+    /// Records that `peer` cannot vote until `expiry`.
+    pub(super) fn record_non_voting_peer(&mut self, peer: ValidatorId, expiry: Duration) {
+        if self.heights.contains_key(&peer) {
+            self.non_voting_expiries.insert(peer, expiry);
+        }
+    }
+
+    pub(super) fn list_connected_peers(&self) -> Vec<ValidatorId> {
+        self.heights.keys().copied().filter(|peer| self.connected_peers.contains(peer)).collect()
+    }
+
+    /// Returns the positions of the `peers` that are connected and can vote.
+    pub(super) fn find_available_peers(&self, now: Duration, peers: &[ValidatorId]) -> Bitmap {
+        let is_available = |peer| {
+            self.connected_peers.contains(peer)
+                && self.non_voting_expiries.get(peer).is_none_or(|&expiry| now >= expiry)
+        };
+        (0..peers.len()).filter(|&position| is_available(&peers[position])).collect()
     }
 
     /// Returns a diagnosis without message, reason or shortfalls.

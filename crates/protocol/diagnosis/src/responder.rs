@@ -6,9 +6,9 @@ use std::time::Duration;
 use dervanta_consensus::is_guest;
 use dervanta_types::{Bitmap, Height, ValidatorId};
 
-use super::message::CollectorReport;
+use super::message::{CollectorReport, DiagnosisMessage, LINK_QUERY_FLAG, LinkReport};
 
-/// A peer gets one answer in each window.
+/// A peer gets one answer of each kind in each window.
 pub(super) const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// A report takes at most 4 kB at 10,000 validators, so this is 4 Mbit/s.
 pub(super) const MAX_ANSWERS_PER_WINDOW: usize = 128;
@@ -20,7 +20,10 @@ pub(super) struct Responder {
     previous_notarization: Bitmap,
     current_notarization: Bitmap,
     window_end: Duration,
-    answered_peers: BTreeSet<ValidatorId>,
+    /// For collector reports, and for link reports.
+    answered_peers: [BTreeSet<ValidatorId>; 2],
+    /// See [`LinkReport::available_neighbours`].
+    pub available_neighbours: Bitmap,
 }
 
 impl Responder {
@@ -54,15 +57,25 @@ impl Responder {
         &mut self,
         now: Duration,
         peer: ValidatorId,
-        height: Height,
-    ) -> Option<CollectorReport> {
+        flagged_height: Height,
+    ) -> Option<DiagnosisMessage> {
+        let height = Height(flagged_height.0 & !LINK_QUERY_FLAG);
+        let is_link_query = height != flagged_height;
         let report = self.report.as_ref().filter(|report| report.height == height)?;
         if now >= self.window_end {
             self.window_end = now + WINDOW_DURATION;
-            self.answered_peers.clear();
+            self.answered_peers = Default::default();
         }
         let max_count = MAX_ANSWERS_PER_WINDOW / if is_guest(peer) { 2 } else { 1 };
-        (self.answered_peers.len() < max_count && self.answered_peers.insert(peer))
-            .then(|| report.clone())
+        let answered_peers = &mut self.answered_peers[usize::from(is_link_query)];
+        if answered_peers.len() >= max_count || !answered_peers.insert(peer) {
+            return None;
+        }
+        Some(if is_link_query {
+            let available_neighbours = self.available_neighbours.clone();
+            DiagnosisMessage::Links(LinkReport { height, available_neighbours })
+        } else {
+            DiagnosisMessage::Report(report.clone())
+        })
     }
 }

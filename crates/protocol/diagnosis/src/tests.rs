@@ -1,15 +1,17 @@
 use std::time::Duration;
 
 use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRoles};
+use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::api::*;
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{GroupId, Height, ValidatorId, View};
 
 use super::clock::ClockCheck;
 use super::explanation::add_explanation;
-use super::message::CollectorReport;
+use super::link_scores::list_grid_neighbours;
+use super::message::{CollectorReport, DiagnosisMessage, LINK_QUERY_FLAG};
 use super::neighbours::Neighbours;
-use super::query::{MAX_PROBED_SIGNER_COUNT, Query};
+use super::query::{FIRST_BATCH_SIZE, Query, QueryPoll};
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
 
 const HEIGHT: Height = Height(9);
@@ -49,7 +51,8 @@ fn create_query_with_signers(
     let signers = Vec::from_iter((100..).take(signer_count).map(ValidatorId));
     let collectors = (0..8).map(ValidatorId).collect();
     let roles = StepRoles { group_id, signers: signers.clone(), required_count: 6, collectors };
-    let mut query = Query::new(HEIGHT, View(0), vec![(step, roles)], Duration::MAX);
+    let mut query = Query::new(HEIGHT, View(0), vec![(step, roles)], [].into(), Duration::ZERO);
+    query.poll_batch(Duration::ZERO, &mut Sampler::new(Hash::ZERO));
     (signers.into_iter().filter(|id| !stopped_ids.contains(&id.0)))
         .for_each(|id| query.add_report(id, create_report(0, 0)));
     query
@@ -59,18 +62,133 @@ fn create_query(step: PauseReason, group_id: Option<GroupId>) -> Query {
     create_query_with_signers(step, group_id, 10, &[])
 }
 
-/// Returns the tally after the signers 100 to 104 have signed, and 101 and 102 have stopped.
-fn compute_tally_after_stops(signer_count: usize) -> Tally {
-    let mut query = create_query_with_signers(PauseReason::Skip, None, signer_count, &[101, 102]);
-    (0..8).for_each(|id| query.add_report(ValidatorId(id), create_report(0, 5)));
-    query.compute_tally(PauseReason::Skip, View(0)).unwrap()
+/// How a validator behaves after it has signed.
+#[derive(Clone, Copy, PartialEq)]
+enum SignerState {
+    Running,
+    Stopped,
+    IncompleteLog,
+    /// It ignores link queries.
+    PreviousRelease,
+    /// It reports the opposite about each link.
+    Faulty,
+}
+
+/// Returns the answer of validator `id` to a query for `flagged_height`. As a collector, it holds
+/// the signatures of the first `signed_count` validators.
+fn simulate_answer(
+    validators: &[ValidatorId],
+    signed_count: usize,
+    get_state: impl Fn(u32) -> SignerState,
+    id: ValidatorId,
+    flagged_height: Height,
+) -> Option<DiagnosisMessage> {
+    let participation = match get_state(id.0) {
+        SignerState::Stopped => return None,
+        SignerState::PreviousRelease if flagged_height.0 & LINK_QUERY_FLAG != 0 => return None,
+        SignerState::IncompleteLog => Participation::IncompleteLog,
+        _ => Participation::Voting,
+    };
+    let (mut neighbours, peers) = (Neighbours::default(), list_grid_neighbours(validators, id));
+    neighbours.set_peers(&peers);
+    for &peer in &peers {
+        let is_stopped = get_state(peer.0) == SignerState::Stopped;
+        neighbours.handle_link_change(peer, is_stopped == (get_state(id.0) == SignerState::Faulty));
+        if get_state(peer.0) == SignerState::IncompleteLog {
+            neighbours.record_non_voting_peer(peer, Duration::MAX);
+        }
+    }
+    let skip = if id.0 < 16 { (0..signed_count).collect() } else { Default::default() };
+    let signatures = HeldSignatures { skip, ..HeldSignatures::default() };
+    let mut responder = Responder::default();
+    responder.set_report(Some(CollectorReport::from_progress(
+        &create_progress(participation),
+        signatures,
+    )));
+    responder.available_neighbours = neighbours.find_available_peers(Duration::ZERO, &peers);
+    responder.answer_query(Duration::ZERO, FIRST_GUEST_ID, flagged_height)
+}
+
+/// Runs a query about skip votes to its end, with validators 0 to 15 as the collectors. Returns the
+/// tally and the number of running validators that were asked.
+fn simulate_query(
+    validator_count: u32,
+    signed_count: usize,
+    get_state: impl Fn(u32) -> SignerState,
+) -> (Tally, usize) {
+    let validators = Vec::from_iter((0..validator_count).map(ValidatorId));
+    let roles = StepRoles {
+        group_id: None,
+        signers: validators.clone(),
+        required_count: 2 * validators.len() / 3 + 1,
+        collectors: validators.iter().copied().take(16).collect(),
+    };
+    let steps = vec![(PauseReason::Skip, roles)];
+    let mut query = Query::new(HEIGHT, View(0), steps, validators.clone().into(), Duration::ZERO);
+    let (mut sampler, mut connection_count) = (Sampler::new(Hash::ZERO), 0);
+    while let QueryPoll::Send { recipients, messages } =
+        query.poll_batch(Duration::ZERO, &mut sampler)
+    {
+        for id in recipients {
+            connection_count += usize::from(get_state(id.0) != SignerState::Stopped);
+            for message in &messages {
+                let &DiagnosisMessage::Query(height) = message else {
+                    panic!("the previous release cannot decode {message:?}");
+                };
+                match simulate_answer(&validators, signed_count, &get_state, id, height) {
+                    Some(DiagnosisMessage::Report(report)) => query.add_report(id, report),
+                    Some(DiagnosisMessage::Links(report)) => query.add_link_report(id, &report),
+                    _ => {}
+                }
+            }
+        }
+    }
+    (query.compute_tally(PauseReason::Skip, View(0)).unwrap(), connection_count)
+}
+
+/// Returns the tally after the signers 0 to 4 have signed, and 1 and 2 have stopped.
+fn compute_tally_after_stops(validator_count: u32) -> Tally {
+    let get_state =
+        |id| if matches!(id, 1 | 2) { SignerState::Stopped } else { SignerState::Running };
+    simulate_query(validator_count, 5, get_state).0
 }
 
 #[test]
 fn signer_that_has_stopped_since_its_signature_is_absent() {
     let tally = compute_tally_after_stops(7);
-    assert_eq!((tally.seen_count, tally.missing_count, tally.max_seen_count), (3, 3, 5));
-    assert_eq!(tally.absent_validators, [101, 102, 105, 106].map(ValidatorId));
+    assert_eq!((tally.seen_count, tally.missing_count, tally.max_seen_count), (3, 2, 5));
+    assert_eq!(tally.absent_validators, [1, 2, 5, 6].map(ValidatorId));
+}
+
+#[test]
+fn large_step_omits_stopped_signers() {
+    assert_eq!(compute_tally_after_stops(FIRST_BATCH_SIZE as u32 + 1).seen_count, 3);
+}
+
+#[test]
+fn counts_10_000_validators_exactly_and_asks_few_of_those_that_vote() {
+    let (tally, connection_count) = simulate_query(10_000, 6300, |id| match id % 7 {
+        0 | 1 => SignerState::Stopped,
+        2 => SignerState::IncompleteLog,
+        _ if id >= 6300 => SignerState::Stopped,
+        _ => SignerState::Running,
+    });
+    assert_eq!((tally.seen_count, tally.missing_count), (3600, 3067));
+    // Each of the 900 signers with an incomplete log confirms that itself.
+    assert!(connection_count - 900 < 1000, "connection_count is {connection_count}");
+}
+
+#[test]
+fn asks_each_signer_if_no_release_reports_links() {
+    let get_state =
+        |id| if id % 7 == 0 { SignerState::Stopped } else { SignerState::PreviousRelease };
+    assert_eq!(simulate_query(1000, 630, get_state).0.seen_count, 540);
+}
+
+#[test]
+fn false_link_reports_make_no_running_signer_absent() {
+    let get_state = |id| if id % 7 < 3 { SignerState::Faulty } else { SignerState::Running };
+    assert_eq!(simulate_query(1000, 630, get_state).0.seen_count, 630);
 }
 
 #[test]
@@ -86,13 +204,6 @@ fn signer_that_has_lost_its_safety_log_is_absent_from_votes_and_still_collects()
         }
         assert_eq!(query.compute_tally(step, View(0)).unwrap().missing_count, expected_count);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a large step counts stopped signers")]
-fn known_issue_large_step_counts_stopped_signers() {
-    let tally = compute_tally_after_stops(MAX_PROBED_SIGNER_COUNT + 1);
-    assert_eq!(tally.missing_count, 3, "known issue: a large step counts stopped signers");
 }
 
 #[test]

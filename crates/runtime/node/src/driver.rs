@@ -115,14 +115,14 @@ impl Driver {
         let validators = state.membership.get_validator_set(state.tip.height.get_next());
         let status = HostStatus {
             is_synced: self.chain.is_synced(),
-            validator_count: validators.len() as u32,
+            validators: validators.clone(),
             clock: self.chain.get_clock().read_clock(),
             snapshot: shared.get_snapshot_progress(),
             demand: shared.take_demand(),
         };
         let update = self.monitor.update_diagnosis(now, &self.replica, &status);
-        if let Some((collectors, query)) = update.query {
-            self.peers.send_message(&collectors, &PeerMessage::Diagnosis(query));
+        for (recipients, message) in update.messages {
+            self.peers.send_message(&recipients, &PeerMessage::Diagnosis(message));
         }
         shared.publish_diagnosis(update.diagnosis, update.needs_query);
     }

@@ -89,6 +89,7 @@ impl PeerMessage {
             Self::Sync(message) => return message.get_kind(),
             Self::Diagnosis(DiagnosisMessage::Query(_)) => return "diagnosis_query",
             Self::Diagnosis(DiagnosisMessage::Report(_)) => return "diagnosis_report",
+            Self::Diagnosis(DiagnosisMessage::Links(_)) => return "diagnosis_links",
         };
         match message {
             Message::Artifact(_, Artifact::Beacon(..)) => "beacon",

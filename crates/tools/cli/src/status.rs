@@ -1,5 +1,7 @@
 //! The `status` command.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, anyhow};
 use dervanta_client::{NodeClient, VerificationError};
 use dervanta_types::api::{DiagnosisResponse, StatusResponse};
@@ -11,12 +13,15 @@ use crate::output::merge_objects;
 
 /// Number of nodes that `status` asks at once.
 const STATUS_CONCURRENCY: usize = 16;
+/// Longest wait for a node's query, which has one batch for every 512 stopped signers.
+const QUERY_WAIT_TIMEOUT: Duration = Duration::from_secs(45);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Prints the status and the diagnosis of the first node that answers.
 pub async fn show_status(options: &GlobalOptions) -> Result<()> {
     let (node, status) = fetch_first_status(options).await?;
     // Only one node is asked, because during a pause the request makes it query the collectors.
-    let diagnosis = node.get_diagnosis().await.context(node.get_endpoint().to_owned())?;
+    let diagnosis = fetch_diagnosis(&node).await.context(node.get_endpoint().to_owned())?;
     let source = json!({ "endpoint": node.get_endpoint(), "verified": false });
     let status = merge_objects(json!(status), source);
     options.print_result(&if options.json {
@@ -24,6 +29,18 @@ pub async fn show_status(options: &GlobalOptions) -> Result<()> {
     } else {
         merge_objects(summarize_diagnosis(&diagnosis), status)
     })
+}
+
+/// Repeats the request while the node's query is in progress, since its tallies are then old.
+async fn fetch_diagnosis(node: &NodeClient) -> Result<DiagnosisResponse> {
+    let deadline = Instant::now() + QUERY_WAIT_TIMEOUT;
+    loop {
+        let diagnosis = node.get_diagnosis().await?;
+        if !diagnosis.querying || Instant::now() >= deadline {
+            return Ok(diagnosis);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// It needs no chain ID, but checks one that is given.
