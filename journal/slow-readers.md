@@ -31,16 +31,27 @@ Over 100 slow registered peers can still hold the documented 512 MiB.
 With the tester's script, the restarted validator caught up in 1 s, and the servers had 103 MiB (one run). With 10 guests, a new observer synced in 1 s, and the servers had 76 MiB (one run).
 `delivers_to_a_reading_peer_after_stalled_peers_fill_the_total` fails without the reset. `serves_a_peer_only_while_it_reads_its_responses` tests the server's rule.
 
-## Not fixed: a flood by idle validators
+## A flood by idle validators
 
 The same tester confirmed that 250 pending validators, which each request a chunk every 10 s from all 4 servers, keep a further one from syncing for over 180 s. In one run after this fix it synced in 159 s, which is no evidence of a change, because those peers read their responses. That is a shortage of rate and not of memory.
-The server divides 5 MiB a second fairly, so each of 251 peers gets a chunk every 50 s, while a request lasts 20 s. Nothing at the server distinguishes the correct requester from the others. These designs were considered, and none was built:
+The server divides 5 MiB a second fairly, so each of 251 peers gets a chunk every 50 s, while a request lasts 20 s. Nothing at the server distinguishes the correct requester from the others. These designs were considered:
 
 | Design | Assessment |
 | --- | --- |
 | Charge more for a repeated chunk | It would pass the tester's script, whose peers all request chunk 0, and stop no attacker. |
 | Serve one download to its end | The expected wait is the same. |
 | Let the requester use its grid neighbours | A pending validator has none. Each would serve one chunk in 24 to 32 s, and the download's window shrinks to 2 at that latency. |
-| Each server prefers the peers with the lowest hash of both keys, and a requester asks the servers that rank it best | It should work in a large set, where a correct peer is first at a few servers. It needs changes to the survey, whose majorities assume a random sample, and does not help with 4 servers. |
+| **A hash assigns a few servers to each key, and they reserve a share for it** | Chosen. About 10 faulty validators then compete with the requester at each of them, instead of 3,000. |
 
-`known_issue_flood_by_idle_validators_starves_a_distant_requester` records it.
+The survey's majorities assume a new random sample, and a fixed one has over a third of faulty members for a quarter of all keys (computed). The assigned servers therefore choose a snapshot only by a majority, and only while random samples have none.
+A first version also took sources from the random samples of a flood. Only faulty peers answer those, so one of six downloads did not end in 10 minutes.
+
+Reserved shares applied only while over 32 peers waited. Idle validators that request one after another never reach that number, so the condition is gone.
+
+With real queues at simulated servers, all flooded by 3,000 of 10,000 validators, 200 chunks took 112 to 236 s while the faulty ones also withheld chunks (10 runs), and 41 to 49 s without a flood.
+`distant_requester_syncs_while_3000_idle_validators_flood_every_server` and two variants show it. The cost is that a peer without a reserved share competes for an eighth of a flooded server's rate, instead of half.
+
+### Not fixed
+
+- A requester that knows only a few servers, as in the tester's script, has no assigned one or shares them with every attacker. No order of service can help it: 251 indistinguishable peers share 20 MiB a second, so 12 MiB take some of them 150 s. It would need to learn current validators before it has a state. `known_issue_flood_starves_a_requester_that_knows_few_servers` records it.
+- For about 3% of keys, at least half of the 24 assigned servers are faulty (computed). An attacker can also choose new keys that share one victim's servers. Such a node gains nothing from them.

@@ -45,7 +45,7 @@ pub(crate) struct Download {
     progress_time: Duration,
     /// Whether the last survey corroborated the offer.
     is_corroborated: bool,
-    /// Surveys in which most of the sample made the offer, since one did not corroborate it. It stays
+    /// Random samples of which most made the offer, since one did not corroborate it. It stays
     /// at [`CONFIRMING_SURVEY_COUNT`] once it is there.
     majority_count: u32,
     /// Peers stop offering an old snapshot, but go on serving it. A confirmation ends at this time,
@@ -71,21 +71,29 @@ impl Download {
         }
     }
 
-    /// Adds the respondents that offer the snapshot, and records how many they are.
-    pub fn apply_survey(&mut self, env: &Environment, survey: &Survey) {
-        let now = env.now;
+    /// Adds the respondents that offer the snapshot, and returns their candidate.
+    pub fn add_sources<'a>(&mut self, survey: &'a Survey) -> Option<&'a Candidate> {
         let candidate = survey.candidates.iter().find(|other| other.has_snapshot(&self.offer));
         for &peer in candidate.iter().flat_map(|candidate| &candidate.supporters) {
             self.supporters.insert(peer);
             self.sources.insert(peer);
         }
         self.respondents.extend(&survey.respondents);
+        candidate
+    }
+
+    /// Like [`Self::add_sources`], and records how many they are.
+    pub fn apply_survey(&mut self, env: &Environment, survey: &Survey) {
+        let (now, candidate) = (env.now, self.add_sources(survey));
         self.is_corroborated = candidate.is_some_and(|offer| survey.is_corroborated(offer));
         let supporting_validators = env.validators.iter().filter(|id| self.supporters.contains(id));
         if 3 * supporting_validators.count() > env.validators.len() {
             // One of them is correct.
             self.majority_count = CONFIRMING_SURVEY_COUNT;
-        } else if self.majority_count < CONFIRMING_SURVEY_COUNT && survey.is_half_answered() {
+        } else if self.majority_count < CONFIRMING_SURVEY_COUNT
+            && !survey.is_assigned
+            && survey.is_half_answered()
+        {
             let has_majority = candidate.is_some_and(|offer| survey.has_majority(offer));
             match has_majority {
                 true => self.majority_count += 1,

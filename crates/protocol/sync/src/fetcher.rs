@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_crypto::Hash;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockPiece;
 use dervanta_types::{Header, Height, ValidatorId};
@@ -21,6 +21,7 @@ use crate::environment::{Effect, Environment};
 use crate::message::{SyncMessage, SyncRequest};
 use crate::results_repair::{ResultsDigest, ResultsRepair};
 use crate::survey::{Candidate, Survey};
+use crate::survey_schedule::SurveySchedule;
 use crate::trust::FinalityVerifier;
 use crate::{CheckpointError, PinnedBlock};
 
@@ -53,6 +54,8 @@ pub struct FetcherConfig {
     pub pinned_block: Option<PinnedBlock>,
     /// Whether the stored chain is known to contain `pinned_block`.
     pub is_pinned_block_confirmed: bool,
+    /// The node's key, which determines its assigned servers.
+    pub identity_key: Ed25519PublicKey,
     /// Seeds the choice of peers.
     pub seed: Hash,
 }
@@ -95,8 +98,10 @@ pub struct Fetcher {
     next_history_request_time: Duration,
     next_survey_time: Duration,
     survey_timeout: Duration,
-    /// The peers that did not answer the last survey, if they were the majority.
+    /// The peers that did not answer the last survey, if it had too few answers.
     late_peers: BTreeSet<ValidatorId>,
+    identity_key: Ed25519PublicKey,
+    survey_schedule: SurveySchedule,
     survey: Option<Survey>,
     download: Option<Download>,
     block_repair: BlockRepair,
@@ -128,6 +133,8 @@ impl Fetcher {
             next_survey_time: Duration::ZERO,
             survey_timeout: MIN_SURVEY_TIMEOUT,
             late_peers: BTreeSet::new(),
+            identity_key: config.identity_key,
+            survey_schedule: SurveySchedule::default(),
             survey: None,
             download: None,
         }
@@ -250,7 +257,10 @@ impl Fetcher {
             self.next_survey_time = now + SURVEY_INTERVAL;
             let trusted_height = verifier.select_root();
             let block = self.unconfirmed_block.or(self.pinned_block);
-            self.survey = Some(Survey::start(&mut self.env, block, self.height, trusted_height));
+            let is_assigned = self.survey_schedule.is_assigned_survey_due(self.download.is_some());
+            let key = is_assigned.then_some(self.identity_key);
+            self.survey =
+                Some(Survey::start(&mut self.env, key, block, self.height, trusted_height));
         }
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_block.map(|pinned_block| pinned_block.height));
@@ -275,8 +285,12 @@ impl Fetcher {
     fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
         let now = self.env.now;
         self.late_peers.clear();
-        if !survey.is_half_answered() {
+        if !survey.has_enough_answers() {
             self.late_peers.clone_from(&survey.pending_peers);
+        }
+        let may_choose_offer = self.survey_schedule.record_survey(&survey);
+        if survey.is_assigned && may_choose_offer {
+            survey.retain_majority_offers();
         }
         // Manifests can be large, so a slow survey leaves the link time for the rest.
         let excess_time = (now - survey.start_time).saturating_sub(MIN_SURVEY_TIMEOUT);
@@ -299,12 +313,17 @@ impl Fetcher {
             self.height < candidate.offer.height && candidate.offer.height < max_height
         });
         if let Some(download) = &mut self.download {
-            download.apply_survey(&self.env, &survey);
+            if may_choose_offer {
+                download.apply_survey(&self.env, &survey);
+            } else if survey.is_assigned {
+                download.add_sources(&survey);
+            }
             if download.is_confirmed(now) {
                 self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
             }
         }
-        let Some(best) = survey.choose_candidate(self.has_unfinished_download) else {
+        let best = survey.choose_candidate(self.has_unfinished_download);
+        let Some(best) = best.filter(|_| may_choose_offer) else {
             return Ok(());
         };
         self.block_progress.record_sample(now, self.height, self.round_interval);

@@ -5,6 +5,7 @@
 //! side, a [`RequestQueue`] paces the responses, and an [`OfferCache`] lists the snapshots. They read
 //! the host's chain through [`LocalChain`].
 
+mod assigned_servers;
 mod block_progress;
 mod block_repair;
 mod download;
@@ -19,6 +20,7 @@ mod request_queue;
 mod required_checkpoints;
 mod results_repair;
 mod survey;
+mod survey_schedule;
 #[cfg(test)]
 mod tests;
 mod tip_trust;

@@ -1,14 +1,17 @@
 //! Paces the responses to peers' requests, for each peer and in total.
 //!
-//! The peer that has cost the least recently is served first, so any number of peers that flood
-//! delay a newcomer by one response. Guests have a share of their own. So do grid neighbours while
-//! the queue is congested, since thousands of faulty peers can each have a cost of zero.
+//! The peer that has cost the least recently is served first, so a newcomer precedes any number of
+//! peers that flood. Guests have a share of their own. So do grid neighbours, and the peers to which
+//! this server is assigned, since thousands of faulty peers can each have a cost of zero.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use dervanta_overlay::{FIRST_GUEST_ID, is_guest, list_line_peers};
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_overlay::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest, list_line_peers};
 use dervanta_types::ValidatorId;
+
+use crate::assigned_servers::is_assigned;
 
 /// 42% of a 100 Mbit/s uplink.
 pub(crate) const TOTAL_BYTES_PER_SECOND: u64 = 5 << 20;
@@ -18,17 +21,29 @@ const MIN_COST_BYTES: u64 = 16 << 10;
 /// A further request replaces the peer's oldest.
 const MAX_PEER_REQUEST_COUNT: usize = 8;
 /// The requester has asked another peer by then.
-const REQUEST_LIFETIME: Duration = Duration::from_secs(20);
+pub(crate) const REQUEST_LIFETIME: Duration = Duration::from_secs(20);
 /// While both wait, registered peers get this many bytes for each byte of the guests.
 const REGISTERED_WEIGHT: u64 = 3;
 /// All recent costs are halved when their sum reaches this much for each waiting peer.
 const HALVING_BYTES_PER_PEER: u64 = 32 << 20;
-/// While more registered peers wait, grid neighbours get at least half of their bytes.
-const MAX_UNCONGESTED_PEER_COUNT: usize = 32;
+/// Indices into `reserved_shares`.
+const NEIGHBOUR_SHARE_INDEX: usize = 0;
+const ASSIGNED_SHARE_INDEX: usize = 1;
+/// A reserved share gets this many bytes for each byte of the registered peers after it.
+const RESERVED_WEIGHTS: [u64; 2] = [1, 3];
 /// A peer gets no further response while this many bytes of earlier ones wait in its send queue.
 pub(crate) const MAX_UNSENT_BYTES: usize = 4 << 20;
 /// Time after which the send queue of such a peer is checked again.
 const UNSENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A share of the rate that some registered peers use in round-robin order.
+#[derive(Default)]
+struct ReservedShare {
+    peers: BTreeSet<ValidatorId>,
+    /// Bytes that `peers` may get before the turn of the registered peers after this share.
+    credit_bytes: u64,
+    last_peer: Option<ValidatorId>,
+}
 
 /// The unanswered requests of all peers.
 pub struct RequestQueue<Request> {
@@ -37,13 +52,11 @@ pub struct RequestQueue<Request> {
     recent_costs: BTreeMap<ValidatorId, u64>,
     /// Bytes that registered peers may get before it is the guests' turn.
     registered_credit_bytes: u64,
-    neighbours: BTreeSet<ValidatorId>,
-    /// Bytes that `neighbours` may get before the next response in order of recent cost.
-    neighbour_credit_bytes: u64,
-    /// The round-robin cursor over `neighbours`.
-    last_neighbour: Option<ValidatorId>,
-    /// Whether the last popped request is charged to `neighbour_credit_bytes`.
-    is_neighbour_turn: bool,
+    reserved_shares: [ReservedShare; 2],
+    /// The reserved share to which the last popped request is charged.
+    charged_share_index: Option<usize>,
+    local_id: ValidatorId,
+    validator_count: usize,
     ready_time: Duration,
     peer_ready_times: BTreeMap<ValidatorId, Duration>,
 }
@@ -55,10 +68,10 @@ impl<Request> Default for RequestQueue<Request> {
             requests,
             recent_costs,
             registered_credit_bytes: 0,
-            neighbours: BTreeSet::new(),
-            neighbour_credit_bytes: 0,
-            last_neighbour: None,
-            is_neighbour_turn: false,
+            reserved_shares: Default::default(),
+            charged_share_index: None,
+            local_id: UNREGISTERED_ID,
+            validator_count: 0,
             ready_time,
             peer_ready_times,
         }
@@ -69,11 +82,22 @@ impl<Request> RequestQueue<Request> {
     /// Sets the neighbours to the row and the column of `local_id` in the grid of `validators`.
     pub fn update_neighbours(&mut self, validators: &[ValidatorId], local_id: ValidatorId) {
         let lines = list_line_peers(validators, local_id).unwrap_or_default();
-        self.neighbours = lines.into_iter().flatten().collect();
+        self.reserved_shares[NEIGHBOUR_SHARE_INDEX].peers = lines.into_iter().flatten().collect();
+        (self.local_id, self.validator_count) = (local_id, validators.len());
     }
 
-    /// Queues a `request` of `peer`.
-    pub fn push_request(&mut self, now: Duration, peer: ValidatorId, request: Request) {
+    /// Queues a `request` of `peer`, which has `identity_key` if it is in the registry.
+    pub fn push_request(
+        &mut self,
+        now: Duration,
+        peer: ValidatorId,
+        identity_key: Option<Ed25519PublicKey>,
+        request: Request,
+    ) {
+        let assigned_peers = &mut self.reserved_shares[ASSIGNED_SHARE_INDEX].peers;
+        if identity_key.is_some_and(|key| is_assigned(&key, self.local_id, self.validator_count)) {
+            assigned_peers.insert(peer);
+        }
         if is_guest(peer) && !self.recent_costs.contains_key(&peer) {
             // A new key costs nothing, so a new guest starts behind those that wait.
             let guests = self.requests.range(FIRST_GUEST_ID..);
@@ -114,15 +138,17 @@ impl<Request> RequestQueue<Request> {
             requests.retain(|&(_, expiry)| now < expiry);
             !requests.is_empty()
         });
+        self.reserved_shares[ASSIGNED_SHARE_INDEX]
+            .peers
+            .retain(|peer| self.requests.contains_key(peer));
         self.peer_ready_times.retain(|_, time| now < *time);
         let is_guest_turn = self.registered_credit_bytes == 0;
         let peer = (self.requests.keys().copied())
             .filter(|peer| !self.peer_ready_times.contains_key(peer))
             .min_by_key(|&peer| (is_guest(peer) != is_guest_turn, self.get_recent_cost(peer)))?;
-        let neighbour = self.find_next_neighbour().filter(|_| !is_guest(peer));
-        self.is_neighbour_turn = neighbour.is_some();
-        self.last_neighbour = neighbour.or(self.last_neighbour);
-        let peer = neighbour.unwrap_or(peer);
+        let reserved_turn = self.find_reserved_turn().filter(|_| !is_guest(peer));
+        self.charged_share_index = reserved_turn.map(|(index, _)| index);
+        let peer = reserved_turn.map_or(peer, |(_, peer)| peer);
         let requests = self.requests.get_mut(&peer)?;
         let (request, _) = requests.pop_front()?;
         if requests.is_empty() {
@@ -141,10 +167,18 @@ impl<Request> RequestQueue<Request> {
             true => REGISTERED_WEIGHT * cost_bytes,
             false => self.registered_credit_bytes.saturating_sub(cost_bytes),
         };
-        if self.is_neighbour_turn {
-            self.neighbour_credit_bytes = self.neighbour_credit_bytes.saturating_sub(cost_bytes);
-        } else if !is_guest(peer) {
-            self.neighbour_credit_bytes = cost_bytes;
+        if let Some(index) = self.charged_share_index {
+            let share = &mut self.reserved_shares[index];
+            share.credit_bytes = share.credit_bytes.saturating_sub(cost_bytes);
+            share.last_peer = Some(peer);
+        }
+        if !is_guest(peer) {
+            let earlier_count = self.charged_share_index.unwrap_or(RESERVED_WEIGHTS.len());
+            for (share, weight) in
+                self.reserved_shares[..earlier_count].iter_mut().zip(RESERVED_WEIGHTS)
+            {
+                share.credit_bytes = weight * cost_bytes;
+            }
         }
         *self.recent_costs.entry(peer).or_default() += cost_bytes;
         let halving_bytes = HALVING_BYTES_PER_PEER * (self.requests.len() as u64 + 1);
@@ -160,19 +194,16 @@ impl<Request> RequestQueue<Request> {
         Some(self.requests.keys().map(get_ready_time).min()?.max(self.ready_time))
     }
 
-    /// Returns the next ready neighbour in round-robin order, if the queue is congested and the
-    /// neighbours have credit.
-    fn find_next_neighbour(&self) -> Option<ValidatorId> {
-        let mut registered_peers = self.requests.range(..FIRST_GUEST_ID);
-        let is_congested = registered_peers.nth(MAX_UNCONGESTED_PEER_COUNT).is_some();
-        if !is_congested || self.neighbour_credit_bytes == 0 {
-            return None;
-        }
-        (self.neighbours.iter().copied())
-            .filter(|peer| {
-                self.requests.contains_key(peer) && !self.peer_ready_times.contains_key(peer)
-            })
-            .min_by_key(|&peer| (Some(peer) <= self.last_neighbour, peer))
+    /// Returns the index of the first reserved share with credit and a ready peer, and its next peer.
+    fn find_reserved_turn(&self) -> Option<(usize, ValidatorId)> {
+        let is_ready = |peer: &ValidatorId| {
+            self.requests.contains_key(peer) && !self.peer_ready_times.contains_key(peer)
+        };
+        let shares = self.reserved_shares.iter().enumerate();
+        shares.filter(|(_, share)| share.credit_bytes > 0).find_map(|(index, share)| {
+            let peers = share.peers.iter().copied().filter(is_ready);
+            Some((index, peers.min_by_key(|&peer| (Some(peer) <= share.last_peer, peer))?))
+        })
     }
 
     fn get_recent_cost(&self, peer: ValidatorId) -> u64 {

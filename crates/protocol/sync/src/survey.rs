@@ -1,18 +1,20 @@
-//! Asks a random sample of validators, and the seeds, for their snapshots, and ranks the offers.
+//! Asks a sample of validators, and the seeds, for their snapshots, and ranks the offers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_overlay::BanCause;
 use dervanta_transfer::FinalityVerdict;
 use dervanta_types::{BlockId, Height, ValidatorId};
 
 use crate::PinnedBlock;
+use crate::assigned_servers::select_assigned_servers;
 use crate::environment::{Effect, Environment};
 use crate::message::{MAX_OFFER_COUNT, Offer, Offers, SyncRequest};
 use crate::trust::FinalityVerifier;
 
-const SAMPLE_SIZE: usize = 24;
+pub(crate) const SAMPLE_SIZE: usize = 24;
 /// The timeout once half of the sample has answered. Peers delete their old snapshots, so a long
 /// wait for unreachable peers can outlast every offer.
 const MAJORITY_TIMEOUT: Duration = Duration::from_millis(750);
@@ -41,19 +43,28 @@ pub(crate) struct Survey {
     pub pending_peers: BTreeSet<ValidatorId>,
     pub respondents: BTreeSet<ValidatorId>,
     sample_size: usize,
+    /// Whether the sample is the node's assigned servers, and not a random one.
+    pub is_assigned: bool,
     pub start_time: Duration,
     pub pinned_block: Option<PinnedBlock>,
     has_reported_offer: bool,
 }
 
 impl Survey {
+    /// Asks the servers that are assigned to `identity_key`, or else a random sample.
     pub fn start(
         env: &mut Environment,
+        identity_key: Option<Ed25519PublicKey>,
         pinned_block: Option<PinnedBlock>,
         tip_height: Height,
         trusted_height: Height,
     ) -> Self {
-        let peers = env.sample_peers_with_seeds(SAMPLE_SIZE);
+        let identity_key = identity_key.filter(|_| env.iter_peers().count() > SAMPLE_SIZE);
+        let mut peers =
+            env.sample_peers_with_seeds(if identity_key.is_some() { 0 } else { SAMPLE_SIZE });
+        if let Some(key) = &identity_key {
+            peers.extend(select_assigned_servers(key, env.iter_peers().collect(), SAMPLE_SIZE));
+        }
         let request = SyncRequest::Offers {
             tip_height,
             trusted_height,
@@ -66,6 +77,7 @@ impl Survey {
             has_more_keys: false,
             pinned_block_id: None,
             sample_size: peers.len(),
+            is_assigned: identity_key.is_some(),
             pending_peers: peers,
             respondents: BTreeSet::new(),
             start_time: env.now,
@@ -78,8 +90,24 @@ impl Survey {
         self.respondents.len() >= self.pending_peers.len()
     }
 
+    /// A survey of the assigned servers counts only with a majority, and its faulty peers answer first.
+    pub fn has_enough_answers(&self) -> bool {
+        self.is_half_answered() && (!self.is_assigned || self.has_majority_offer())
+    }
+
+    pub fn has_majority_offer(&self) -> bool {
+        self.candidates.iter().any(|candidate| self.has_majority(candidate))
+    }
+
+    /// Drops the candidates that at most half of the sample offers.
+    pub fn retain_majority_offers(&mut self) {
+        let mut candidates = std::mem::take(&mut self.candidates);
+        candidates.retain(|candidate| self.has_majority(candidate));
+        self.candidates = candidates;
+    }
+
     pub fn is_complete(&self, now: Duration, timeout: Duration) -> bool {
-        let timeout = if self.is_half_answered() { MAJORITY_TIMEOUT } else { timeout };
+        let timeout = if self.has_enough_answers() { MAJORITY_TIMEOUT } else { timeout };
         self.pending_peers.is_empty() || now >= self.start_time + timeout
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::ValidatorId;
 
+use super::simulation::{Behavior, Simulation, create_manifest};
 use crate::request_queue::{
     MAX_UNSENT_BYTES, PEER_BYTES_PER_SECOND, RequestQueue, TOTAL_BYTES_PER_SECOND,
 };
@@ -31,7 +32,7 @@ fn serve_requests_in_grid(
         let now = Duration::from_millis(time_ms);
         list_requesters(time_ms)
             .into_iter()
-            .for_each(|id| queue.push_request(now, ValidatorId(id), ()));
+            .for_each(|id| queue.push_request(now, ValidatorId(id), None, ()));
         while let Some((peer, ())) = queue.pop_request(now) {
             queue.charge_response(now, peer, RESPONSE_BYTES as usize);
             response_times.entry(peer.0).or_default().push(time_ms);
@@ -99,7 +100,7 @@ fn congested_queue_divides_its_rate_among_guests_neighbours_and_other_validators
 #[test]
 fn serves_a_peer_only_while_it_reads_its_responses() {
     let (mut queue, [slow_peer, peer]) = (RequestQueue::default(), [1, 2].map(ValidatorId));
-    [slow_peer, peer].into_iter().for_each(|id| queue.push_request(Duration::ZERO, id, ()));
+    [slow_peer, peer].into_iter().for_each(|id| queue.push_request(Duration::ZERO, id, None, ()));
     queue.defer_slow_peers(Duration::ZERO, |id| MAX_UNSENT_BYTES - usize::from(id == peer));
     assert_eq!(queue.pop_request(Duration::ZERO), Some((peer, ())));
     assert_eq!(queue.pop_request(Duration::ZERO), None);
@@ -110,11 +111,54 @@ fn serves_a_peer_only_while_it_reads_its_responses() {
     assert_eq!(queue.pop_request(deadline), Some((slow_peer, ())));
 }
 
-/// 3,000 faulty validators request one chunk every 10 s. The requester is no grid neighbour of the
-/// server, and repeats its request as often.
+/// Asserts that a pending validator installs a snapshot of 100 chunks within 5 minutes of virtual time,
+/// while 30% of 10,000 validators flood every correct one from `flood_start_seconds` on.
+fn assert_sync_during_flood(seed: u8, faulty_behavior: Behavior, flood_start_seconds: u32) {
+    let is_faulty = |id: &u32| id % 101 < 31 && *id < 9800;
+    let get_behavior = |id| if is_faulty(&id) { faulty_behavior } else { Behavior::Correct };
+    let mut simulation = Simulation::new(seed, (1..=10_000).map(get_behavior).collect());
+    simulation.is_registered = false;
+    simulation.true_manifest = create_manifest(true, 100);
+    simulation.chunk_duration = Duration::from_millis(200);
+    let is_installed = (0..300).any(|seconds| {
+        if seconds == flood_start_seconds {
+            simulation.flooding_peers = (1..=10_000).filter(is_faulty).map(ValidatorId).collect();
+        }
+        simulation.run_for(1).unwrap();
+        simulation.height == simulation.snapshot_height
+    });
+    assert!(is_installed, "{} of 100 chunks have arrived", simulation.written_indices.len());
+}
+
 #[test]
-#[should_panic(expected = "known issue: a flood by idle validators starves a distant requester")]
-fn known_issue_flood_by_idle_validators_starves_a_distant_requester() {
+fn distant_requester_syncs_while_3000_idle_validators_flood_every_server() {
+    assert_sync_during_flood(0, Behavior::Silent, 0);
+}
+
+#[test]
+fn distant_requester_syncs_if_a_flood_starts_during_its_download() {
+    assert_sync_during_flood(1, Behavior::Stalling, 3);
+}
+
+#[test]
+fn distant_requester_syncs_while_the_flooding_validators_offer_a_false_snapshot() {
+    assert_sync_during_flood(2, Behavior::SlowFalseManifest, 0);
+}
+
+#[test]
+fn serves_a_neighbour_while_idle_validators_request_one_after_another() {
+    let response_times = serve_requests_in_grid(10_000, |time_ms| match time_ms % 200 {
+        0 if time_ms < 6000 => vec![1, 101 + time_ms as u32],
+        _ => Vec::new(),
+    });
+    assert_eq!(response_times[&1].iter().filter(|&&time_ms| time_ms < 6000).count(), 15);
+}
+
+/// 3,000 faulty validators request one chunk every 10 s. The requester knows only this server, at
+/// which it has no reserved share, and repeats its request as often.
+#[test]
+#[should_panic(expected = "known issue: a flood starves a requester with one server")]
+fn known_issue_flood_starves_a_requester_that_knows_few_servers() {
     const REQUESTER: u32 = 9999;
     let response_times = serve_requests_in_grid(10_000, |time_ms| match time_ms % 10_000 {
         0 => (100..3100).chain([REQUESTER]).collect(),
@@ -122,6 +166,6 @@ fn known_issue_flood_by_idle_validators_starves_a_distant_requester() {
     });
     assert!(
         response_times.contains_key(&REQUESTER),
-        "known issue: a flood by idle validators starves a distant requester"
+        "known issue: a flood starves a requester with one server"
     );
 }

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dervanta_block_fixture::{PLACEHOLDER_SIGNATURE, create_block};
-use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
+use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Hash, Sampler, hash_bytes};
 use dervanta_overlay::UNREGISTERED_ID;
 use dervanta_transfer::{BlockPiece, BlockRequest, FinalityVerdict, answer_from_block};
 use dervanta_types::*;
 
+use super::flooded_server::{FloodedServer, create_identity_key};
 use crate::download::MAX_MINORITY_CHUNK_COUNT;
 use crate::environment::Effect;
 use crate::fetcher::{Fetcher, FetcherConfig, LocalState};
 use crate::message::{BlockProof, ChunkId, Offer, Offers, SyncMessage, SyncRequest};
+use crate::request_queue::REQUEST_LIFETIME;
 use crate::trust::FinalityVerifier;
 use crate::{CheckpointError, PinnedBlock};
 
@@ -129,6 +131,11 @@ pub struct Simulation {
     pub has_leases: bool,
     /// Time for which a chunk occupies the local node's downlink.
     pub chunk_duration: Duration,
+    /// The peers that flood every correct server with requests.
+    pub flooding_peers: Vec<ValidatorId>,
+    /// Each server that has a request of the local node, until that request expires.
+    flooded_servers: BTreeMap<ValidatorId, (FloodedServer, Duration)>,
+    identity_key: Ed25519PublicKey,
     /// The local node's state.
     pub is_registered: bool,
     pub height: Height,
@@ -144,6 +151,7 @@ pub struct Simulation {
     now: Duration,
     sampler: Sampler,
     responses: BTreeMap<(Duration, usize), (ValidatorId, Response)>,
+    response_count: usize,
     downlink_time: Duration,
     pub true_manifest: Arc<SnapshotManifest>,
     false_manifest: Arc<SnapshotManifest>,
@@ -160,7 +168,9 @@ impl Simulation {
         is_archive: bool,
         pinned_block: Option<PinnedBlock>,
     ) -> Self {
+        let identity_key = create_identity_key(u32::MAX - u32::from(seed));
         let config = FetcherConfig {
+            identity_key,
             height: Height(0),
             is_archive,
             has_index: false,
@@ -180,6 +190,9 @@ impl Simulation {
             // With these blocks, the snapshot is cheaper from 64 heights.
             skipped_bytes: Some(8 << 20),
             false_skipped_bytes: None,
+            flooding_peers: Vec::new(),
+            flooded_servers: BTreeMap::new(),
+            identity_key,
             is_registered: true,
             height: Height(0),
             is_synced: false,
@@ -196,6 +209,7 @@ impl Simulation {
             has_leases: false,
             sampler: Sampler::new(hash_bytes(&[&[seed]])),
             responses: BTreeMap::new(),
+            response_count: 0,
             true_manifest: create_manifest(true, CHUNK_COUNT),
             false_manifest: create_manifest(false, CHUNK_COUNT),
         }
@@ -210,6 +224,7 @@ impl Simulation {
             round_interval: ROUND_INTERVAL,
             pinned_block: None,
             is_pinned_block_confirmed: false,
+            identity_key: create_identity_key(u32::MAX),
             seed: Hash::ZERO,
         });
         Self { height, fetcher, ..Self::new(0, behaviors) }
@@ -248,6 +263,7 @@ impl Simulation {
     pub fn run_step(&mut self) -> Result<(), CheckpointError> {
         self.now += STEP;
         self.fetcher.record_claim();
+        self.poll_flooded_servers();
         while let Some(entry) =
             self.responses.first_entry().filter(|entry| entry.key().0 <= self.now)
         {
@@ -282,6 +298,9 @@ impl Simulation {
                 assert_ne!(peer, ValidatorId(0), "request to the local node");
                 assert!(!self.banned_peers.contains(&peer), "request to banned peer {peer}");
                 self.requests.push((peer, request));
+                if !self.flooding_peers.is_empty() && self.get_behavior(peer) == Behavior::Correct {
+                    return self.queue_at_flooded_server(peer, request);
+                }
                 let delay = match (self.get_behavior(peer), request) {
                     (Behavior::Silent, _) | (Behavior::Stalling, SyncRequest::Chunk(_)) => return,
                     (Behavior::SlowFalseManifest, SyncRequest::Chunk(_)) => Duration::from_secs(9),
@@ -344,9 +363,30 @@ impl Simulation {
         }
     }
 
+    fn queue_at_flooded_server(&mut self, peer: ValidatorId, request: SyncRequest) {
+        let validators = Vec::from_iter((1..=self.behaviors.len() as u32).map(ValidatorId));
+        let (server, expiry) = (self.flooded_servers.entry(peer))
+            .or_insert_with(|| (FloodedServer::new(&validators, peer), Duration::ZERO));
+        // The highest ID loses every tie, and is in no grid.
+        let requester = ValidatorId(validators.len() as u32 + 1);
+        server.queue.push_request(self.now, requester, Some(self.identity_key), Some(request));
+        *expiry = self.now + REQUEST_LIFETIME;
+    }
+
+    fn poll_flooded_servers(&mut self) {
+        self.flooded_servers.retain(|_, (_, expiry)| self.now < *expiry);
+        let served_requests = self.flooded_servers.iter_mut().filter_map(|(&peer, (server, _))| {
+            Some((peer, server.serve_request(self.now, &self.flooding_peers)?))
+        });
+        for (peer, request) in Vec::from_iter(served_requests) {
+            let response = self.answer_request(Behavior::Correct, request);
+            self.queue_response(self.now + 3 * STEP, peer, Response::Sync(response));
+        }
+    }
+
     fn queue_response(&mut self, time: Duration, peer: ValidatorId, response: Response) {
-        let sequence = self.requests.len() + self.block_requests.len();
-        self.responses.insert((time, sequence), (peer, response));
+        self.response_count += 1;
+        self.responses.insert((time, self.response_count), (peer, response));
     }
 
     fn answer_request(&self, behavior: Behavior, request: SyncRequest) -> SyncMessage {

@@ -69,6 +69,7 @@ pub(crate) fn start_sync(
     };
     let config = FetcherConfig {
         height: chain.get_height(),
+        identity_key: identity.signing_key.get_public_key(),
         is_archive: chain.is_archive(),
         has_index: has_index_history(chain.get_height(), options),
         round_interval: Duration::from_millis(genesis.header.parameters.round_interval_ms),

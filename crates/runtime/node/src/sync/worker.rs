@@ -101,10 +101,10 @@ impl Worker {
         let now = self.origin.elapsed();
         match message {
             PeerMessage::Sync(SyncMessage::Request(request)) => {
-                self.requests.push_request(now, peer, DiskRequest::Sync(request));
+                self.queue_request(now, peer, DiskRequest::Sync(request));
             }
             PeerMessage::Consensus(Message::BlockRequest(request)) => {
-                self.requests.push_request(now, peer, DiskRequest::Block(request));
+                self.queue_request(now, peer, DiskRequest::Block(request));
             }
             PeerMessage::Consensus(Message::BlockResponse(response)) => {
                 self.fetcher.handle_block_response(now, peer, response);
@@ -122,6 +122,12 @@ impl Worker {
             _ => self.fetcher.record_claim(),
         }
         Ok(())
+    }
+
+    fn queue_request(&mut self, now: Duration, peer: ValidatorId, request: DiskRequest) {
+        let state = self.chain.read_state();
+        let key = state.membership.get_validator(peer).map(|validator| validator.identity_key);
+        self.requests.push_request(now, peer, key, request);
     }
 
     /// Damage usually covers consecutive records, so a peer that had one is asked for the previous.

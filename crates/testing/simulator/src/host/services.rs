@@ -51,6 +51,7 @@ impl Services {
             Participant::new(keys.chain_id, identity.clone(), group_store.clone(), membership);
         let fetcher = Fetcher::new(FetcherConfig {
             height: store.get_height(),
+            identity_key: identity.signing_key.get_public_key(),
             is_archive: false,
             has_index: false,
             round_interval: Duration::from_millis(store.state.get_parameters().round_interval_ms),
@@ -171,13 +172,15 @@ impl Simulation {
         message: SyncMessage,
     ) {
         let now = self.nodes[index].read_clocks(self.get_time()).monotonic;
+        let sender = self.nodes[index].block_store.state.membership.get_validator(peer);
+        let key = sender.map(|validator| validator.identity_key);
         let Some(Services { requests, key_setup, fetcher, trust_root, .. }) =
             self.get_services(index)
         else {
             return;
         };
         match message {
-            SyncMessage::Request(request) => requests.push_request(now, peer, request),
+            SyncMessage::Request(request) => requests.push_request(now, peer, key, request),
             SyncMessage::Dealing(Some(dealing)) => key_setup.handle_dealing(peer, &dealing),
             response => fetcher.handle_response(now, trust_root, peer, response),
         }

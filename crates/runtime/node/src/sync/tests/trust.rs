@@ -272,6 +272,7 @@ pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
         round_interval: Duration::from_secs(1),
         pinned_block: None,
         is_pinned_block_confirmed: false,
+        identity_key: dervanta_crypto::Ed25519PublicKey([0; 32]),
         seed: Hash::ZERO,
     });
     let create_state = || LocalState {
