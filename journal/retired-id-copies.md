@@ -24,6 +24,15 @@ One run with 3.58 million IDs, on one validator with a debug build. The earlier 
 
 That run preceded the change to older results in recovery. `stores_results_without_a_copy_of_their_retired_ids` allows 16 bytes for each ID, where the old write took 46.
 
-## Limits
+## The last two copies
 
-The bucket and the results still take about 75 bytes for each ID, beside the state. A lower bound on one expiry's IDs is a ledger rule. An index that executes the block holds a further copy of the results.
+The bucket and the results still took 75 bytes for each ID. The results now hold the bucket's runs and the location of each ID, with the same encoding as before. An index that executes the block shares them too.
+
+That alone would not have lowered the peak: an earlier block can merge nearly the whole bucket into a new run, while the parent state holds the old ones. Version 3 therefore merges runs only up to 524,288 entries, or 18 MiB. A lookup in the largest bucket then checks more filters.
+
+`retirement_allocates_less_than_24_bytes_for_each_id` and `version_3_merges_runs_only_up_to_the_maximum_length` show the two.
+
+## Not fixed
+
+The IDs themselves are state. Five million take 240 MiB with their results (computed), and a node with the reference state already has about 590 MiB at 30,000 transactions a second. A lower bound for one expiry would [let others' transactions be excluded](limits-review.md), and the same IDs could have several expiries.
+The results also copy each settled ticket list, of up to 80 MB. A bound of 700 MiB needs both on the disk. `known_issue_largest_results_do_not_fit_beside_the_reference_state` records it.

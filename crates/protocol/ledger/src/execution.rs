@@ -165,7 +165,7 @@ impl Ledger {
             self.credit_coins(context.fee_recipient, scope.fees.reward, cause, source);
         }
         self.burned.0 += scope.fees.burned.0;
-        self.replay_set.commit_ids(Some(height));
+        self.replay_set.commit_ids(Some(height), context.version);
         self.replay_set.retire_ids(&mut results);
         self.commit_changes();
         self.height = height;

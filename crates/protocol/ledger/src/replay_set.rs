@@ -12,7 +12,7 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::hash_leaf;
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::encode;
-use dervanta_types::{BlockResults, Height, TransactionId};
+use dervanta_types::{BlockResults, Height, ReplayEntry, RetiredIds, TransactionId};
 
 use crate::prefetch::prefetch_value;
 use crate::stack_map::StackMap;
@@ -23,11 +23,10 @@ pub(crate) const MAX_BUCKET_LENGTH: usize = 5_000_000;
 /// Number of IDs at which a bucket admits only transactions within the default validity. The rest
 /// of the bucket exceeds what the blocks of that time hold, so nobody can fill it in advance.
 pub(crate) const EARLY_BUCKET_LENGTH: usize = 500_000;
-/// Runs beyond this number merge while they are of similar length, so a bucket has at most 27.
+/// Runs beyond this number merge while they are of similar length, so a bucket has a few dozen at most.
 const UNMERGED_RUN_COUNT: usize = 4;
-
-/// An ID, and the little-endian distance from the block that included it to its expiry.
-pub(crate) type ReplayEntry = [u8; 36];
+/// From version 3, no merge yields a longer run. A merge copies runs that the parent state still holds.
+const MAX_MERGED_RUN_LENGTH: usize = 1 << 19;
 
 /// An ID as two big-endian integers. It has the ID's order, and is faster to compare and to hash.
 type IdKey = (u128, u128);
@@ -53,7 +52,7 @@ fn split_entry(entry: &ReplayEntry) -> (TransactionId, u32) {
 
 /// Entries in ascending order.
 pub(crate) struct Run {
-    pub entries: Vec<ReplayEntry>,
+    pub entries: Arc<Vec<ReplayEntry>>,
     pub hash: Hash,
     /// A Bloom filter of 16 bits for each entry. Nearly every ID that a block looks up is new, and
     /// this saves the cache misses of a binary search for 99% of those.
@@ -76,7 +75,7 @@ impl Run {
             filter[index] |= mask;
         }
         let hash = hash_parts("dervanta/replay-run", &[entries.as_flattened()]);
-        Arc::new(Self { entries, hash, filter })
+        Arc::new(Self { entries: Arc::new(entries), hash, filter })
     }
 
     fn find_inclusion_distance(&self, id: &TransactionId) -> Option<u32> {
@@ -106,40 +105,46 @@ impl Bucket {
         self.runs.iter().map(|run| run.entries.len()).sum()
     }
 
-    fn append_entries(&mut self, mut entries: Vec<ReplayEntry>) {
+    fn append_entries(&mut self, mut entries: Vec<ReplayEntry>, version: u32) {
+        let max_length = if version >= 3 { MAX_MERGED_RUN_LENGTH } else { usize::MAX };
         entries.sort_unstable_by_key(get_id_key);
         let (mut merged_runs, mut entry_count) = (Vec::new(), entries.len());
         while self.runs.len() >= UNMERGED_RUN_COUNT
-            && let Some(run) = self.runs.pop_if(|run| run.entries.len() < 2 * entry_count)
+            && let Some(run) = self.runs.pop_if(|run| {
+                run.entries.len() < 2 * entry_count && run.entries.len() + entry_count <= max_length
+            })
         {
             entry_count += run.entries.len();
             merged_runs.push(run);
         }
         if !merged_runs.is_empty() {
             let runs = merged_runs.iter().map(|run| &run.entries[..]).chain([&entries[..]]);
-            entries = merge_runs(runs.collect()).copied().collect();
+            let runs = Vec::from_iter(runs);
+            entries = merge_runs(&runs)
+                .map(|(run_index, entry_index)| runs[run_index][entry_index])
+                .collect();
         }
         self.runs.push(Run::new(entries));
     }
 }
 
-/// Merges `runs` in ascending order without copying them.
-fn merge_runs(runs: Vec<&[ReplayEntry]>) -> impl Iterator<Item = &ReplayEntry> {
-    let get_cursor = |runs: &[&[ReplayEntry]], run_index: usize, entry_index: usize| {
+/// Returns the run index and the entry index of all entries of `runs`, in ascending order of ID.
+fn merge_runs(runs: &[&[ReplayEntry]]) -> impl Iterator<Item = (usize, usize)> {
+    let get_cursor = move |run_index: usize, entry_index: usize| {
         let key = get_id_key(runs[run_index].get(entry_index)?);
         Some(Reverse((key, run_index, entry_index)))
     };
     let mut cursors: BinaryHeap<_> =
-        (0..runs.len()).filter_map(|run_index| get_cursor(&runs, run_index, 0)).collect();
+        (0..runs.len()).filter_map(|run_index| get_cursor(run_index, 0)).collect();
     let entry_count: usize = runs.iter().map(|run| run.len()).sum();
     (0..entry_count).map(move |_| {
         let mut cursor = cursors.peek_mut().expect("the runs have entry_count entries");
         let Reverse((_, run_index, entry_index)) = *cursor;
-        match get_cursor(&runs, run_index, entry_index + 1) {
+        match get_cursor(run_index, entry_index + 1) {
             Some(next_cursor) => *cursor = next_cursor,
             None => _ = PeekMut::pop(cursor),
         }
-        &runs[run_index][entry_index]
+        (run_index, entry_index)
     })
 }
 
@@ -210,16 +215,19 @@ impl ReplaySet {
         self.pending_ids.entry(expiry).or_default().push_entry(get_id_key(&id.0), ());
     }
 
-    /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown.
-    pub fn commit_ids(&mut self, height: Option<Height>) {
+    /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown,
+    /// under the protocol `version`.
+    pub fn commit_ids(&mut self, height: Option<Height>, version: u32) {
         let mut pending_ids = std::mem::take(&mut self.pending_ids);
         let expiries: Vec<_> = pending_ids.keys().map(|expiry| expiry.0).collect();
         self.edit_buckets(&expiries, |bucket| {
             let (expiry, ids) = pending_ids.pop_first().expect("each expiry has IDs");
             let distance = (expiry.0 - height.unwrap_or(expiry).0) as u32;
             let ids = ids.into_entries();
-            bucket
-                .append_entries(ids.iter().map(|&(key, ())| build_entry(key, distance)).collect());
+            bucket.append_entries(
+                ids.iter().map(|&(key, ())| build_entry(key, distance)).collect(),
+                version,
+            );
         });
     }
 
@@ -227,8 +235,16 @@ impl ReplaySet {
     pub fn retire_ids(&mut self, results: &mut BlockResults) {
         self.edit_buckets(&[results.height.0], |bucket| {
             let Bucket { runs } = std::mem::take(bucket);
-            let entries = merge_runs(runs.iter().map(|run| &run.entries[..]).collect());
-            (results.retired_ids, results.inclusion_distances) = entries.map(split_entry).unzip();
+            let entries = Vec::from_iter(runs.iter().map(|run| &run.entries[..]));
+            let describe_entry = |(run_index, entry_index): (usize, usize)| {
+                let location = u32::try_from(entry_index * runs.len() + run_index)
+                    .expect("MAX_BUCKET_LENGTH times the run count is below 2^32");
+                (location, split_entry(&entries[run_index][entry_index]).1)
+            };
+            let (locations, distances) = merge_runs(&entries).map(describe_entry).unzip();
+            let runs = runs.iter().map(|run| run.entries.clone()).collect();
+            results.retired_ids = RetiredIds::Shared { runs, locations };
+            results.inclusion_distances = distances;
         });
     }
 
@@ -252,16 +268,33 @@ mod tests {
     use super::*;
 
     #[test]
+    fn version_3_merges_runs_only_up_to_the_maximum_length() {
+        const HALF: usize = MAX_MERGED_RUN_LENGTH / 2;
+        let expiry = Height(9);
+        for (version, expected_lengths) in [(2, &[4 * HALF][..]), (3, &[2 * HALF; 2][..])] {
+            let (mut set, mut indices) = (ReplaySet::default(), 0_u64..);
+            for (height, id_count) in (1..).zip([1, 1, 1, HALF, HALF, HALF, HALF]) {
+                for index in indices.by_ref().take(id_count) {
+                    set.insert_id(TransactionId(hash_bytes(&[&index.to_le_bytes()]).0), expiry);
+                }
+                set.commit_ids(Some(Height(height)), version);
+            }
+            let lengths = set.get_bucket(expiry).runs[3..].iter().map(|run| run.entries.len());
+            assert_eq!(Vec::from_iter(lengths), expected_lengths);
+        }
+    }
+
+    #[test]
     fn small_blocks_neither_copy_a_large_run_nor_accumulate_runs() {
         let expiry = Height(5_000);
         let create_id = |index: u64| TransactionId(hash_bytes(&[&index.to_le_bytes()]).0);
         let mut set = ReplaySet::default();
         (10_000..20_000).for_each(|index| set.insert_id(create_id(index), expiry));
-        set.commit_ids(Some(Height(1)));
+        set.commit_ids(Some(Height(1)), 3);
         let large_run = set.get_bucket(expiry).runs[0].clone();
         for height in 2..1_000 {
             set.insert_id(create_id(height), expiry);
-            set.commit_ids(Some(Height(height)));
+            set.commit_ids(Some(Height(height)), 3);
             assert!(set.get_bucket(expiry).runs.len() <= UNMERGED_RUN_COUNT + 10);
         }
         let bucket = set.get_bucket(expiry);

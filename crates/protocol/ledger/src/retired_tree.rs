@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree, hash_leaves, hash_parents};
-use dervanta_types::{LeafProof, TransactionId};
+use dervanta_types::{LeafProof, RetiredIds, TransactionId};
 
 const OMITTED_LEVEL_COUNT: usize = 4;
 const SUBTREE_LENGTH: usize = 1 << OMITTED_LEVEL_COUNT;
@@ -24,9 +24,9 @@ pub struct RetiredTree {
 
 impl RetiredTree {
     /// Builds the tree over `ids`.
-    pub fn from_ids(ids: &[TransactionId]) -> Self {
-        Self::from_reader(ids.len(), |indices| Some(ids[indices].to_vec()))
-            .expect("read_ids never returns None")
+    pub fn from_ids(ids: &RetiredIds) -> Self {
+        Self::from_reader(ids.count_ids(), |indices| ids.read_ids(indices))
+            .expect("all indices are below count_ids")
     }
 
     /// Builds the tree over `id_count` IDs in batches. Returns `None` if `read_ids` does.
@@ -48,12 +48,8 @@ impl RetiredTree {
     }
 
     /// Proves the ID at `index` of `ids`, from which the tree was built.
-    pub fn prove_id(
-        &self,
-        ids: &[TransactionId],
-        index: usize,
-    ) -> Option<LeafProof<TransactionId>> {
-        self.prove_id_with_reader(index, |indices| Some(ids.get(indices)?.to_vec()))
+    pub fn prove_id(&self, ids: &RetiredIds, index: usize) -> Option<LeafProof<TransactionId>> {
+        self.prove_id_with_reader(index, |indices| ids.read_ids(indices))
     }
 
     /// Proves the ID at `index`, and calls `read_ids` for the IDs of its subtree.
@@ -87,15 +83,16 @@ mod tests {
     fn gives_the_paths_of_the_whole_tree_from_a_sixteenth_of_its_leaves() {
         for id_count in (0..70).chain([BATCH_LENGTH, BATCH_LENGTH + 1, 2 * BATCH_LENGTH + 19]) {
             let create_id = |index: usize| TransactionId(hash_bytes(&[&index.to_le_bytes()]).0);
-            let retired_ids = (0..id_count).map(create_id).collect();
+            let retired_ids = Vec::from_iter((0..id_count).map(create_id)).into();
             let results = BlockResults { retired_ids, ..BlockResults::default() };
             let (ids, whole_tree) = (&results.retired_ids, results.build_retired_tree());
             let tree = RetiredTree::from_ids(ids);
             assert_eq!(tree.get_root(), whole_tree.get_root());
             assert_eq!(tree.upper_tree.get_root().leaf_count, id_count.div_ceil(16) as u64);
             for index in 0..=id_count {
-                let expected_proof =
-                    whole_tree.prove_leaf(index).map(|path| LeafProof { leaf: ids[index], path });
+                let expected_proof = whole_tree
+                    .prove_leaf(index)
+                    .map(|path| LeafProof { leaf: create_id(index), path });
                 assert_eq!(
                     tree.prove_id(ids, index),
                     expected_proof,

@@ -9,7 +9,7 @@ const BLOCK_COUNT: u32 = 20;
 const BLOCK_LENGTH: u32 = 20_000;
 
 #[test]
-fn retirement_allocates_less_than_60_bytes_for_each_id() {
+fn retirement_allocates_less_than_24_bytes_for_each_id() {
     let mut fixture = Fixture::create_funded(build_parameters());
     let (expiry, id_count) = (u64::from(BLOCK_COUNT) + 1, BLOCK_COUNT * BLOCK_LENGTH);
     for index in 0..BLOCK_COUNT {
@@ -24,6 +24,6 @@ fn retirement_allocates_less_than_60_bytes_for_each_id() {
     let initial_kib = read_status().vmrss.unwrap();
     let block = fixture.execute_block(&[]);
     let bytes_per_id = (read_status().vmhwm.unwrap() - initial_kib) * 1024 / u64::from(id_count);
-    assert_eq!(block.results.retired_ids.len(), id_count as usize);
-    assert!(bytes_per_id < 60, "peak memory rose by {bytes_per_id} bytes for each retired ID");
+    assert_eq!(block.results.retired_ids.count_ids(), id_count as usize);
+    assert!(bytes_per_id < 24, "peak memory rose by {bytes_per_id} bytes for each retired ID");
 }

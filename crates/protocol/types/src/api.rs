@@ -1,7 +1,7 @@
 //! Request and response bodies of the HTTP API, shared by the server and the Rust SDK.
 
-use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::Hash;
+use dervanta_crypto::merkle::MerkleRoot;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use crate::encoding::append_encoding;
 use crate::{
     AccountId, Amount, CollectionId, DrawId, DrawRecord, DrawStatus, Height, ItemId, Purchase,
-    TransactionId, ValidatorId, hash_leaf_value,
+    RetiredIds, TransactionId, ValidatorId, hash_leaf_value,
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
@@ -210,7 +210,7 @@ pub struct BlockResults {
     pub receipts: Vec<Receipt>,
     /// The ascending IDs of all transactions ever included whose expiry is this height. They leave
     /// the replay set here. An ID with this expiry that is absent from the list has expired.
-    pub retired_ids: Vec<TransactionId>,
+    pub retired_ids: RetiredIds,
     /// For each of `retired_ids`, the number of heights since its inclusion; 0 or absent if a block
     /// of version 1 included it.
     pub inclusion_distances: Vec<u32>,
@@ -242,6 +242,7 @@ impl BlockResults {
 
     /// Builds the tree over the retired IDs.
     pub fn build_retired_tree(&self) -> MerkleTree {
-        MerkleTree::from_leaves(hash_leaves(&self.retired_ids, |id, buffer| buffer.extend(id.0)))
+        let ids = Vec::from_iter(self.retired_ids.iter_ids());
+        MerkleTree::from_leaves(hash_leaves(&ids, |id, buffer| buffer.extend(id.0)))
     }
 }

@@ -28,6 +28,8 @@ const MIN_CACHED_BLOCK_COUNT: usize = 2;
 const MIN_RETAINED_BYTES: usize = 512 << 10;
 /// A receipt's share of `receipt_index` and `receipt_tree`.
 const RECEIPT_INDEX_BYTES: usize = 72;
+/// A retired ID's entry of the replay set, and its location.
+const RETIRED_ID_BYTES: usize = 40;
 /// A retired ID's share of `retired_tree`.
 const RETIRED_TREE_BYTES: usize = 4;
 
@@ -99,13 +101,10 @@ impl IndexedResults {
 
     /// Performs [`slice::binary_search`] on the retired IDs. Returns `None` if a disk read fails.
     pub fn search_retired_ids(&self, id: &TransactionId) -> Option<Result<usize, usize>> {
-        let Some(stored_ids) = &self.stored_ids else {
-            return Some(self.results.retired_ids.binary_search(id));
-        };
-        let (mut start, mut end) = (0, stored_ids.id_count);
+        let (mut start, mut end) = (0, self.count_retired_ids());
         while start < end {
             let index = usize::midpoint(start, end);
-            match stored_ids.read_ids(index..index + 1)?[0].cmp(id) {
+            match self.read_retired_ids(index..index + 1)?[0].cmp(id) {
                 Ordering::Less => start = index + 1,
                 Ordering::Equal => return Some(Ok(index)),
                 Ordering::Greater => end = index,
@@ -117,10 +116,7 @@ impl IndexedResults {
     /// Proves the retired IDs before and at `successor_index`. Returns `None` if a disk read fails.
     pub fn prove_neighbors(&self, successor_index: usize) -> Option<RetiredNeighbors> {
         let id_count = self.count_retired_ids();
-        let read_ids = |indices: Range<usize>| match &self.stored_ids {
-            Some(stored_ids) => stored_ids.read_ids(indices),
-            None => Some(self.results.retired_ids[indices].to_vec()),
-        };
+        let read_ids = |indices| self.read_retired_ids(indices);
         // A failed read leaves the cell empty, so the next request builds the tree again.
         if self.retired_tree.get().is_none() {
             _ = self.retired_tree.set(RetiredTree::from_reader(id_count, read_ids)?);
@@ -136,8 +132,15 @@ impl IndexedResults {
         ])
     }
 
+    fn read_retired_ids(&self, indices: Range<usize>) -> Option<Vec<TransactionId>> {
+        match &self.stored_ids {
+            Some(stored_ids) => stored_ids.read_ids(indices),
+            None => self.results.retired_ids.read_ids(indices),
+        }
+    }
+
     fn count_retired_ids(&self) -> usize {
-        self.stored_ids.as_ref().map_or(self.results.retired_ids.len(), |ids| ids.id_count)
+        self.stored_ids.as_ref().map_or(self.results.retired_ids.count_ids(), |ids| ids.id_count)
     }
 }
 
@@ -162,7 +165,7 @@ fn compute_heap_bytes(results: &BlockResults) -> usize {
     };
     sum_bytes(receipts, |receipt| {
         RECEIPT_INDEX_BYTES + receipt.group.as_deref().map_or(0, get_group_bytes)
-    }) + sum_bytes(retired_ids, |_| RETIRED_TREE_BYTES)
+    }) + retired_ids.count_ids() * (RETIRED_ID_BYTES + RETIRED_TREE_BYTES)
         + size_of_val(&inclusion_distances[..])
         + sum_bytes(finished_draws, |DrawRecord { draw, .. }| {
             draw.terms.name.len()
@@ -305,29 +308,24 @@ mod tests {
             draw_changes: vec![DrawChange { draw: DrawId(7), status: DrawStatus::Open }],
             ..(*create_results(300, &create_ids(40_000, 0)).results).clone()
         };
-        let retired_ids = (0..ID_COUNT).map(|index| create_id(2 * index + 1)).collect();
-        let results = BlockResults { retired_ids, ..expected_results.clone() };
+        let retired_ids = Vec::from_iter((0..ID_COUNT).map(|index| create_id(2 * index + 1)));
+        let results =
+            BlockResults { retired_ids: retired_ids.clone().into(), ..expected_results.clone() };
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(directory.path(), &ChainId([0; 32]), false).unwrap();
         store.write_results(&results).unwrap();
         assert!(store.read_results_bytes(Height(300)) == Some(encode_versioned(&results)));
 
         let loaded = store.read_indexed_results(Height(300)).unwrap();
-        assert_eq!(loaded.results.retired_ids.len(), 0);
+        assert_eq!(loaded.results.retired_ids.count_ids(), 0);
         assert!(*loaded.results == expected_results, "a field other than retired_ids differs");
         let whole_tree = results.build_retired_tree();
         let prove_id = |index| {
-            Some(LeafProof {
-                path: whole_tree.prove_leaf(index)?,
-                leaf: results.retired_ids[index],
-            })
+            Some(LeafProof { path: whole_tree.prove_leaf(index)?, leaf: retired_ids[index] })
         };
         for index in [0, 1, 16, 4_096, 777_777, ID_COUNT - 1, ID_COUNT] {
             for id in [2 * index, 2 * index + 1].map(create_id) {
-                assert_eq!(
-                    loaded.search_retired_ids(&id),
-                    Some(results.retired_ids.binary_search(&id))
-                );
+                assert_eq!(loaded.search_retired_ids(&id), Some(retired_ids.binary_search(&id)));
             }
             let expected_neighbors = [index.checked_sub(1).and_then(prove_id), prove_id(index)];
             assert_eq!(loaded.prove_neighbors(index), Some(expected_neighbors));

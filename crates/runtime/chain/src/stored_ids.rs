@@ -8,7 +8,7 @@ use dervanta_crypto::Hash;
 use dervanta_storage::{Payload, RecordReader};
 use dervanta_sync::ResultsDigest;
 use dervanta_types::encoding::{Versioned, decode, encode, encode_with_version};
-use dervanta_types::{BlockResults, Height, Receipt, TransactionId};
+use dervanta_types::{BlockResults, Height, Receipt, RetiredIds, TransactionId};
 use sha2::{Digest, Sha256};
 
 const ID_BYTES: usize = size_of::<TransactionId>();
@@ -20,7 +20,7 @@ const PART_ID_COUNT: usize = 1 << 15;
 pub(super) struct ResultsRecord<'a> {
     height: Height,
     prefix: Vec<u8>,
-    ids: &'a [TransactionId],
+    ids: &'a RetiredIds,
     suffix: Vec<u8>,
 }
 
@@ -39,7 +39,7 @@ impl<'a> ResultsRecord<'a> {
             height: *height,
             prefix: encode_with_version(
                 BlockResults::FORMAT_VERSION,
-                &(height, receipts, ids.len()),
+                &(height, receipts, ids.count_ids()),
             ),
             ids,
             suffix: encode(&(inclusion_distances, finished_draws, settled_draws, draw_changes)),
@@ -67,12 +67,15 @@ impl<'a> ResultsRecord<'a> {
 
 impl Payload for ResultsRecord<'_> {
     fn get_size_bytes(&self) -> usize {
-        self.prefix.len() + self.ids.len() * ID_BYTES + self.suffix.len()
+        self.prefix.len() + self.ids.count_ids() * ID_BYTES + self.suffix.len()
     }
 
     fn iter_parts(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
-        let id_parts = (self.ids.chunks(PART_ID_COUNT))
-            .map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)).into_flattened().into());
+        let mut ids = self.ids.iter_ids();
+        let id_parts = iter::from_fn(move || {
+            let part = Vec::from_iter(ids.by_ref().take(PART_ID_COUNT).map(|id| id.0));
+            (!part.is_empty()).then(|| part.into_flattened().into())
+        });
         iter::once(Cow::from(&self.prefix)).chain(id_parts).chain([Cow::from(&self.suffix)])
     }
 }
@@ -115,7 +118,7 @@ pub(super) fn decode_without_ids(reader: RecordReader) -> Option<(BlockResults, 
     let results = BlockResults {
         height,
         receipts,
-        retired_ids: Vec::new(),
+        retired_ids: RetiredIds::default(),
         inclusion_distances,
         finished_draws,
         settled_draws,

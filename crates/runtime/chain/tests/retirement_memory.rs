@@ -25,7 +25,7 @@ async fn stores_results_without_a_copy_of_their_retired_ids() {
     let fixture = Fixture::with_ledger(Parameters::default(), ledger);
     let mut node = fixture.start_node().await;
     let results = node.writer.apply_block(&node.build_block(&[], 60_000)).unwrap().results;
-    assert_eq!(results.retired_ids.len() as u64, ID_COUNT);
+    assert_eq!(results.retired_ids.count_ids() as u64, ID_COUNT);
 
     // This resets the peak to the current size.
     std::fs::write("/proc/self/clear_refs", "5").unwrap();

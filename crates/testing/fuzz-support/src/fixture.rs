@@ -107,7 +107,7 @@ impl Fixture {
     pub fn prove_expiry(&self) -> (TransactionId, ExpiryProof) {
         let retired_ids = &self.block.results.retired_ids;
         let prove_id = |index| self.block.retired_tree.prove_id(retired_ids, index);
-        let mut id = retired_ids[0];
+        let mut id = retired_ids.iter_ids().next().expect("block 1 retires IDs");
         id.0[16..].fill(u8::MAX);
         let history = self.prove_history();
         (id, ExpiryProof { predecessor: prove_id(0), successor: prove_id(1), history })

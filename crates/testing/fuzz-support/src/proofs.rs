@@ -72,7 +72,10 @@ fn verify_claim(claim: Claim) -> Result<(), VerificationError> {
         Claim::Expiry(id, expiry, proof) => {
             verifier.verify_expiry(&state, &id, expiry, &proof)?;
             assert_eq!(expiry, results.height);
-            assert!(!results.retired_ids.contains(&id), "included transaction {id} has expired");
+            assert!(
+                !results.retired_ids.iter_ids().any(|other| other == id),
+                "included transaction {id} has expired"
+            );
         }
     }
     Ok(())

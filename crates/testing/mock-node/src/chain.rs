@@ -365,6 +365,7 @@ impl MockChain {
         let block = &self.blocks[expiry.to_index() - 1];
         let ids = &block.results.retired_ids;
         let prove_id = |index| block.retired_tree.prove_id(ids, index);
+        let ids = Vec::from_iter(ids.iter_ids());
         Some(ExpiryProof {
             predecessor: ids.partition_point(|other| other < id).checked_sub(1).and_then(prove_id),
             successor: prove_id(ids.partition_point(|other| other <= id)),

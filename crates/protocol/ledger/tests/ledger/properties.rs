@@ -87,7 +87,7 @@ fn receipts_and_retired_ids_match_replay_model() {
             }
             let expiring_entries = included_ids.iter().filter(|entry| entry.0 == results.height);
             let expected_ids: Vec<_> = expiring_entries.map(|entry| entry.1).collect();
-            assert_eq!(results.retired_ids, expected_ids);
+            assert_eq!(Vec::from_iter(results.retired_ids.iter_ids()), expected_ids);
             for (expiry, id) in &included_ids {
                 assert_eq!(ledger.is_included(id, *expiry), *expiry > results.height);
             }
@@ -128,7 +128,7 @@ fn proofs_verify_against_summary() {
         let ExecutedBlock { results, retired_tree, .. } = &executed_block;
         let whole_tree = results.build_retired_tree();
         assert_eq!(retired_tree.get_root(), whole_tree.get_root());
-        for index in 0..=results.retired_ids.len() {
+        for index in 0..=results.retired_ids.count_ids() {
             let proof = retired_tree.prove_id(&results.retired_ids, index);
             assert_eq!(proof.map(|proof| proof.path), whole_tree.prove_leaf(index));
         }

@@ -23,7 +23,10 @@ fn includes_applied_or_failed_transaction_only_once() {
         for height in (1..=expiry.0 + 2).map(Height) {
             let results = fixture.execute_block(&block).results;
             assert_eq!(results.receipts.len(), usize::from(height == Height(1)));
-            assert_eq!(results.retired_ids, Vec::from_iter((height == expiry).then_some(id)));
+            assert_eq!(
+                results.retired_ids,
+                Vec::from_iter((height == expiry).then_some(id)).into()
+            );
             assert_eq!(fixture.ledger.is_included(&id, expiry), height < expiry);
         }
         assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE);
@@ -74,7 +77,7 @@ fn long_validity_pays_for_its_replay_entry_and_records_its_block() {
     let id = receipts[1].transaction_id;
     assert_eq!(fixture.ledger.find_inclusion_height(&id, Height(62)), Some(Height(1)));
     let results = fixture.execute_block(&block).results;
-    assert_eq!((results.retired_ids, results.inclusion_distances), (vec![id], vec![61]));
+    assert_eq!((results.retired_ids, results.inclusion_distances), (vec![id].into(), vec![61]));
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn migrate_results(source: &version1::types::BlockResults) -> BlockResults {
     BlockResults {
         height: source.height,
         receipts: source.receipts.iter().map(migrate_receipt).collect(),
-        retired_ids: source.retired_ids.clone(),
+        retired_ids: source.retired_ids.clone().into(),
         inclusion_distances: Vec::new(),
         finished_draws: Vec::new(),
         settled_draws: reencode_value(&source.settled_draws),
