@@ -24,6 +24,25 @@ A deposit keeps version 2's price, which the SDKs now compute from the certified
 - Deposits of about 13 bonds block new draws of over 26,214 tickets for as long as they are locked. In version 2 they made those, and every record, 4 times as expensive instead. `known_issue_unsold_tickets_block_a_large_draw` records it.
 - Small draws beyond the half count toward the price. It takes about 10,000 of the largest of them to double it.
 
+## Why large draws can still be blocked
+
+Three properties cannot hold together: the state is bounded, each open draw can sell its whole cap, and every new draw opens. 172 draws that each sell 10 million tickets exceed 16 GiB. A rule can only choose which one fails, and at what price. These figures are computed:
+
+| Option | Result |
+| --- | --- |
+| No limit, with half of the capacity excluded from the price | The 86th draw opens and the 172nd does not. At 169, a mint costs about 920 times as much, which is the original bug. |
+| A limit of 7/8 | Blocking takes about 115 bonds instead of 13. Records then have 2 GiB, and a released client quotes as little as 1/64 of a deposit that `max_fee` does not limit. |
+| A separate capacity for reservations | The bound on memory doubles, and that capacity fills too. |
+| A purchase needs no reservation, and never fails | Memory has no bound: full blocks add about 40 GB a day. |
+| Ticket lists on the disk | It moves the bound to the disk and to every snapshot, and needs another storage design. |
+
+None was adopted.
+
+## Activation with larger reservations
+
+A chain of version 2 can already be above the limit. On a devnet of the previous release with 140 such draws, version 3 activated by signal, and `state_byte` fell from 29 to 7. A purchase, a cancellation, a mint and a small draw applied, and a node without data synced.
+A draw of 30,000 tickets failed with a message that named only `max_state_bytes`; it now names this limit too. `version_3_keeps_draws_whose_reservations_exceed_its_limit` repeats the case.
+
 ## Evidence
 
 `unsold_tickets_neither_raise_the_price_of_records_nor_block_a_small_draw` runs under both versions. `agrees_with_ledger_on_unused_reservations_across_the_upgrade_to_version_3` compares the ledger with the replay.

@@ -76,7 +76,9 @@ pub enum Failure {
     FeeBelowPrice,
     #[error("the item has a later listing or cancellation, or the sequence number is too high")]
     StaleListing,
-    #[error("the state would exceed max_state_bytes")]
+    #[error(
+        "the state would exceed max_state_bytes, or unsold tickets would reserve over half of it"
+    )]
     StateFull,
     #[error("the block has reached its limit of new state or of cancellations; send it again")]
     BlockLimitExceeded,

@@ -226,6 +226,25 @@ fn unsold_tickets_neither_raise_the_price_of_records_nor_block_a_small_draw() {
 }
 
 #[test]
+fn version_3_keeps_draws_whose_reservations_exceed_its_limit() {
+    let mut fixture = Fixture { version: 2, ..Fixture::create_funded(Parameters::default()) };
+    fixture.execute_operations(&vec![build_draw_with_cap(MAX_PURCHASE_COUNT); 140]);
+    assert_eq!(get_prices(&fixture).state_byte, Amount(29));
+
+    fixture.version = 3;
+    let outcomes = fixture.execute_operations(&[
+        build_draw_with_cap(30_000),
+        build_draw_with_cap(100),
+        (1, build_ticket_purchase(1, 1)),
+        (0, Operation::CancelDraw { draw: DrawId(0) }),
+    ]);
+    assert_eq!(outcomes[0], Outcome::Failed(Failure::StateFull));
+    assert!(outcomes[1..].iter().all(|outcome| matches!(outcome, Outcome::Applied(_))));
+    assert_eq!(get_prices(&fixture).state_byte, Amount(6));
+    assert_eq!(restore_snapshot(&fixture.ledger).get_summary(), fixture.ledger.get_summary());
+}
+
+#[test]
 fn purchases_and_cancellations_release_unused_reservations() {
     let parameters = Parameters { max_state_bytes: 40_000, ..build_parameters() };
     let mut fixture = Fixture::create_funded(parameters);
