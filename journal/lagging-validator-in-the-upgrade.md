@@ -19,15 +19,26 @@ Peers offer their snapshots of version 1 until a later one is provable.
 A server reads one more block for each such snapshot. As under version 1, a forged snapshot is detected only once it is loaded, so only its size bounds the memory. That applies only to a proven anchor of version 1.
 A lagging node of `d33159a` cannot read these snapshots, and may ban a peer that offers one.
 
-Three cases still need [a copy of a peer's data directory](../docs/operators/upgrading.md#a-validator-that-cannot-catch-up), or an archive:
+## Three remaining cases
 
-- The node is over an epoch behind, and no offered anchor's child has a state signature, which was optional. Version 1 then sent further headers, for which no message of version 2 has a field.
-- An archive or indexed node has extended an expired tip. It needs a history proof of that tip, and version 1 has none.
-- The node's checkpoint is above the retirement of the anchor's signer, so no key path leads to that group. That tester showed it with groups of 24 heights.
+That fix still left the upgrade deadlocked in these cases:
+
+- No offered anchor's child has a state signature, which was optional. Its author found that by reading.
+- The node's checkpoint is above the retirement of the anchor's signer, so no key path leads to that group. A model testing the fix showed it with groups of 24 heights.
+- The only provable snapshot has the last height of version 1. Its anchor has version 2, which selected the wrong format, so peers did not offer it. No run on real processes showed this.
+
+A peer now certifies the first signed descendant of the anchor, or else one of its newest states. The node fetches the headers between them with ordinary block requests, and follows their parent IDs. A new message for headers was not needed. Following the key log backwards was rejected, because it would accept a signature of a group that may have unbonded.
+
+In the third case the node selects the old format only if the snapshot starts with a header of version 1 whose ID is the anchor's parent ID. Selecting it by the version byte would have let any peer choose the format that is verified only after loading. My first attempt read beyond the preamble, which an existing test caught.
+
+**Cost.** The search adds a survey, and one request for each header. A false offer can make a node whose tip has version 1 fetch up to 65,536 headers. A server keeps the few headers that it has read until it restarts.
+
+An anchor without any signed descendant still has no proof, as under version 1, so the node takes the older snapshot. Only a peer that has itself just installed the newer one lacks both that snapshot and the earlier blocks.
 
 ## Evidence
 
 `lagging_node_reaches_a_tip_of_version_1_from_a_snapshot`, `anchor_of_version_1_needs_a_signature_of_bonded_signers` and `rejects_an_altered_snapshot_of_version_1`.
-`known_issue_distant_anchor_of_version_1_without_a_state_signature_is_unverifiable` shows the first open case. The second is an [unprovable tip](unprovable-tip.md), and `known_issue_checkpoint_above_an_anchor_of_version_1_proves_no_snapshot` shows the third.
+The three cases have `later_state_signature_proves_a_distant_anchor_of_version_1`, `checkpoint_above_an_anchor_of_version_1_proves_its_snapshot` and `lagging_node_installs_a_snapshot_of_the_last_height_of_version_1`.
 
 On real processes of both releases the tester's script resumed the chain. So did a validator five epochs behind with groups of 24 heights, an archive with an index, and a copied data directory (one run each).
+With a checkpoint 51 heights above the anchor, the chain was still paused after 70 s, and with the search it resumed within 15 s (one run each).

@@ -71,7 +71,7 @@ pub struct Offers {
     /// The newest first.
     pub snapshots: Vec<Offer>,
     /// The newest certified state, with the path to its signer from `trusted_height`. With offers of
-    /// protocol version 1, it can instead be the state after one of their anchors.
+    /// protocol version 1, it can instead be the state after one of their anchors, or after a descendant.
     pub certification: Option<Box<Certification>>,
     /// Proof of the block of `pinned_height`.
     pub pinned_proof: Option<Box<BlockProof>>,

@@ -1,21 +1,19 @@
 //! Builds the response to a request for offers.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use dervanta_types::{Certification, Header, Height, prove_history_entry};
+use dervanta_types::{Height, prove_history_entry};
 
 use crate::local_chain::LocalChain;
 use crate::message::{BlockProof, MAX_OFFER_COUNT, Offer, Offers};
-use crate::version1_anchor::certify_anchor;
+use crate::version1_anchor::AnchorCertifier;
 
 /// An offer costs the read of a whole block, which the size of the response does not pay for.
 #[derive(Default)]
 pub struct OfferCache {
     offers: BTreeMap<Height, Offer>,
-    /// The header after each anchor of protocol version 1, by the height of its snapshot.
-    child_headers: BTreeMap<Height, Arc<Header>>,
+    anchor_certifier: AnchorCertifier,
 }
 
 impl OfferCache {
@@ -35,12 +33,16 @@ impl OfferCache {
             |height| self.offers.get(&height).cloned().or_else(|| read_offer(chain, height));
         let mut snapshots: Vec<_> = heights.into_iter().filter_map(load_offer).collect();
         self.offers = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
-        self.child_headers.retain(|height, _| self.offers.contains_key(height));
+        let version2_height = chain.read_state().membership.get_version_2_height();
 
         let prove_block = |height| {
+            // A checkpoint of version 1 has no history root.
+            let has_trusted_root = trusted_height >= version2_height;
             let root_height = match &certification {
-                Some(certification) if height > trusted_height => certification.state.get_height(),
-                _ => trusted_height,
+                Some(proof) if height > trusted_height || !has_trusted_root => {
+                    proof.state.get_height()
+                }
+                _ => has_trusted_root.then_some(trusted_height)?,
             };
             let load_record = |height| chain.load_history_record(height);
             let root = load_record(root_height)?.compute_root();
@@ -53,31 +55,16 @@ impl OfferCache {
         }
         let pinned_proof = pinned_height.and_then(prove_block);
         // A snapshot of version 1 is offered only while no later one is provable.
-        if snapshots.iter().any(|offer| offer.anchor.version > 1 && offer.anchor_proof.is_some()) {
-            snapshots.retain(|offer| offer.anchor.version > 1);
-        } else if pinned_proof.is_none()
-            && let Some(proof) = (snapshots.iter())
-                .filter(|offer| offer.anchor.version == 1 && offer.height > tip_height)
-                .find_map(|offer| self.certify_version1_offer(chain, offer, trusted_height))
-        {
-            certification = Some(Box::new(proof));
+        let is_converted = |offer: &Offer| offer.height >= version2_height;
+        if snapshots.iter().any(|offer| is_converted(offer) && offer.anchor_proof.is_some()) {
+            snapshots.retain(is_converted);
+        } else if pinned_proof.is_none() {
+            let newest = certification.map(|proof| *proof);
+            certification = (self.anchor_certifier)
+                .certify_offers(chain, &snapshots, tip_height, trusted_height, newest)
+                .map(Box::new);
         }
         Offers { oldest_height: chain.get_oldest_height(), snapshots, certification, pinned_proof }
-    }
-
-    fn certify_version1_offer(
-        &mut self,
-        chain: &impl LocalChain,
-        Offer { height, anchor, .. }: &Offer,
-        trusted_height: Height,
-    ) -> Option<Certification> {
-        let child = match self.child_headers.entry(*height) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(chain.load_final_block(anchor.height.get_next())?.block.header)
-            }
-        };
-        certify_anchor(chain, anchor, child, trusted_height)
     }
 }
 
@@ -96,12 +83,6 @@ fn select_heights(heights: Vec<Height>, proven_height: Height) -> Vec<Height> {
 fn read_offer(chain: &impl LocalChain, height: Height) -> Option<Offer> {
     let manifest = Arc::new(chain.read_snapshot_manifest(height)?);
     let anchor = chain.load_final_block(height.get_next())?;
-    // A requester selects the snapshot's format by the version of its anchor.
-    if anchor.block.header.version > 1
-        && height < chain.read_state().membership.get_version_2_height()
-    {
-        return None;
-    }
     Some(Offer {
         height,
         manifest,

@@ -16,12 +16,13 @@ use tracing::debug;
 
 use crate::local_chain::LocalChain;
 use crate::message::BlockProof;
-use crate::version1_anchor::verify_certified_block;
+use crate::version1_anchor::{AncestorSearch, verify_certified_block};
 use crate::{CheckpointError, CheckpointSource, RequiredCheckpoints};
 
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.
 pub trait FinalityVerifier {
-    /// Checks a commit certificate of `header`.
+    /// Checks a commit certificate of `header`. If that cannot prove an anchor of protocol version 1,
+    /// [`Self::list_missing_heights`] leads to it.
     fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> FinalityVerdict;
 
     /// Returns whether the validators that [`Self::verify_finality`] knows certainly have locked
@@ -31,9 +32,19 @@ pub trait FinalityVerifier {
     /// Returns the ID of the final block of `height`, if `proof` leads to a trusted history root.
     fn verify_block_proof(&self, height: Height, proof: &BlockProof) -> Option<BlockId>;
 
-    /// Returns whether the last certification without a summary proves that `block_id` is final.
+    /// Returns whether `block_id` is a certified block, or a linked ancestor of one.
     fn is_block_certified(&self, _block_id: BlockId) -> bool {
         false
+    }
+
+    /// Returns the heights of the next headers between a certified block and an anchor of version 1.
+    fn list_missing_heights(&self) -> Vec<Height> {
+        Vec::new()
+    }
+
+    /// Checks one of those headers by its ID alone, which then proves its parent's.
+    fn link_header(&mut self, _header: &Header) -> FinalityVerdict {
+        FinalityVerdict::Unverifiable
     }
 
     /// Returns the commit certificate of `header` that its stored child holds.
@@ -65,8 +76,8 @@ pub struct TrustRoot<C> {
     selected_root: Option<Checkpoint>,
     /// The history root of the last valid certification.
     certified_history: Option<MerkleRoot>,
-    /// The block of the last certification that had a valid signature and no summary.
-    certified_block_id: Option<BlockId>,
+    /// It outlasts a survey only while the tip has protocol version 1.
+    ancestor_search: AncestorSearch,
     /// The highest certificate that a peer has proven since the host last took one.
     verified_certificate: Option<StateCertificate>,
     has_lacked_root: bool,
@@ -95,7 +106,7 @@ impl<C: LocalChain> TrustRoot<C> {
             newest_checkpoint: None,
             selected_root: None,
             certified_history: None,
-            certified_block_id: None,
+            ancestor_search: AncestorSearch::default(),
             verified_certificate: None,
             has_lacked_root: false,
         }
@@ -193,7 +204,14 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         if !certificate.vote.commits_block(height, block_id) {
             return FinalityVerdict::Invalid;
         }
-        if !has_validator_set(&state.membership, height) {
+        let has_set = has_validator_set(&state.membership, height);
+        if header.version == 1
+            && state.tip.version == 1
+            && !(has_set && self.has_bonded_validators())
+        {
+            self.ancestor_search.add_anchor_height(height);
+        }
+        if !has_set {
             return FinalityVerdict::Unverifiable;
         }
         // The parent of a block of version 1 has that version too.
@@ -234,7 +252,15 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
     }
 
     fn is_block_certified(&self, block_id: BlockId) -> bool {
-        self.certified_block_id == Some(block_id)
+        self.ancestor_search.is_block_proven(block_id)
+    }
+
+    fn list_missing_heights(&self) -> Vec<Height> {
+        self.ancestor_search.list_missing_heights(self.chain.read_state().tip.height)
+    }
+
+    fn link_header(&mut self, header: &Header) -> FinalityVerdict {
+        self.ancestor_search.link_header(header)
     }
 
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
@@ -246,7 +272,11 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         let (local_checkpoint, now_ms) =
             (self.chain.read_state().create_checkpoint(), self.get_time_ms());
         let local_root = self.has_bonded_validators().then_some(local_checkpoint);
-        (self.certified_history, self.certified_block_id) = (None, None);
+        self.certified_history = None;
+        match self.chain.read_state().tip.version {
+            1 => self.ancestor_search.start_survey(),
+            _ => self.ancestor_search = AncestorSearch::default(),
+        }
         self.selected_root = [local_root, self.newest_checkpoint, self.configured_checkpoint]
             .into_iter()
             .flatten()
@@ -264,8 +294,10 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
             debug!(%error, "cannot follow a peer's key path");
             return false;
         }
-        if state.check_summary().is_err() {
-            self.certified_block_id = verify_certified_block(&self.chain_id, certification);
+        if state.check_summary().is_err()
+            && let Some(statement) = verify_certified_block(&self.chain_id, certification)
+        {
+            self.ancestor_search.add_certified_block(&statement);
         }
         if certification.verify_signature(&self.chain_id).is_err() {
             let end = key_path.get_end_checkpoint(&self.chain_id);
@@ -273,6 +305,7 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
             return end.is_some();
         }
         let statement = &state.certificate.statement;
+        self.ancestor_search.add_certified_block(statement);
         self.record_checkpoint(Some(Checkpoint::from_state(
             &self.chain_id,
             statement,

@@ -123,6 +123,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// Decodes the value at the start of `bytes`, and ignores the rest.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(postcard::take_from_bytes(bytes)?.0)
+}
+
 /// Returns [`Versioned::FORMAT_VERSION`] followed by the encoding of `value`.
 pub fn encode_versioned<T: Versioned + Serialize>(value: &T) -> Vec<u8> {
     encode_with_version(T::FORMAT_VERSION, value)

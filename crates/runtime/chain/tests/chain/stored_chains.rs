@@ -8,6 +8,7 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_crypto::Hash;
 use dervanta_state::{SnapshotError, State};
 use dervanta_sync::*;
+use dervanta_transfer::answer_from_block;
 use dervanta_types::api::{BeaconResponse, ErrorCode};
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -106,6 +107,8 @@ fn copy_blocks(server: &Node, node: &mut Node, last_height: Height) {
 struct ChainAtTime {
     chain: Arc<dervanta_chain::Chain>,
     tip_age_ms: u64,
+    /// The heights whose headers appear without a state signature.
+    unsigned_heights: Vec<Height>,
 }
 
 impl LocalChain for ChainAtTime {
@@ -122,7 +125,11 @@ impl LocalChain for ChainAtTime {
     }
 
     fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
-        self.chain.load_final_block(height)
+        let mut block = self.chain.load_final_block(height)?;
+        if self.unsigned_heights.contains(&height) {
+            Arc::make_mut(&mut block.block.header).parent_state_signature = None;
+        }
+        Some(block)
     }
 
     fn load_history_record(&self, _: Height) -> Option<Arc<HistoryRecord>> {
@@ -134,11 +141,11 @@ impl LocalChain for ChainAtTime {
     }
 
     fn list_snapshot_heights(&self) -> Vec<Height> {
-        Vec::new()
+        self.chain.list_snapshot_heights()
     }
 
-    fn read_snapshot_manifest(&self, _: Height) -> Option<SnapshotManifest> {
-        None
+    fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {
+        self.chain.read_snapshot_manifest(height)
     }
 
     fn certify_state(&self, _: Height) -> Option<Certification> {
@@ -146,17 +153,35 @@ impl LocalChain for ChainAtTime {
     }
 }
 
-/// Runs one survey of `server` as if it had pruned its blocks, and returns the offer that `node` downloads.
+/// Runs two surveys of `server` as if it had pruned its blocks, and returns the offer that `node` downloads.
 fn run_survey(
     server: &Node,
     node: &Node,
     tip_age_ms: u64,
     edit_offers: impl Fn(&mut Offers),
 ) -> Option<Offer> {
-    let (height, peer, now) = (node.chain.get_height(), ValidatorId(0), Duration::ZERO);
-    let chain = Arc::new(ChainAtTime { chain: node.chain.clone(), tip_age_ms });
+    run_survey_from_checkpoint(&*server.chain, node, tip_age_ms, None, edit_offers, |height| {
+        server.chain.load_final_block(height)
+    })
+}
+
+/// Performs [`run_survey`] with a `checkpoint` option. `load_block` answers the block requests.
+fn run_survey_from_checkpoint(
+    server: &impl LocalChain,
+    node: &Node,
+    tip_age_ms: u64,
+    checkpoint: Option<Checkpoint>,
+    edit_offers: impl Fn(&mut Offers),
+    load_block: impl Fn(Height) -> Option<FinalBlock>,
+) -> Option<Offer> {
+    let (height, peer) = (node.chain.get_height(), ValidatorId(0));
+    let chain = Arc::new(ChainAtTime {
+        chain: node.chain.clone(),
+        tip_age_ms,
+        unsigned_heights: Vec::new(),
+    });
     let genesis = node.chain.get_genesis().header.clone();
-    let mut trust_root = TrustRoot::new(chain, genesis, None, Arc::default());
+    let mut trust_root = TrustRoot::new(chain, genesis, checkpoint, Arc::default());
     let mut fetcher = Fetcher::new(FetcherConfig {
         height,
         is_archive: false,
@@ -175,17 +200,39 @@ fn run_survey(
         validators: [peer].into(),
         seeds: Vec::new(),
     };
-    fetcher.record_claim();
-    fetcher.poll_effects(now, &mut trust_root, create_state()).unwrap();
-    let mut offers = OfferCache::default().list_offers(&*server.chain, height, height, None);
-    offers.oldest_height = server.chain.get_height();
-    edit_offers(&mut offers);
-    fetcher.handle_response(now, &mut trust_root, peer, SyncMessage::Offers(offers));
-    let effects = fetcher.poll_effects(now, &mut trust_root, create_state()).unwrap();
-    effects.into_iter().find_map(|effect| match effect {
-        Effect::StartDownload(offer) => Some(offer),
-        _ => None,
-    })
+    // Each poll verifies one more header.
+    let poll_count = 2 * server.read_state().tip.height.to_index();
+    for now in [0, 5].into_iter().flat_map(|seconds| vec![Duration::from_secs(seconds); poll_count])
+    {
+        fetcher.record_claim();
+        for effect in fetcher.poll_effects(now, &mut trust_root, create_state()).unwrap() {
+            match effect {
+                Effect::StartDownload(offer) => return Some(offer),
+                Effect::SendRequest(_, SyncRequest::Offers { trusted_height, .. }) => {
+                    let mut offers =
+                        OfferCache::default().list_offers(server, height, trusted_height, None);
+                    offers.oldest_height = server.read_state().tip.height;
+                    edit_offers(&mut offers);
+                    fetcher.handle_response(
+                        now,
+                        &mut trust_root,
+                        peer,
+                        SyncMessage::Offers(offers),
+                    );
+                }
+                Effect::RequestBlock(_, request) => {
+                    let block = load_block(request.get_height());
+                    fetcher.handle_block_response(
+                        now,
+                        peer,
+                        answer_from_block(block.as_ref(), request),
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+    None
 }
 
 #[tokio::test]
@@ -216,6 +263,8 @@ async fn anchor_of_version_1_needs_a_signature_of_bonded_signers() {
     assert_eq!(run_survey(&server, &node, 0, remove_steps), None);
     for is_statement_forged in [false, true] {
         let forge_anchor = |offers: &mut Offers| {
+            // The older anchor is a true ancestor of the certified block.
+            offers.snapshots.truncate(1);
             let offer = &mut offers.snapshots[0];
             Arc::make_mut(&mut offer.anchor).parent_state_root = Hash::ZERO;
             let block_id = offer.anchor.compute_id();
@@ -234,39 +283,106 @@ async fn anchor_of_version_1_needs_a_signature_of_bonded_signers() {
     assert_eq!(run_survey(&server, &node, expired_age_ms, |_| {}), None);
 }
 
-/// A header of version 1 may omit its parent's state signature, and a server then has no certification.
+/// A header of version 1 may omit its parent's state signature.
 #[tokio::test]
-#[should_panic(expected = "known issue: ")]
-async fn known_issue_distant_anchor_of_version_1_without_a_state_signature_is_unverifiable() {
+async fn later_state_signature_proves_a_distant_anchor_of_version_1() {
     let (mut fixture, _directory) = unpack_devnet(1);
-    let log = dervanta_storage::HeightLog::open(fixture.get_data_path("blocks")).unwrap();
-    let mut blocks = Vec::from_iter((48..=50).map(|height| {
-        encoding::decode_versioned::<FinalBlock>(&log.read(height).unwrap().unwrap()).unwrap()
-    }));
-    Arc::make_mut(&mut blocks[2].block.header).parent_state_signature = None;
-    log.clear().unwrap();
-    for block in &blocks {
-        log.write(block.get_height().0, &encoding::encode_versioned(block)).unwrap();
-    }
-    drop(log);
     let (server, node) = start_version1_nodes(&mut fixture, 0).await;
-    let offer = run_survey(&server, &node, 0, |offers| assert_eq!(offers.snapshots.len(), 1));
-    assert!(offer.is_some(), "known issue: no proof covers the anchor of height 49");
+    let unsigned_heights = Vec::from_iter((1..=48).chain([50]).map(Height));
+    let chain = ChainAtTime { chain: server.chain.clone(), tip_age_ms: 0, unsigned_heights };
+    let find_height = |is_anchor_forged, is_child_forged| {
+        let mut anchor = server.chain.load_final_block(Height(49)).unwrap().block.header;
+        if is_anchor_forged {
+            Arc::make_mut(&mut anchor).parent_state_root = Hash::ZERO;
+        }
+        let edit_offers = |offers: &mut Offers| {
+            offers.snapshots.truncate(1);
+            offers.snapshots[0].anchor = anchor.clone();
+            offers.snapshots[0].certificate.vote.kind = VoteKind::Commit(anchor.compute_id());
+        };
+        let load_block = |height| {
+            let mut block = server.chain.load_final_block(height)?;
+            if is_child_forged && height == Height(50) {
+                Arc::make_mut(&mut block.block.header).parent_id = anchor.compute_id();
+            }
+            Some(block)
+        };
+        run_survey_from_checkpoint(&chain, &node, 0, None, edit_offers, load_block)
+            .map(|offer| offer.height)
+    };
+    assert_eq!(find_height(false, false), Some(Height(48)));
+    assert_eq!(find_height(true, false), None);
+    assert_eq!(find_height(true, true), None);
+
+    // Without any signature above the newest anchor, the node takes the older snapshot.
+    let unsigned_heights = Vec::from_iter((50..=server.chain.get_height().0).map(Height));
+    let chain = ChainAtTime { unsigned_heights, ..chain };
+    let offer = run_survey_from_checkpoint(&chain, &node, 0, None, |_| {}, |_| None).unwrap();
+    assert_eq!(offer.height, server.chain.list_snapshot_heights()[0]);
 }
 
 /// The anchor's signer has retired below the requester's checkpoint, so no key path leads to it.
 #[tokio::test]
-#[should_panic(expected = "known issue: no key path")]
-async fn known_issue_checkpoint_above_an_anchor_of_version_1_proves_no_snapshot() {
-    let (fixture, _directory) = unpack_devnet(1);
-    std::fs::remove_file(fixture.get_data_path(&format!("snapshots/{:020}.snapshot", 48))).unwrap();
-    let chain = &fixture.start_node().await.chain;
-    let has_proof = |trusted_height| {
-        let offers = OfferCache::default().list_offers(&**chain, Height(3), trusted_height, None);
-        offers.certification.is_some()
-    };
-    assert!(has_proof(Height(3)));
-    assert!(has_proof(chain.get_height()), "known issue: no key path leads back to the signer");
+async fn checkpoint_above_an_anchor_of_version_1_proves_its_snapshot() {
+    for version2_block_count in [0, 1] {
+        let (mut fixture, _directory) = unpack_devnet(1);
+        std::fs::remove_file(fixture.get_data_path(&format!("snapshots/{:020}.snapshot", 48)))
+            .unwrap();
+        let (mut server, mut node) = start_version1_nodes(&mut fixture, 3).await;
+        let expected_height = server.chain.list_snapshot_heights()[0];
+        server.commit_empty_blocks(version2_block_count);
+        let (chain, checkpoint) = (&*server.chain, server.chain.read_state().create_checkpoint());
+        // It omits the fixture's certificates of version 2, whose signatures are invalid.
+        let server = ChainAtTime {
+            chain: server.chain.clone(),
+            tip_age_ms: 0,
+            unsigned_heights: Vec::new(),
+        };
+        let run_survey = |tip_age_ms| {
+            let load_block = |height| chain.load_final_block(height);
+            run_survey_from_checkpoint(
+                &server,
+                &node,
+                tip_age_ms,
+                Some(checkpoint),
+                |_| {},
+                load_block,
+            )
+        };
+        assert_eq!(run_survey(checkpoint.timestamp_ms), None, "the checkpoint has expired");
+        let offer = run_survey(0).expect("the survey starts a download");
+        let payload = chain.read_snapshot_chunk(offer.height, 0).unwrap();
+        install_snapshot(&mut node, &payload, &offer.anchor);
+        assert_eq!(node.chain.get_height(), expected_height);
+    }
+}
+
+/// The snapshot has the format of version 1, and its anchor has version 2.
+#[tokio::test]
+async fn lagging_node_installs_a_snapshot_of_the_last_height_of_version_1() {
+    let (mut fixture, _directory) = unpack_devnet(1);
+    let (source, mut server) = start_version1_nodes(&mut fixture, 0).await;
+    let payload = source.chain.read_snapshot_chunk(Height(48), 0).unwrap();
+    let anchor = source.chain.load_final_block(Height(49)).unwrap().block.header;
+    install_snapshot(&mut server, &payload, &anchor);
+    server.commit_empty_blocks(1);
+    fixture.options.data_directory.set_file_name("new-data");
+    let mut node = fixture.start_node().await;
+
+    let (chain, checkpoint) = (&*server.chain, server.chain.read_state().create_checkpoint());
+    let load_block = |height| chain.load_final_block(height);
+    let offer = run_survey_from_checkpoint(chain, &node, 0, Some(checkpoint), |_| {}, load_block)
+        .expect("the survey starts a download");
+    assert_eq!((offer.height, offer.anchor.version), (Height(48), 2));
+    install_snapshot(&mut node, &payload, &offer.anchor);
+    copy_blocks(&server, &mut node, Height(49));
+    assert_eq!(node.chain.read_state().get_statement(), chain.read_state().get_statement());
+
+    // Any other anchor of version 2 selects the format that is verified while it is read.
+    let other_anchor = Header { parent_id: BlockId([0; 32]), ..Header::clone(&offer.anchor) };
+    let error =
+        State::read_peer_snapshot(fixture.genesis.chain_id, &other_anchor, &payload[..]).err();
+    assert!(matches!(error, Some(SnapshotError::Decode(_))), "{error:?}");
 }
 
 #[tokio::test]
