@@ -14,18 +14,20 @@ use tracing::warn;
 use crate::keys::KeyDirectory;
 
 /// The log is rewritten once it exceeds both this size and [`COMPACTION_FACTOR`] times its size
-/// after the last rewrite. A backup that is written over the log is recognized only if a rewrite has
-/// followed it, so this is the size of a few dozen empty blocks.
+/// after the last rewrite.
 const MIN_COMPACTION_BYTES: u64 = 128 * 1024;
 const COMPACTION_FACTOR: u64 = 5;
+/// The log is also rewritten after this many heights, whatever its size. A backup that is written
+/// over the log is recognized only if a rewrite has followed it.
+const MAX_COMPACTION_INTERVAL_HEIGHTS: u64 = 32;
 const MAX_QUEUED_COMMAND_COUNT: usize = 1024;
 
 enum Command {
     Append(SafetyRecord),
     /// Answers once every earlier record is durable.
     Sync(SyncSender<()>),
-    /// Offers records that are equivalent to all earlier ones.
-    Compact(Vec<SafetyRecord>),
+    /// Offers records that are equivalent to all earlier ones, at the newest certified height.
+    Compact(Height, Vec<SafetyRecord>),
 }
 
 /// A handle to the thread that writes the log. The replica thus goes on while a block is stored.
@@ -104,7 +106,8 @@ impl SafetyJournal {
             return Ok(());
         }
         self.compacted_view = self.certified_view;
-        self.send_command(Command::Compact(state.to_records()))
+        let (height, _) = self.certified_view.unwrap_or_default();
+        self.send_command(Command::Compact(height, state.to_records()))
     }
 
     fn send_command(&mut self, command: Command) -> Result<()> {
@@ -127,7 +130,7 @@ impl Drop for SafetyJournal {
 }
 
 fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
-    let mut max_size_bytes = MIN_COMPACTION_BYTES;
+    let (mut max_size_bytes, mut compacted_height) = (MIN_COMPACTION_BYTES, Height(0));
     for command in commands {
         match command {
             Command::Append(record) => {
@@ -138,11 +141,15 @@ fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
                 }
             }
             Command::Sync(sender) => _ = log.sync().map(|()| sender.send(()))?,
-            Command::Compact(records) if log.get_size_bytes() > max_size_bytes => {
+            Command::Compact(height, records)
+                if log.get_size_bytes() > max_size_bytes
+                    || height.0.abs_diff(compacted_height.0) >= MAX_COMPACTION_INTERVAL_HEIGHTS =>
+            {
+                compacted_height = height;
                 log.rewrite(&records.iter().map(encode_versioned).collect::<Vec<_>>())?;
                 max_size_bytes = MIN_COMPACTION_BYTES.max(COMPACTION_FACTOR * log.get_size_bytes());
             }
-            Command::Compact(_) => {}
+            Command::Compact(..) => {}
         }
     }
     Ok(())
@@ -173,6 +180,7 @@ mod tests {
     use std::os::unix::fs::MetadataExt;
     use std::path::PathBuf;
     use std::sync::Arc;
+    use std::time::Duration;
 
     use dervanta_membership::MAX_BLOCK_BYTES;
     use dervanta_types::*;
@@ -238,6 +246,61 @@ mod tests {
             assert!(recover_safety_log(&key_directory).unwrap());
             assert!(!load_state(&key_directory).is_incomplete());
         }
+    }
+
+    #[test]
+    fn recognizes_an_old_backup_after_a_compaction_that_held_a_large_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let (key_directory, log_path, backup_path) = create_used_log(directory.path());
+        let (mut journal, _) = SafetyJournal::open(&key_directory).unwrap();
+        let block = create_full_block();
+        let (signature, kind) = (block.header.beacon, VoteKind::Prepare(block.header.compute_id()));
+        let mut records = vec![SafetyRecord::Block(View(0), block)];
+        for height in (1..=1 + MAX_COMPACTION_INTERVAL_HEIGHTS).map(Height) {
+            let vote = Vote { height, view: View(0), kind };
+            let certificate = Certificate { vote, signers: Bitmap::default(), signature };
+            records.extend([SafetyRecord::Vote(vote), SafetyRecord::Certificate(certificate)]);
+            records.iter().for_each(|record| journal.append_record(record).unwrap());
+            journal.compact_records(&SafetyState::from_records(records.drain(..))).unwrap();
+            journal.sync_records().unwrap();
+            if height == Height(1) {
+                assert!(fs::copy(&log_path, &backup_path).unwrap() > MIN_COMPACTION_BYTES);
+            }
+        }
+        drop(journal);
+        fs::copy(&backup_path, &log_path).unwrap();
+        assert!(is_safety_log_copy(&key_directory).unwrap());
+    }
+
+    /// Returns whether a restored log of the previous release, which stores no identity, is recognized.
+    fn is_unbound_backup_recognized(records: &[SafetyRecord], is_time_preserved: bool) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let (key_directory, log_path, backup_path) = create_used_log(directory.path());
+        SafetyLog::create(&log_path, &records.iter().map(encode_versioned).collect::<Vec<_>>())
+            .unwrap();
+        assert!(!is_safety_log_copy(&key_directory).unwrap());
+        let write_time = log_path.metadata().unwrap().modified().unwrap() - Duration::from_secs(60);
+        fs::copy(&log_path, &backup_path).unwrap();
+        fs::rename(&backup_path, &log_path).unwrap();
+        if is_time_preserved {
+            fs::File::open(&log_path).unwrap().set_modified(write_time).unwrap();
+        }
+        load_state(&key_directory).is_incomplete()
+    }
+
+    #[test]
+    fn recognizes_a_used_log_of_the_previous_release_that_is_older_than_its_file() {
+        let has_creation_time = std::env::temp_dir().metadata().unwrap().created().is_ok();
+        let records = [SafetyRecord::Signed(Height(3))];
+        assert_eq!(is_unbound_backup_recognized(&records, true), has_creation_time);
+        assert!(!is_unbound_backup_recognized(&[], true));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a copy of the previous release's log has new times")]
+    fn known_issue_log_of_the_previous_release_with_new_times_passes_for_current() {
+        let is_recognized = is_unbound_backup_recognized(&[SafetyRecord::Signed(Height(3))], false);
+        assert!(is_recognized, "known issue: a copy of the previous release's log has new times");
     }
 
     #[test]

@@ -160,8 +160,11 @@ impl LogFile {
     fn recover(file: DataFile) -> Result<(Self, Vec<Vec<u8>>)> {
         let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
         let identity = FileIdentity::inspect_file(file.get_path())?;
-        let other_identity =
-            FileIdentity::read_stored(&file)?.filter(|stored| stored.contradicts(&identity));
+        let other_identity = match FileIdentity::read_stored(&file)? {
+            // Earlier releases store none. An empty log may be copied.
+            None if synced_bytes > DATA_OFFSET => FileIdentity::infer_original(file.get_path())?,
+            stored => stored.filter(|stored| stored.contradicts(&identity)),
+        };
         let mut log_file = Self { is_copy: other_identity.is_some(), ..Self::new_empty(file) };
         let mut records = Vec::new();
         loop {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use crate::error::{IoContext, Result};
 use crate::file_system::DataFile;
@@ -25,9 +25,17 @@ impl FileIdentity {
     /// Returns the identity that the file at `path` has now.
     pub fn inspect_file(path: &Path) -> Result<Self> {
         let metadata = fs::metadata(path).add_context("stat", path)?;
-        let age = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let creation_time_ns = age.map_or(0, |age| age.as_nanos() as u64);
+        let creation_time_ns = convert_time_ns(metadata.created());
         Ok(Self([metadata.ino(), creation_time_ns, read_serial_checksum(metadata.dev())]))
+    }
+
+    /// Returns an identity for the original of the file at `path`, if that file was created after
+    /// its last write. Only a copy that preserves the modification time has that order.
+    pub fn infer_original(path: &Path) -> Result<Option<Self>> {
+        let metadata = fs::metadata(path).add_context("stat", path)?;
+        let write_time_ns = convert_time_ns(metadata.modified()).max(1);
+        let is_copy = write_time_ns < convert_time_ns(metadata.created());
+        Ok(is_copy.then_some(Self([0, write_time_ns, 0])))
     }
 
     /// Returns the identity that is stored in `file`, if there is one.
@@ -46,6 +54,11 @@ impl FileIdentity {
     pub fn contradicts(&self, other: &Self) -> bool {
         self.0.iter().zip(other.0).any(|(&own, other)| own != other && own != 0 && other != 0)
     }
+}
+
+fn convert_time_ns(time: std::io::Result<SystemTime>) -> u64 {
+    let age = time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    age.map_or(0, |age| age.as_nanos() as u64)
 }
 
 /// A volume that is created from a disk snapshot keeps its inodes, but gets a new serial number.
