@@ -133,11 +133,11 @@ fn select_index_base(
     start_height: Height,
     tip_height: Height,
 ) -> Option<u64> {
-    // An index that is disabled or not open yet reports height 0. It may need the oldest state, and
-    // its lag counts from `start_height`.
+    // An index that is disabled or not open yet reports height 0. It may need the oldest state.
     let base = stored_heights.iter().rfind(|height| height.0 <= indexed_height);
     let base_height = base.or(stored_heights.first())?.0;
-    let progress_height = if indexed_height == 0 { start_height.0 } else { indexed_height };
+    // An index that was disabled before this start needs time to catch up.
+    let progress_height = indexed_height.max(start_height.0);
     let lag = tip_height.0.checked_sub(progress_height.max(base_height))?;
     (lag <= Chain::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
 }
@@ -210,12 +210,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lag_of_a_disabled_index_counts_from_the_start() {
+    fn lag_of_a_disabled_or_enabled_index_counts_from_the_start() {
         let select_base = |indexed_height, tip_height| {
             let stored_heights = [480, 9000].map(Height);
             select_index_base(&stored_heights, indexed_height, Height(4700), Height(tip_height))
         };
         assert_eq!([12_892, 12_893].map(|tip| select_base(0, tip)), [Some(480), None]);
-        assert_eq!([8692, 8693].map(|tip| select_base(500, tip)), [Some(480), None]);
+        assert_eq!([12_892, 12_893].map(|tip| select_base(500, tip)), [Some(480), None]);
+        assert_eq!([13_192, 13_193].map(|tip| select_base(5000, tip)), [Some(480), None]);
     }
 }
