@@ -23,6 +23,8 @@ struct RowAggregate {
 struct Tally {
     rows: BTreeMap<usize, BTreeMap<ValidatorId, RowAggregate>>,
     has_changed: bool,
+    /// Whether the largest aggregate of each row has been verified.
+    is_count_verified: bool,
 }
 
 impl Tally {
@@ -41,10 +43,7 @@ impl Tally {
     ) -> Option<Certificate> {
         let keys = validators.get_keys();
         loop {
-            // A ban covers the sender's aggregates of every vote, so it costs one pairing in all.
-            for row in self.rows.values_mut() {
-                row.retain(|&sender, held| held.is_verified || !env.is_banned(sender));
-            }
+            self.remove_banned_aggregates(env);
             let largest: Vec<_> = self.iter_largest().map(|(_, aggregate)| &*aggregate).collect();
             let signer_count: usize = largest.iter().map(|held| held.positions.len()).sum();
             if signer_count < validators.get_quorum() {
@@ -58,20 +57,38 @@ impl Tally {
                     return Some(certificate);
                 }
             }
-            let message = vote.compute_message(&env.chain_id);
-            let mut has_banned = false;
-            for (&sender, held) in self.iter_largest().filter(|(_, held)| !held.is_verified) {
-                held.is_verified = keys.verify_votes(&held.positions, &message, &held.signature);
-                if !held.is_verified {
-                    env.ban_peer(sender, BanCause::InvalidRowAggregate(vote));
-                    has_banned |= env.is_banned(sender);
-                }
-            }
             // Valid aggregates have an invalid sum only if the keys of a whole quorum cancel.
-            if !has_banned {
+            if !self.verify_largest_aggregates(env, validators, vote) {
                 return None;
             }
         }
+    }
+
+    /// A ban covers the sender's aggregates of every vote, so it costs one pairing in all.
+    fn remove_banned_aggregates(&mut self, env: &Environment) {
+        for row in self.rows.values_mut() {
+            row.retain(|&sender, held| held.is_verified || !env.is_banned(sender));
+        }
+    }
+
+    /// Verifies the largest aggregate of each row, and returns whether that has banned a sender.
+    fn verify_largest_aggregates(
+        &mut self,
+        env: &mut Environment,
+        validators: &ValidatorSet,
+        vote: Vote,
+    ) -> bool {
+        let keys = validators.get_keys();
+        let message = vote.compute_message(&env.chain_id);
+        let mut has_banned = false;
+        for (&sender, held) in self.iter_largest().filter(|(_, held)| !held.is_verified) {
+            held.is_verified = keys.verify_votes(&held.positions, &message, &held.signature);
+            if !held.is_verified {
+                env.ban_peer(sender, BanCause::InvalidRowAggregate(vote));
+                has_banned |= env.is_banned(sender);
+            }
+        }
+        has_banned
     }
 }
 
@@ -111,7 +128,7 @@ impl Collector {
         let aggregates = tally.rows.entry(row).or_default();
         if aggregates.get(&sender).is_none_or(|held| held.positions.len() < positions.len()) {
             aggregates.insert(sender, RowAggregate { positions, signature, is_verified: false });
-            tally.has_changed = true;
+            (tally.has_changed, tally.is_count_verified) = (true, false);
         }
     }
 
@@ -119,6 +136,16 @@ impl Collector {
     pub fn retain_votes(&mut self, is_needed: impl Fn(&Vote) -> bool) {
         self.tallies.retain(|vote, _| is_needed(vote));
         self.reported_votes.values_mut().for_each(|votes| votes.retain(&is_needed));
+    }
+
+    /// Verifies the aggregates that [`Self::find_most_signers`] counts, also below the quorum.
+    pub fn verify_counted_aggregates(&mut self, env: &mut Environment, validators: &ValidatorSet) {
+        for (&vote, tally) in &mut self.tallies {
+            while !tally.is_count_verified {
+                tally.remove_banned_aggregates(env);
+                tally.is_count_verified = !tally.verify_largest_aggregates(env, validators, vote);
+            }
+        }
     }
 
     /// Returns the positions of the matching vote that has the most, by the largest sum of each row.

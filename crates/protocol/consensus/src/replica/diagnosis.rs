@@ -72,12 +72,6 @@ impl Replica {
         let (round, timing, now) = (&self.round, &self.env.timing, self.env.clock.get_time());
         let schedule = round.get_slots().map(|slots| slots.schedule);
         let block_age = round.get_parent_age(&self.env);
-        // A node that starts during a pause need not wait for a whole stall timeout. The genesis
-        // timestamp can precede the launch by any time, so its age shows no pause.
-        let is_stall_older =
-            !round.is_live && round.height > Height(1) && block_age >= timing.stall_timeout;
-        let timeout =
-            if is_stall_older { timing.confirmed_stall_timeout } else { timing.stall_timeout };
         RoundProgress {
             local_id: self.env.local_id,
             height: round.height,
@@ -88,10 +82,22 @@ impl Replica {
                 && schedule
                     .is_some_and(|held| now > held.skip_deadline + 2 * timing.retry_interval),
             is_live: round.is_live,
-            is_stalled: now >= round.start_time + timeout,
+            is_stalled: self.is_stalled(),
             block_age,
             participation: self.get_participation(),
         }
+    }
+
+    fn is_stalled(&self) -> bool {
+        let (round, timing) = (&self.round, &self.env.timing);
+        let block_age = round.get_parent_age(&self.env);
+        // A node that starts during a pause need not wait for a whole stall timeout. The genesis
+        // timestamp can precede the launch by any time, so its age shows no pause.
+        let is_stall_older =
+            !round.is_live && round.height > Height(1) && block_age >= timing.stall_timeout;
+        let timeout =
+            if is_stall_older { timing.confirmed_stall_timeout } else { timing.stall_timeout };
+        self.env.clock.get_time() >= round.start_time + timeout
     }
 
     /// Returns the roles of `step`, or `None` if it collects no signatures or has no roles yet.
@@ -114,6 +120,14 @@ impl Replica {
                 collectors: selection?.vote_roles.collectors.list_for_attempt(COLLECTOR_ATTEMPT),
             }),
             PauseReason::Proposal | PauseReason::BlockDownload | PauseReason::LocalWork => None,
+        }
+    }
+
+    /// In a stall, removes the false aggregates that [`Self::list_held_signatures`] would count.
+    pub(super) fn verify_reported_votes(&mut self) {
+        if self.is_stalled() {
+            let validators = &self.round.context.validators;
+            self.round.collector.verify_counted_aggregates(&mut self.env, validators);
         }
     }
 

@@ -185,6 +185,7 @@ impl Replica {
         self.maintain_sources();
         self.report_split();
         self.collect_certificates();
+        self.verify_reported_votes();
         self.apply_fetched_block();
         let may_sign = self.poll_signing_permission();
         if may_sign {

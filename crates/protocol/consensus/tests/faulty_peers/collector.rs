@@ -30,3 +30,25 @@ fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
     let pairing_count = get_pairing_count();
     assert!(pairing_count <= ban_count + ROW_LENGTH as usize, "pairing_count is {pairing_count}");
 }
+
+#[test]
+fn stalled_collector_reports_no_signer_of_an_invalid_aggregate_below_the_quorum() {
+    let local_id = get_vote_roles(ValidatorId(0)).collectors.get_primary_ids()[0];
+    let mut host = Host::new(local_id);
+    let mut senders = list_validators();
+    senders.retain(|&id| id != local_id && get_vote_roles(id).aggregators.contains(id));
+    let (correct_id, vote) = (senders[0], create_vote(VoteKind::Prepare(BlockId([1; 32]))));
+    let is_row_peer = |id: &&ValidatorId| list_row_peers(correct_id).contains(id);
+    let faulty_id = *senders[1..].iter().find(is_row_peer).unwrap();
+    let column = (correct_id.0 / ROW_LENGTH) as usize;
+    for (sender, columns) in [(correct_id, column..column + 1), (faulty_id, 0..ROW_LENGTH as usize)]
+    {
+        let (columns, signature) = (columns.collect(), sign_vote(sender, vote.kind));
+        host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+    }
+    while !host.get_progress().is_stalled {
+        host.poll_after(Duration::from_secs(1));
+    }
+    let signers = host.replica.list_held_signatures().prepare;
+    assert_eq!(Vec::from_iter(signers.iter_positions()), [correct_id.0 as usize]);
+}
