@@ -105,6 +105,8 @@ interface Position {
 export class EventStream {
   readonly #topics: readonly Topic[];
   readonly #accounts: number[] | undefined;
+  /** The endpoints that have accepted this stream. */
+  readonly #usedNodes = new Set<Endpoint>();
   /** The last event that was accepted. */
   #position: Position | undefined;
 
@@ -148,7 +150,11 @@ export class EventStream {
         signal?.throwIfAborted();
         const error = requireNodeFault(thrown);
         if (error.code !== 'not_indexed') this.endpoints.recordFailure(node, error);
-        if (PERMANENT_ERROR_CODES.includes(error.code)) rotation.excludeNode(node);
+        // The indexed node behind a proxy may only be restarting.
+        const mayRegainIndex =
+          error.code === 'not_indexed' && node.repeats.hasSeveralNodes && this.#usedNodes.has(node);
+        if (PERMANENT_ERROR_CODES.includes(error.code) && !mayRegainIndex)
+          rotation.excludeNode(node);
         // No node can renew expired keys, so an unreachable one must not keep the stream waiting.
         const isExpired = error.code === 'trust_expired' && this.view.keys.isExpired(Date.now());
         if (!rotation.hasNodes || isExpired) throw createExhaustedError(node, error);
@@ -178,6 +184,7 @@ export class EventStream {
         last_event_id: formatEventId(position),
       };
       const response = await node.openResponse({ path: 'events', query }, signal);
+      this.#usedNodes.add(node);
       for await (const message of readMessages(response)) {
         const next = parseEventId(message.id ?? '');
         this.#checkOrder(position, next);

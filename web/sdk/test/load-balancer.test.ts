@@ -1,8 +1,15 @@
 /** Reads through one URL that alternates between a usable node and one that answers with an error. */
 
+import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, test } from 'vitest';
 import { describeDraw, startFixture, TRANSFER } from './support/fixture.js';
-import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
+import {
+  answerWithError,
+  changeEvents,
+  changeField,
+  type ProxyHandler,
+  startProxy,
+} from './support/proxy.js';
 
 const { client, nodeUrl, seller, connectClient, applyOperation, createRecord } =
   await startFixture();
@@ -68,4 +75,29 @@ test.each([
   });
   await expect(other.getBeacon(1)).rejects.toMatchObject({ cause: { code: 'pruned' } });
   expect(requestCount).toBeLessThanOrEqual(maxCount);
+});
+
+test('does not take one slow node for all nodes of a proxy', async () => {
+  let requestCount = 0;
+  const other = await connectThroughProxy(2, async (request) => {
+    if (!request.url.includes('beacon') || requestCount++ > 0) return request.forward();
+    await sleep(2600);
+    return answerWithError(410, 'pruned')(request);
+  });
+  await expect(other.getBeacon(1)).resolves.toMatchObject({ height: 1 });
+});
+
+test('continues a stream after the indexed node behind a proxy has restarted', async () => {
+  let [requestCount, eventCount] = [0, 0];
+  const endStream = changeEvents((event) => {
+    if (eventCount++ > 1) throw new Error('the node has stopped');
+    return event;
+  });
+  const other = await connectThroughProxy(2, (request) => {
+    if (!request.url.includes('events') || ++requestCount > 40) return request.forward();
+    return (requestCount === 1 ? endStream : answerWithError(501, 'not_indexed'))(request);
+  });
+  const events = other.streamEvents({ topics: ['beacon', 'balance'], accounts: [seller.account] });
+  for await (const { type } of events) if (type === 'beacon' && requestCount > 1) break;
+  expect(requestCount).toBeGreaterThan(40);
 });

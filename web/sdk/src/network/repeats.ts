@@ -1,6 +1,6 @@
 /** Repetition of one request to an endpoint that balances requests between several nodes. */
 
-import { DervantaError, ResponseError } from '../errors.js';
+import { DervantaError, NodeError, ResponseError } from '../errors.js';
 import { IncompleteSearchError, isNodeIncapable } from './read-failures.js';
 
 /** The response header in which a proxy states the number of its nodes. */
@@ -10,6 +10,8 @@ const REPEATS_PER_OTHER_NODE = 16;
 /** The count for an answer that all nodes may share, and after which a read makes further attempts. */
 const ABSENCE_REPEATS_PER_OTHER_NODE = 2;
 const MAX_REPEAT_COUNT = 64;
+/** An answer is slow if it takes the time of all repeats divided by this. */
+const SLOW_ANSWER_DIVISOR = 4;
 /** The errors that a lagging node has for a request that a current node serves. */
 const LAG_CODES = ['not_final', 'not_found', 'height_not_reached', 'not_synced'];
 const ABSENCE_CODES = ['not_final', 'no_receipt'];
@@ -37,18 +39,27 @@ export class RepeatPolicy {
     this.#highestHeight = Math.max(this.#highestHeight, height);
   }
 
-  /** Calls the idempotent `send` again while another node of the endpoint may lack its error. */
+  /**
+   * Calls the idempotent `send` again while another node of the endpoint may lack its error. If one
+   * slow answer has used up the time, the other nodes were not asked, so the error is a timeout.
+   */
   async repeatRequest<T>(send: () => Promise<T>): Promise<T> {
     const [knownHeight, endTimeMs] = [this.#highestHeight, performance.now() + this.timeoutMs];
+    let hasSlowAnswer = false;
     for (let repeatCount = 0, maxRepeatCount = 0; ; repeatCount++) {
+      const sendTimeMs = performance.now();
       try {
         return await send();
       } catch (error) {
         if (!(error instanceof DervantaError)) throw error;
         const allowedCount = this.#countRepeats(error as DervantaError, knownHeight);
         maxRepeatCount = Math.min(Math.max(maxRepeatCount, allowedCount), MAX_REPEAT_COUNT);
-        if (allowedCount === 0 || repeatCount >= maxRepeatCount || performance.now() >= endTimeMs)
-          throw error;
+        if (allowedCount === 0 || repeatCount >= maxRepeatCount) throw error;
+        hasSlowAnswer ||= performance.now() - sendTimeMs >= this.timeoutMs / SLOW_ANSWER_DIVISOR;
+        if (performance.now() < endTimeMs) continue;
+        if (!hasSlowAnswer || !isNodeIncapable(error as DervantaError)) throw error;
+        const message = `a slow node kept the request from the endpoint's other nodes for ${this.timeoutMs} ms; ${error.message}`;
+        throw new NodeError('transport', message);
       }
     }
   }

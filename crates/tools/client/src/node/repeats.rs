@@ -18,6 +18,8 @@ const REPEATS_PER_OTHER_NODE: u32 = 16;
 /// The count for an answer that all nodes may share, and after which a read makes further attempts.
 const ABSENCE_REPEATS_PER_OTHER_NODE: u32 = 2;
 const MAX_REPEAT_COUNT: u32 = 64;
+/// An answer is slow if it takes the time of all repeats divided by this.
+const SLOW_ANSWER_DIVISOR: u32 = 4;
 
 /// What is known about the nodes behind one URL.
 #[derive(Default)]
@@ -40,7 +42,8 @@ impl RepeatPolicy {
     }
 
     /// Calls the idempotent `send` again while another node of the endpoint may lack its error.
-    /// No repeat starts later than `timeout` after the first call.
+    /// No repeat starts later than `timeout` after the first call. If one slow answer has used up
+    /// that time, the other nodes were not asked, so the error is a timeout.
     pub async fn repeat_request<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
         timeout: Duration,
@@ -49,18 +52,26 @@ impl RepeatPolicy {
         let (known_height, start_time) =
             (Height(self.highest_height.load(Relaxed)), Instant::now());
         let (mut repeat_count, mut max_repeat_count) = (0, 0);
+        let mut has_slow_answer = false;
         loop {
+            let send_time = Instant::now();
             let error = match send().await {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
             };
             let allowed_count = self.count_repeats(&error, known_height);
             max_repeat_count = allowed_count.clamp(max_repeat_count, MAX_REPEAT_COUNT);
-            if allowed_count == 0
-                || repeat_count >= max_repeat_count
-                || start_time.elapsed() >= timeout
-            {
+            if allowed_count == 0 || repeat_count >= max_repeat_count {
                 return Err(error);
+            }
+            has_slow_answer |= send_time.elapsed() >= timeout / SLOW_ANSWER_DIVISOR;
+            if start_time.elapsed() >= timeout {
+                let is_inconclusive =
+                    has_slow_answer && matches!(error.get_code(), Some(Pruned | NotIndexed));
+                let message = format!(
+                    "a slow node kept the request from the endpoint's other nodes for {timeout:?}; {error}"
+                );
+                return Err(if is_inconclusive { NodeError::Transport(message) } else { error });
             }
             repeat_count += 1;
         }

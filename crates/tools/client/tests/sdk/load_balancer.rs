@@ -1,5 +1,7 @@
 //! Reads through one URL that alternates between a usable node and one that answers with an error.
 
+use std::time::Duration;
+
 use dervanta_client::{Client, ClientConfig, create_http_client_builder};
 use dervanta_types::*;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -7,12 +9,15 @@ use tokio::net::TcpListener;
 
 use crate::mock::*;
 
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Connects through a proxy that answers every second request with `status` and `code` at height 0.
-/// Each response has the lines of `headers`.
+/// Each response has the lines of `headers`, and the first error takes `first_error_delay`.
 async fn connect_through_proxy(
     chain: &SharedChain,
     (status, code): (u16, &'static str),
     headers: &'static str,
+    mut first_error_delay: Duration,
 ) -> Client {
     let config = create_config(chain, &[Fault::Honest]).await;
     let node_url = config.endpoints[0].clone();
@@ -30,6 +35,7 @@ async fn connect_through_proxy(
                 let response = http_client.get(format!("{node_url}{path}")).send().await.unwrap();
                 (response.status().as_u16(), response.text().await.unwrap())
             } else {
+                tokio::time::sleep(std::mem::take(&mut first_error_delay)).await;
                 (status, format!(r#"{{"code":"{code}","message":"set by the test","height":0}}"#))
             };
             let response =
@@ -37,7 +43,9 @@ async fn connect_through_proxy(
             _ = socket.write_all(response.as_bytes()).await;
         }
     });
-    Client::connect(ClientConfig { endpoints, ..config }).await.unwrap()
+    Client::connect(ClientConfig { endpoints, request_timeout: REQUEST_TIMEOUT, ..config })
+        .await
+        .unwrap()
 }
 
 #[tokio::test]
@@ -51,7 +59,17 @@ async fn verifies_a_draw_if_every_second_request_reaches_an_unusable_node() {
         ((410, "pruned"), "dervanta-node-count: 2\r\n"),
         ((501, "not_indexed"), "dervanta-node-count: 2\r\n"),
     ] {
-        let client = connect_through_proxy(&chain, error, headers).await;
+        let client = connect_through_proxy(&chain, error, headers, Duration::ZERO).await;
         assert_eq!(client.verify_draw(DrawId(0)).await.err(), None, "{error:?}");
     }
+}
+
+#[tokio::test]
+async fn does_not_take_one_slow_node_for_all_nodes_of_a_proxy() {
+    let chain = create_chain(60_000);
+    close_draw(&chain, 10);
+    chain.lock().produce_block(&[]);
+    let (error, headers) = ((410, "pruned"), "dervanta-node-count: 2\r\n");
+    let client = connect_through_proxy(&chain, error, headers, REQUEST_TIMEOUT / 2).await;
+    assert_eq!(client.verify_draw(DrawId(0)).await.err(), None);
 }
