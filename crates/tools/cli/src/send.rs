@@ -75,6 +75,23 @@ pub fn report_outcome(
     outcome: SendOutcome,
     cause: Option<Cause>,
 ) -> Result<()> {
+    report_chain_outcome(
+        options,
+        client,
+        (Some(client.get_chain_id()), transaction),
+        outcome,
+        cause,
+    )
+}
+
+/// Performs [`report_outcome`]. A `resend` trusts a printed chain ID, so only a known one is printed.
+fn report_chain_outcome(
+    options: &GlobalOptions,
+    client: &Client,
+    (signed_chain_id, transaction): (Option<ChainId>, &Transaction),
+    outcome: SendOutcome,
+    cause: Option<Cause>,
+) -> Result<()> {
     let (id, expiry) =
         (transaction.body.compute_id(&client.get_chain_id()), transaction.body.expiry);
     let (mut fields, failure) = match outcome {
@@ -86,9 +103,11 @@ pub fn report_outcome(
             (json!({ "status": "refused", "error": error }), Some(Failure::Refused(error)))
         }
         SendOutcome::Unknown => {
-            let (chain_id, bytes) = (client.get_chain_id(), hex::encode(encode(transaction)));
-            let fields = json!({ "status": "unknown", "chain_id": chain_id, "transaction": bytes });
-            (fields, Some(Failure::Timeout(format!("{chain_id}:{bytes}"))))
+            let bytes = hex::encode(encode(transaction));
+            let prefix = signed_chain_id.map(|chain_id| format!("{chain_id}:")).unwrap_or_default();
+            let fields =
+                json!({ "status": "unknown", "chain_id": signed_chain_id, "transaction": bytes });
+            (fields, Some(Failure::Timeout(prefix + &bytes)))
         }
     };
     let key = json!({ "id": id, "expiry": expiry });
@@ -126,7 +145,7 @@ impl ResendOptions {
                  chain for which it was signed"
             );
         }
-        report_outcome(options, &client, &transaction, outcome, cause)
+        report_chain_outcome(options, &client, (signed_chain_id, &transaction), outcome, cause)
     }
 }
 

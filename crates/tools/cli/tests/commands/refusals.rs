@@ -60,3 +60,16 @@ fn proves_no_expiry_of_a_transaction_of_another_chain() {
     fixture.assert_error(&format!("resend {other}"), 1, "may have executed on another chain");
     fixture.assert_error(&format!("resend {other_chain_id}:{other}"), 1, "belongs to chain");
 }
+
+#[test]
+fn timeout_of_a_resend_attributes_no_chain_to_bytes_without_one() {
+    let fixture = Fixture::new();
+    let transfer = Operation::Transfer { recipient: AccountId(2), amount: Amount(1) };
+    let body = TransactionBody::new(AccountId(1), Height(10_000), 0, Amount(9), transfer);
+    let bytes =
+        hex::encode(encode(&body.sign(&ChainId([9; 32]), &SigningKey::from_seed(&[1; 32]))));
+    let endpoint = fixture.start_node(Fault::DropPending);
+    let command = format!("resend {bytes} --timeout 100ms --endpoint {endpoint}");
+    fixture.assert_error(&command, 4, &format!("resend {bytes}"));
+    assert!(fixture.run_json(&command, 4)["chain_id"].is_null());
+}
