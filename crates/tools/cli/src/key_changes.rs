@@ -23,6 +23,7 @@ const APPLIED_MARKER_PREFIX: &str = "applied-";
 struct StoredChange {
     path: PathBuf,
     body: TransactionBody,
+    account: AccountId,
     operation: Operation,
 }
 
@@ -125,11 +126,14 @@ fn is_marked_applied(wallet_paths: &[&Path], chain_id: &ChainId, body: &Transact
     wallet_paths.iter().any(|path| get_marker_path(path, chain_id, body).exists())
 }
 
-/// Fails while a change that is stored beside the wallet may still replace its account's key.
+/// Fails while a change that is stored beside the wallet may still replace its account's key, or
+/// assign its key to an account.
 pub async fn check_key_is_settled(wallet_path: &Path, client: &Client) -> Result<()> {
-    let Some(account) = WalletFile::read(wallet_path)?.account else { return Ok(()) };
-    for change in load_changes(wallet_path, &client.get_chain_id(), account)? {
+    let wallet = WalletFile::read(wallet_path)?;
+    for change in load_all_changes(wallet_path, &client.get_chain_id())? {
+        let account = change.account;
         if let Some(key) = change.operation.get_assigned_key()
+            && wallet.account.map_or(key == wallet.get_public_key(), |own| own == account)
             && !is_marked_applied(&[wallet_path], &client.get_chain_id(), &change.body)
             && client.get_account(account).await?.value.public_key != key
             && is_unresolved(client, &change.body).await
@@ -297,6 +301,12 @@ fn load_changes(
     chain_id: &ChainId,
     account: AccountId,
 ) -> Result<Vec<StoredChange>> {
+    let mut changes = load_all_changes(wallet_path, chain_id)?;
+    changes.retain(|change| change.account == account);
+    Ok(changes)
+}
+
+fn load_all_changes(wallet_path: &Path, chain_id: &ChainId) -> Result<Vec<StoredChange>> {
     let directory = get_state_directory(wallet_path, chain_id);
     let entries = match fs::read_dir(&directory) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
@@ -310,10 +320,10 @@ fn load_changes(
             let body = load_transaction(&path, chain_id)
                 .with_context(|| format!("cannot read {path:?}"))?
                 .body;
-            let steps = iter_key_steps(&body).filter(|&(other, _)| other == account);
-            changes.extend(steps.map(|(_, operation)| StoredChange {
+            changes.extend(iter_key_steps(&body).map(|(account, operation)| StoredChange {
                 path: path.clone(),
                 body: body.clone(),
+                account,
                 operation,
             }));
         }

@@ -240,3 +240,16 @@ fn signs_no_recovery_that_a_later_one_could_not_revoke() {
     let command = format!("{command} --height {}", request["recovery_height"]);
     assert_eq!(fixture.run_offline(&command), Some(0));
 }
+
+#[test]
+fn keeps_an_unlinked_wallet_while_a_recovery_may_assign_its_key() {
+    let fixture = Fixture::new();
+    let [recovery_key, new_key] = ["recovery", "new"].map(|name| create_wallet(&fixture, name));
+    fixture.run_command(&format!("account set-recovery-key {recovery_key}"), 0);
+    let flags = "--cosigner recovery.json --valid-for 1h --output request.json";
+    fixture.run_command(&format!("account recover 1 {new_key} {flags}"), 0);
+    fixture.run_command("transaction sign request.json --as-key --wallet new.json", 0);
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    let command = format!("account show --wallet new.json --endpoint {endpoint}");
+    fixture.assert_error(&command, 1, "keep both wallets");
+}
