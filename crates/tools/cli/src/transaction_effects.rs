@@ -113,7 +113,9 @@ impl Effects {
             if is_owner && (was_owner || item.price.is_some()) {
                 listings.push(json!({ "item": name, "price": item.price }));
             }
+            let is_issuer = id.0 >= FIRST_NEW_ID && self.records.origins[&id].0 == account;
             match (was_owner, is_owner) {
+                (false, false) if is_issuer => given.push(name),
                 (false, true) => received.push(name),
                 (true, false) => given.push(name),
                 _ => {}
@@ -291,6 +293,10 @@ fn describe_exclusion(operation: &Operation) -> Option<&'static str> {
         SetRecoveryKey { .. } => {
             Some("a change of the recovery key, which outranks the account's key")
         }
+        MintEditions { .. } => {
+            Some("new editions, which use up supply of the account's collection")
+        }
+        Exit { .. } => Some("the exit of a validator"),
         Bond(_) => Some("the payment of the bond"),
         Withdraw { .. } => Some("the return of the bond"),
         _ => None,

@@ -167,3 +167,13 @@ fn signs_without_a_precheck_although_no_node_answers() {
     assert!(review["effects"][0]["unknown"].is_string(), "{review}");
     fixture.run_command("transaction send sale.json", 0);
 }
+
+#[test]
+fn shows_an_issuer_the_editions_that_it_mints_for_another_account() {
+    let fixture = create_market();
+    let mint = json!({ "mint_editions": { "collection": 0, "count": 8, "recipient": 3 } });
+    write_proposal(&fixture, "mint.json", &[(2, mint)]);
+    let effect = &fixture.run_json("transaction inspect mint.json", 0)["effects"][0];
+    assert_eq!(effect["items_given"], json!(["8 minted in step 0"]));
+    assert!(effect["not_included"][0].as_str().unwrap().contains("supply"));
+}
