@@ -204,6 +204,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
 - [explorer-after-relaunch](explorer-after-relaunch.md): Finding the previous chain's wallets.
 - [rust-cosigner-had-no-height-check](rust-cosigner-had-no-height-check.md): The check of a signing height moved to the Rust SDK.
+- [resend-advice-named-the-wrong-chain](resend-advice-named-the-wrong-chain.md): A timeout no longer adds the connected chain to bare bytes.
+- [mint-missing-from-the-effects](mint-missing-from-the-effects.md): An issuer sees the editions that it mints for another account.
+- [pending-recovery-to-an-unlinked-wallet](pending-recovery-to-an-unlinked-wallet.md): The new wallet of a pending recovery was told that it has no account.
 
 ### Ledger rules
 
@@ -244,6 +247,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [backdated-block-after-pause](backdated-block-after-pause.md): Why no group signs a proposal that is older than a view.
 - [recovery-was-undone](recovery-was-undone.md): Making an operator's recovery last until the fence.
 - [dealings-lost-in-a-power-loss](dealings-lost-in-a-power-loss.md): Group files had no fsync, so one power loss could remove every copy.
+- [old-backups-of-the-safety-log](old-backups-of-the-safety-log.md): A large block postponed the rewrite, and the previous release stores no identity.
+- [aggregator-falsified-the-diagnosis](aggregator-falsified-the-diagnosis.md): A stalled collector verifies the aggregates that it reports.
 
 ### Peers and lanes
 
@@ -280,6 +285,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [expiry-proofs-after-a-failed-read](expiry-proofs-after-a-failed-read.md): A failed read is no longer cached.
 - [results-cache-size](results-cache-size.md): Cached block results are weighed by their heap size.
 - [retired-id-copies](retired-id-copies.md): Results are stored and compared without a copy of their retired IDs.
+- [backup-kept-obsolete-markers](backup-kept-obsolete-markers.md): The documented backup never removed a marker file.
+- [re-enabled-index-was-cut](re-enabled-index-was-cut.md): The deferral of pruning ended as soon as the index opened.
 
 ### Reads and proofs
 
@@ -307,6 +314,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [index-survey-timed-out-silently](index-survey-timed-out-silently.md): Unresponsive endpoints kept the search from the archive, and a history ended early.
 - [one-endpoint-ended-a-draw-read](one-endpoint-ended-a-draw-read.md): A node's error code or an older state ended a wait for a draw.
 - [typescript-exported-an-unreadable-proof](typescript-exported-an-unreadable-proof.md): TypeScript's parser of proof files accepted more than Rust's.
+- [slow-or-restarting-node-behind-a-proxy](slow-or-restarting-node-behind-a-proxy.md): One node no longer makes a whole URL count as unindexed.
 
 ### Operation
 
@@ -326,3 +334,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [unequal-nodes-behind-a-proxy](unequal-nodes-behind-a-proxy.md): One 501 or 410 excluded a proxy that also had an archive.
 - [absent-draw-from-a-lagging-state](absent-draw-from-a-lagging-state.md): Rust reported a closed draw as absent.
 - [ticket-count-of-a-pruned-index](ticket-count-of-a-pruned-index.md): The explorer showed no tickets for a buyer.
+- [rolling-upgrade-paused-the-chain](rolling-upgrade-paused-the-chain.md): The manual waited for synced instead of voting.

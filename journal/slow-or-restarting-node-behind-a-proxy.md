@@ -1,0 +1,11 @@
+# One node behind a proxy ended reads and streams
+
+A model testing the clients found two remainders of [unequal nodes behind a proxy](unequal-nodes-behind-a-proxy.md).
+
+**A slow node.** One unindexed node of four stalled for 3 s at a time, and 7 of 40 histories failed as `not_indexed`. Its answer used up the time for repeats, and the read then excluded the URL.
+Such a request now counts as timed out, so the read tries again. Without the time limit a faulty endpoint could hold a whole read. If every end by time were a timeout, a distant client would never learn that data is pruned.
+So it takes one answer that used a quarter of the time. With round trips above 625 ms, data that no node has is therefore reported as a timeout.
+
+**A restart.** While the only indexed node restarted, the others answered 501, and TypeScript ended a stream of balances. It now waits if that proxy has served the stream before. Rust's subscription returns an error and may be called again, as documented.
+
+**Tests.** `does_not_take_one_slow_node_for_all_nodes_of_a_proxy` and the last two of `load-balancer.test.ts`. The finder's scripts had 0 failures in 40, and both deposits.
