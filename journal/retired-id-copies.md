@@ -30,7 +30,17 @@ The bucket and the results still took 75 bytes for each ID. The results now hold
 
 That alone would not have lowered the peak: an earlier block can merge nearly the whole bucket into a new run, while the parent state holds the old ones. Version 3 therefore merges runs only up to 524,288 entries, or 18 MiB. A lookup in the largest bucket then checks more filters.
 
-`retirement_allocates_less_than_24_bytes_for_each_id` and `version_3_merges_runs_only_up_to_the_maximum_length` show the two.
+`retirement_allocates_less_than_24_bytes_for_each_id` and `version_3_merges_runs_only_up_to_the_maximum_length` show the two. The tester's script gave these figures, in one run each. The first is of a release build, and the second of a debug build.
+
+| | Before | After |
+| --- | --- | --- |
+| IDs | 3.63 million | 4.08 million |
+| Rise of resident memory in the retiring block | 151 MiB | 40 MiB |
+| Peak | 616 MiB | 569 MiB |
+| Peak in a restart | 463 MiB | 436 MiB |
+| One block after the retirement | 389 MiB | 492 MiB |
+
+One earlier block of the second run added 77 MiB, for a reason that I did not find.
 
 ## Not fixed
 

@@ -53,5 +53,5 @@ With real queues at simulated servers, all flooded by 3,000 of 10,000 validators
 
 ### Not fixed
 
-- A requester that knows only a few servers, as in the tester's script, has no assigned one or shares them with every attacker. No order of service can help it: 251 indistinguishable peers share 20 MiB a second, so 12 MiB take some of them 150 s. It would need to learn current validators before it has a state. `known_issue_flood_starves_a_requester_that_knows_few_servers` records it.
+- A requester that knows only a few servers, as in the tester's script, has no assigned one or shares them with every attacker. No order of service can help it: 251 indistinguishable peers share 20 MiB a second, so 12 MiB take some of them 150 s. The script still fails, with 6 of 12 chunks after 180 s. The requester would need to learn current validators before it has a state. `known_issue_flood_starves_a_requester_that_knows_few_servers` records it.
 - For about 3% of keys, at least half of the 24 assigned servers are faulty (computed). An attacker can also choose new keys that share one victim's servers. Such a node gains nothing from them.
