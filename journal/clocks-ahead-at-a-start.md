@@ -10,7 +10,7 @@ A node adopted the system clock at each start, even after a step that its previo
 
 ## Fix
 
-A synced node stores its offset from the monotonic clock, with the boot ID. A restart in that boot continues from it, and treats a system clock that is ahead as a step. If the step exceeds what [a quorum may confirm](paused-virtual-machines.md), the node proposes, notarizes and prepares no block until the clock is corrected, a final block confirms it, or the operator deletes the file.
+A synced node stores its offset from the monotonic clock, with the boot ID. A restart in that boot continues from it, and treats a system clock that is ahead as a step. If the step exceeds 120 s, the node proposes, notarizes and prepares no block until the clock is corrected, a final block or [a time poll](time-polls.md) confirms it, or the operator deletes the file.
 
 The first design let the node vote with its old time. If its virtual machine had been paused, that would have reopened [late sales](backdated-block-after-pause.md). The systemd unit's `ProcSubset=pid` hides the boot ID, and was removed.
 

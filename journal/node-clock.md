@@ -52,4 +52,4 @@ must now be 5 s older than its whole height has lasted, three times in a row. Th
 
 Later entries cover [a quorum that starts with clocks ahead](clocks-ahead-at-a-start.md),
 [a slow clock that no block can correct](slow-clock-of-a-needed-validator.md), and
-[a hypervisor that stops the monotonic clocks](paused-virtual-machines.md).
+[a hypervisor that stops the monotonic clocks](paused-virtual-machines.md). [Time polls](time-polls.md) add a second source of the bound.

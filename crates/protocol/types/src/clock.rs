@@ -39,11 +39,6 @@ pub enum StepPolicy {
     /// Only the node's time counts.
     #[default]
     Ignore,
-    /// The node also accepts timestamps of the wall clock, since a paused chain may need its vote.
-    Accept {
-        /// The wall clock minus the node's time.
-        step_ms: u64,
-    },
     /// The node has started with two times that disagree, and signs no block by either.
     Abstain,
 }

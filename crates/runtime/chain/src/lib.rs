@@ -73,6 +73,7 @@ pub use self::beacon_file::load_next_beacon;
 use self::certificate_file::CertificateFile;
 use self::certification::CertificateRecovery;
 use self::clock::NodeClock;
+pub use self::clock::TimePoll;
 pub use self::error::ChainError;
 use self::execution_thread::ExecutionThread;
 use self::finished_draws::DroppedDraws;

@@ -21,6 +21,7 @@ use crate::mailbox::{Event, LaneMailbox, MAX_WAIT, Mailbox};
 use crate::peers::{LinkOwner, Peers};
 use crate::safety_log::SafetyJournal;
 use crate::stages::StageTimer;
+use crate::time_exchange::TimeExchange;
 use crate::wire::PeerMessage;
 
 pub(crate) struct Driver {
@@ -35,6 +36,7 @@ pub(crate) struct Driver {
     pub key_setup: Arc<KeySetupHandle>,
     pub chain: Arc<Chain>,
     pub monitor: Monitor,
+    pub time_exchange: TimeExchange,
     pub executor: Sender<ExecutorJob>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
@@ -47,6 +49,7 @@ impl Driver {
         let mut was_incomplete = false;
         let mut stage_timer = StageTimer::default();
         loop {
+            self.time_exchange.advance_poll(&self.replica);
             let now = self.update_clock();
             let actions = self.replica.poll_actions(now);
             let status = self.replica.get_status();
@@ -80,6 +83,7 @@ impl Driver {
                 let input = match event {
                     Event::Input(input @ Input::LinkChanged { peer, is_connected }) => {
                         self.monitor.neighbours.handle_link_change(peer, is_connected);
+                        self.time_exchange.handle_link_change(peer, is_connected);
                         Some(input)
                     }
                     Event::Input(input) => Some(input),
@@ -140,6 +144,7 @@ impl Driver {
             // Only a tag with an over-long encoding leads here.
             PeerMessage::Lane(_) => {}
             PeerMessage::Sync(_) => pass_to_sync(),
+            PeerMessage::Time(message) => self.time_exchange.handle_message(peer, message),
             PeerMessage::Diagnosis(message) => {
                 if let Some(response) =
                     self.monitor.handle_message(self.origin.elapsed(), peer, message)

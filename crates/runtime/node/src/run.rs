@@ -42,6 +42,7 @@ use crate::peers::{FrameRouter, Peers};
 use crate::registry::{RegistryFollower, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::{restore_tip_trust, start_sync};
+use crate::time_exchange::TimeExchange;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -193,6 +194,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         mailbox,
         lanes,
         sync_inbox,
+        time_exchange: TimeExchange::new(chain.clone(), peers.clone(), origin),
         monitor: Monitor::new(&genesis.header.parameters, Hash(rand::random())),
         peers,
         chain,

@@ -87,13 +87,11 @@ impl Replica {
     /// Returns whether the block's header is known, and its timestamp is not in the future.
     pub(super) fn is_timestamp_due(&mut self, block_id: &BlockId) -> bool {
         let Some(header) = self.round.get_header(block_id) else { return false };
-        let due_time_ms = match self.step_policy {
-            StepPolicy::Ignore => header.timestamp_ms,
-            StepPolicy::Accept { step_ms } => header.timestamp_ms.saturating_sub(step_ms),
-            StepPolicy::Abstain => return false,
-        };
+        if self.step_policy == StepPolicy::Abstain {
+            return false;
+        }
         let (clock, timing) = (&mut self.env.clock, &self.env.timing);
-        let wait = clock.get_time_until(due_time_ms).saturating_sub(timing.clock_tolerance);
+        let wait = clock.get_time_until(header.timestamp_ms).saturating_sub(timing.clock_tolerance);
         clock.has_reached(clock.get_time() + wait)
     }
 

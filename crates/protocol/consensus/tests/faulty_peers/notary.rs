@@ -185,11 +185,8 @@ fn proposal_that_is_older_than_a_view_gets_no_share_without_a_competitor() {
 
 #[test]
 fn step_policy_selects_the_timestamps_that_get_a_share() {
-    let step_policy = StepPolicy::Accept { step_ms: 30_000 };
     for (policy, timestamp_ms, expected_count) in [
-        (step_policy, 5000, 1),
-        (step_policy, 35_000, 1),
-        (step_policy, 45_000, 0),
+        (StepPolicy::Ignore, 5000, 1),
         (StepPolicy::Ignore, 35_000, 0),
         (StepPolicy::Abstain, 5000, 0),
     ] {

@@ -1,8 +1,8 @@
 //! The node's one source of Unix time; `docs/operators/node.md` describes its rules.
 
-mod confirmation;
 mod filter;
 mod offset_file;
+mod poll;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use self::filter::StepFilter;
 use self::offset_file::OffsetFile;
+pub use self::poll::TimePoll;
 
 /// A monotonic clock that includes suspension, which would otherwise look like a step.
 #[cfg(target_os = "linux")]
@@ -36,8 +37,7 @@ pub struct NodeClock {
 impl NodeClock {
     pub(crate) fn new(parameters: &Parameters, data_directory: &Path) -> Self {
         let tolerance = get_clock_tolerance(parameters);
-        let max_tip_age = Duration::from_millis(parameters.get_max_tip_age_ms());
-        let mut filter = StepFilter::new(read_system_clocks(), tolerance, max_tip_age);
+        let mut filter = StepFilter::new(read_system_clocks(), tolerance);
         let boot_id = std::fs::read(BOOT_ID_PATH).ok();
         let offset_file = boot_id.map(|boot_id| OffsetFile::open(data_directory, boot_id));
         if let Some(offset_ns) = offset_file.as_ref().and_then(OffsetFile::get_offset_ns) {
@@ -72,6 +72,16 @@ impl NodeClock {
     /// Returns the time with its offsets from the chain and from the system's wall clock.
     pub fn read_clock(&self) -> ClockReading {
         self.filter.lock().read_clock(read_system_clocks())
+    }
+
+    /// Returns the answer to the [`TimePoll`] of another validator.
+    pub fn get_reported_time_ms(&self) -> u64 {
+        self.filter.lock().read_reported_time_ms(read_system_clocks())
+    }
+
+    /// Records the result of [`TimePoll::compute_lower_bound_ms`].
+    pub fn record_validator_time(&self, unix_ms: u64) {
+        self.filter.lock().record_validator_time(read_system_clocks(), unix_ms);
     }
 
     pub(crate) fn record_final_block(&self, timestamp_ms: u64) {

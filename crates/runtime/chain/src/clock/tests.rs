@@ -1,15 +1,19 @@
 use std::time::Duration;
 
 use dervanta_consensus::Now;
+use dervanta_crypto::Hash;
+use dervanta_types::ValidatorId;
 use dervanta_types::clock::{CLOCK_OFFSET_FILE_NAME, ClockReading, StepPolicy};
 
 use super::filter::StepFilter;
 use super::offset_file::OffsetFile;
+use super::poll::TimePoll;
 
 const START_TIME_MS: i64 = 1_800_000_000_000;
 const HOUR_MS: i64 = 3_600_000;
 const ROUND_MS: i64 = 5000;
 const FINALITY_MS: i64 = 900;
+const TOLERANCE_MS: i64 = 1000;
 
 /// A machine whose wall clock is `wall_error_ms` ahead of the true time.
 struct Machine {
@@ -57,6 +61,36 @@ impl Machine {
         }
     }
 
+    fn report_time_ms(&mut self) -> u64 {
+        self.filter.read_reported_time_ms(create_now(self.uptime_ms, self.wall_error_ms))
+    }
+
+    /// Runs a poll of `validator_count` validators, of which the first answer with `times_ms`.
+    fn poll_validators(&mut self, validator_count: u32, times_ms: &[u64]) {
+        let system = create_now(self.uptime_ms, self.wall_error_ms);
+        let validators: Vec<_> = (0..validator_count).map(ValidatorId).collect();
+        let mut poll = TimePoll::new(Hash([1; 32]));
+        let now = Now { unix_ms: self.read_clock().unix_ms, ..system };
+        for (&validator, &unix_ms) in validators.iter().zip(times_ms) {
+            poll.record_report(now, validator, unix_ms);
+        }
+        if let Some(unix_ms) = poll.compute_lower_bound_ms(now.monotonic, &validators) {
+            self.filter.record_validator_time(system, unix_ms);
+        }
+    }
+
+    /// Two of four validators report a time that is `error_ms` ahead, after a delay of 100 ms.
+    fn receive_reports(&mut self, error_ms: i64) {
+        self.poll_validators(4, &[create_now(self.uptime_ms, error_ms - 100).unix_ms; 2]);
+    }
+
+    /// Six of ten validators have the same state as this one, and three report its wall clock.
+    fn poll_equal_validators_and_liars(&mut self) {
+        let wall_time_ms = create_now(self.uptime_ms, self.wall_error_ms).unix_ms;
+        let times_ms = [&[self.report_time_ms(); 7][..], &[wall_time_ms; 3]].concat();
+        self.poll_validators(10, &times_ms);
+    }
+
     fn read_clock(&mut self) -> ClockReading {
         self.filter.read_clock(create_now(self.uptime_ms, self.wall_error_ms))
     }
@@ -67,8 +101,10 @@ impl Machine {
 }
 
 fn create_filter(uptime_ms: i64, wall_error_ms: i64) -> StepFilter {
-    let (tolerance, max_tip_age) = (Duration::from_secs(1), Duration::from_secs(15));
-    StepFilter::new(create_now(uptime_ms, wall_error_ms), tolerance, max_tip_age)
+    StepFilter::new(
+        create_now(uptime_ms, wall_error_ms),
+        Duration::from_millis(TOLERANCE_MS as u64),
+    )
 }
 
 fn create_now(uptime_ms: i64, wall_error_ms: i64) -> Now {
@@ -143,10 +179,9 @@ fn reverts_a_backward_step_with_the_wall_clock_after_a_start_in_a_pause() {
 #[test]
 fn keeps_a_correction_that_the_chain_confirms() {
     let mut machine = Machine::start_node(4 * HOUR_MS, FINALITY_MS);
-    for wall_error_ms in [0, 4 * HOUR_MS, 4 * HOUR_MS] {
+    for wall_error_ms in [0, 4 * HOUR_MS] {
         machine.wall_error_ms = wall_error_ms;
         assert_eq!(machine.measure_error_ms(), 0);
-        machine.run_rounds(1, FINALITY_MS);
     }
 }
 
@@ -156,6 +191,7 @@ fn follows_the_correction_of_a_slow_clock_without_a_block_ahead() {
     for outage_ms in [60_000, HOUR_MS] {
         let mut machine = Machine::start_node(-outage_ms, outage_ms + FINALITY_MS);
         (machine.uptime_ms, machine.wall_error_ms) = (3000, 0);
+        machine.receive_reports(0);
         assert_eq!(machine.measure_error_ms(), 0);
     }
 }
@@ -169,6 +205,7 @@ fn missed_blocks_do_not_confirm_a_slow_clock() {
             machine.receive_block(HOUR_MS + (4 - index) * ROUND_MS);
         }
         (machine.uptime_ms, machine.wall_error_ms) = (8 * ROUND_MS, 0);
+        machine.receive_reports(0);
         assert_eq!(machine.measure_error_ms(), 0, "missed_block_count={missed_block_count}");
     }
 }
@@ -179,33 +216,62 @@ fn reverts_a_backward_step_to_the_timestamp_of_a_paused_tip() {
     machine.wall_error_ms = -HOUR_MS;
     machine.read_clock();
     (machine.uptime_ms, machine.wall_error_ms) = (3000, 0);
+    machine.poll_equal_validators_and_liars();
     assert_eq!(machine.measure_error_ms(), 0);
 }
 
 #[test]
-fn follows_a_forward_step_only_up_to_the_time_of_the_previous_run() {
-    for (start_error_ms, wall_error_ms) in [(-HOUR_MS, 0), (-HOUR_MS, HOUR_MS), (0, HOUR_MS)] {
+fn follows_a_forward_step_only_up_to_the_time_of_the_validators() {
+    for (start_error_ms, wall_error_ms, expected_error_ms) in
+        [(-HOUR_MS, 0, 0), (-HOUR_MS, HOUR_MS, -1100), (-HOUR_MS, 60_000, -1100), (0, HOUR_MS, 0)]
+    {
         let mut machine = Machine::start_synced_node();
         machine.uptime_ms += HOUR_MS;
         machine.restart_node(start_error_ms, HOUR_MS + FINALITY_MS);
         machine.wall_error_ms = wall_error_ms;
-        assert_eq!(machine.measure_error_ms(), 0);
+        machine.receive_reports(0);
+        assert_eq!(machine.measure_error_ms(), expected_error_ms);
     }
 }
 
 #[test]
-fn ignores_a_forward_step_during_a_pause_if_its_time_is_confirmed() {
-    let mut machine = Machine::start_synced_node();
-    (machine.uptime_ms, machine.wall_error_ms) = (10 * HOUR_MS, HOUR_MS);
-    assert_eq!(machine.measure_error_ms(), 0);
+fn liars_confirm_no_wrong_step_of_all_validators_in_a_pause() {
+    for step_ms in [6000, 30_000, 120_000, HOUR_MS] {
+        for mut machine in [
+            Machine::start_synced_node(),
+            Machine::start_node(0, HOUR_MS),
+            Machine::start_node(0, -TOLERANCE_MS),
+            Machine::start_empty_node(0),
+        ] {
+            machine.wall_error_ms = step_ms;
+            for pause_ms in [0, 20_000, 10 * HOUR_MS] {
+                machine.uptime_ms += pause_ms;
+                machine.poll_equal_validators_and_liars();
+                assert_eq!(machine.measure_error_ms(), 0, "step_ms={step_ms}");
+            }
+        }
+    }
 }
 
 #[test]
 fn follows_a_correction_without_any_final_block() {
-    for error_ms in [200 * HOUR_MS, -200 * HOUR_MS] {
-        let mut machine = Machine::start_empty_node(error_ms);
-        machine.wall_error_ms = 0;
-        assert_eq!(machine.measure_error_ms(), 0);
+    let mut machine = Machine::start_empty_node(200 * HOUR_MS);
+    machine.wall_error_ms = 0;
+    assert_eq!(machine.measure_error_ms(), 0);
+
+    let mut machine = Machine::start_empty_node(-200 * HOUR_MS);
+    machine.wall_error_ms = 0;
+    assert_eq!(machine.read_clock().get_latest_time_ms(), START_TIME_MS as u64);
+    machine.receive_reports(0);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn reverts_several_backward_steps_with_the_wall_clock() {
+    let mut machine = Machine::start_node(0, 10 * HOUR_MS);
+    for wall_error_ms in [-4 * HOUR_MS, -12 * HOUR_MS, 0] {
+        machine.wall_error_ms = wall_error_ms;
+        assert_eq!(machine.measure_error_ms(), wall_error_ms);
     }
 }
 
@@ -222,17 +288,30 @@ fn slews_to_a_small_backward_step_of_all_clocks() {
     }
 }
 
-/// The filter's inputs equal those of a wrong step of one hour during a pause of the chain.
+/// The monotonic clock has omitted the pause, so the true time is `pause_ms` ahead.
 #[test]
-#[should_panic(expected = "known issue: the validator accepts no current timestamp")]
-fn known_issue_long_pause_of_a_needed_machine_pauses_the_chain() {
+fn validators_confirm_the_pause_of_a_needed_machine() {
+    for pause_ms in [3000, 10_000, 121_000, HOUR_MS] {
+        for is_restarted in [false, true] {
+            let mut machine = Machine::start_synced_node();
+            machine.wall_error_ms = pause_ms;
+            if is_restarted {
+                machine.restart_node(pause_ms, FINALITY_MS);
+            }
+            machine.receive_reports(pause_ms);
+            assert_eq!(machine.measure_error_ms(), pause_ms);
+            assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
+        }
+    }
+}
+
+/// Otherwise validators with a wrong step would advance each other's time without limit.
+#[test]
+fn postdated_blocks_move_no_node_beyond_the_fastest_correct_clock() {
     let mut machine = Machine::start_synced_node();
-    (machine.uptime_ms, machine.wall_error_ms) = (HOUR_MS, HOUR_MS);
-    let clock = machine.read_clock();
-    assert!(
-        clock.ignored_step_ms == 0 || clock.step_policy != StepPolicy::Ignore,
-        "known issue: the validator accepts no current timestamp"
-    );
+    machine.wall_error_ms = HOUR_MS;
+    machine.run_rounds(100, -TOLERANCE_MS - 300);
+    assert_eq!(machine.measure_error_ms(), 300);
 }
 
 /// Both local clocks gain 1 ms in each round, so blocks look older and older.
@@ -246,47 +325,26 @@ fn follows_the_correction_of_a_long_drift() {
 
 #[test]
 fn accepts_no_forward_step_while_the_chain_advances() {
-    let mut machine = Machine::start_node(0, FINALITY_MS);
-    machine.run_rounds(10, FINALITY_MS);
+    let mut machine = Machine::start_synced_node();
     machine.wall_error_ms = 50_000;
     for _ in 0..10 {
         machine.run_rounds(1, FINALITY_MS);
-        assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
+        machine.poll_equal_validators_and_liars();
+        assert_eq!(machine.measure_error_ms(), 0);
     }
 }
 
+/// A quorum that followed the backward step would be behind its own tip, and halt the chain.
 #[test]
-fn accepts_forward_steps_in_a_pause_within_the_budget() {
-    let mut machine = Machine::start_node(0, FINALITY_MS);
-    machine.run_rounds(10, FINALITY_MS);
-    for total_ms in [50_000, 100_000] {
-        (machine.wall_error_ms, machine.uptime_ms) = (total_ms, machine.uptime_ms + 20_000);
-        assert_eq!(machine.read_clock().step_policy, StepPolicy::Accept { step_ms: 50_000 });
-        machine.run_rounds(1, FINALITY_MS - total_ms);
-        assert_eq!(machine.measure_error_ms(), total_ms);
-    }
-    (machine.wall_error_ms, machine.uptime_ms) = (150_000, machine.uptime_ms + 20_000);
-    assert_eq!(machine.read_clock().step_policy, StepPolicy::Ignore);
-    machine.uptime_ms += HOUR_MS;
-    assert_eq!(machine.read_clock().step_policy, StepPolicy::Accept { step_ms: 50_000 });
-}
-
-#[test]
-fn reverts_a_confirmed_step_with_the_wall_clock() {
-    let mut machine = Machine::start_node(0, FINALITY_MS);
-    for wall_error_ms in [30_000, 0] {
+fn keeps_a_confirmed_step_through_a_backward_step_and_a_restart() {
+    let mut machine = Machine::start_synced_node();
+    machine.wall_error_ms = 30_000;
+    machine.run_rounds(2, FINALITY_MS - 30_000);
+    for wall_error_ms in [0, 10_000, 30_000] {
         machine.wall_error_ms = wall_error_ms;
-        machine.run_rounds(2, FINALITY_MS - 30_000);
-        assert_eq!(machine.measure_error_ms(), wall_error_ms);
+        assert_eq!(machine.measure_error_ms(), 30_000);
+        machine.restart_node(30_000, FINALITY_MS - 30_000);
     }
-}
-
-#[test]
-fn follows_a_quorum_that_reverts_a_step_from_before_the_start() {
-    let mut machine = Machine::start_node(30_000, FINALITY_MS - 30_000);
-    machine.wall_error_ms = 0;
-    machine.run_rounds(1, FINALITY_MS);
-    assert_eq!(machine.measure_error_ms(), 0);
 }
 
 #[test]
@@ -304,8 +362,9 @@ fn reverts_a_backward_step_that_only_a_slow_block_confirms() {
 fn known_issue_long_pause_of_all_machines_leaves_the_chain_behind() {
     let mut machine = Machine::start_synced_node();
     machine.wall_error_ms = HOUR_MS;
+    machine.poll_equal_validators_and_liars();
     assert!(
-        machine.read_clock().step_policy != StepPolicy::Ignore,
+        machine.measure_error_ms() == HOUR_MS,
         "known issue: the chain's time omits a long pause of all machines"
     );
 }
@@ -343,17 +402,38 @@ fn offset_file_is_valid_only_if_intact_and_from_the_same_boot() {
     assert_eq!(open_file(1).get_offset_ns(), None);
 }
 
-/// The chain needs this node, which delays each vote until the block's timestamp is due.
 #[test]
-#[should_panic(expected = "known issue: slow blocks never confirm a short pause")]
-fn known_issue_short_pause_of_a_needed_machine_slows_the_chain() {
-    let mut machine = Machine::start_synced_node();
-    machine.wall_error_ms = 10_000;
-    let is_step_accepted = (0..20).any(|_| {
-        machine.uptime_ms += 9500;
-        let reading = machine.read_clock();
-        machine.receive_block(-FINALITY_MS);
-        reading.step_policy != StepPolicy::Ignore || reading.ignored_step_ms == 0
-    });
-    assert!(is_step_accepted, "known issue: slow blocks never confirm a short pause");
+fn poll_needs_recent_reports_from_a_third_of_the_current_validators() {
+    let now = create_now(0, 0);
+    for (validator_count, required_count) in [(4, 2), (7, 3), (10, 4), (10_000, 3334)] {
+        let validators: Vec<_> = (0..validator_count).map(ValidatorId).collect();
+        let mut poll = TimePoll::new(Hash([1; 32]));
+        for id in (1..required_count).chain([1, validator_count]) {
+            poll.record_report(now, ValidatorId(id), u64::MAX);
+        }
+        assert_eq!(poll.compute_lower_bound_ms(now.monotonic, &validators), None);
+        poll.record_report(now, ValidatorId(0), now.unix_ms + 60_000);
+        for (age_seconds, expected_ms) in [(2, Some(now.unix_ms + 62_000)), (3600, None)] {
+            let time = Duration::from_secs(age_seconds);
+            assert_eq!(poll.compute_lower_bound_ms(time, &validators), expected_ms);
+        }
+    }
+}
+
+#[test]
+fn poll_of_10_000_validators_is_fast_only_if_they_are_ahead() {
+    let validators: Vec<_> = (0..10_000).map(ValidatorId).collect();
+    for (ahead_count, max_query_count) in [(0, 4), (3334, 32)] {
+        let mut poll = TimePoll::new(Hash([1; 32]));
+        let is_confirmed = (0..330).any(|second| {
+            let now = create_now(1000 * second, 0);
+            let recipients = poll.choose_recipients(&validators);
+            assert!(recipients.len() <= max_query_count);
+            for id in recipients {
+                poll.record_report(now, id, now.unix_ms + 60_000 * u64::from(id.0 < ahead_count));
+            }
+            poll.compute_lower_bound_ms(now.monotonic, &validators).is_some()
+        });
+        assert_eq!(is_confirmed, ahead_count > 0);
+    }
 }

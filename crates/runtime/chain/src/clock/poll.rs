@@ -1,0 +1,79 @@
+//! Derives, without I/O, a lower bound on the true time from the times of the validators.
+//!
+//! A third of the validators includes a correct one, whose time is not ahead. A delay only lowers a
+//! report, so the bound holds under any message delay, and a report needs no matching query.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dervanta_consensus::Now;
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_types::{ValidatorId, compute_quorum};
+
+/// Each report that is ahead adds one query to this number, so a wrong step causes few dials.
+const MIN_QUERY_COUNT: usize = 4;
+const MAX_QUERY_COUNT: usize = 32;
+/// A report that is ahead of the node by at most this is within every clock tolerance.
+const MIN_LEAD_MS: u64 = 1000;
+/// Bounds the drift of a report. It exceeds the time to ask 10,000 validators.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(1200);
+
+/// The reports that a validator collects while it ignores a forward step of its wall clock.
+pub struct TimePoll {
+    sampler: Sampler,
+    /// The validators that the current pass has not asked yet, in random order.
+    remaining_validators: Vec<ValidatorId>,
+    /// The reported times that were ahead of the node's, each with its monotonic arrival time.
+    reports: BTreeMap<ValidatorId, Now>,
+}
+
+impl TimePoll {
+    /// The time between two calls of [`Self::choose_recipients`].
+    pub const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
+    /// `seed` spreads the queries of different nodes over the validators.
+    pub fn new(seed: Hash) -> Self {
+        Self {
+            sampler: Sampler::new(seed),
+            remaining_validators: Vec::new(),
+            reports: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the next of `validators` to ask. Each pass asks all of them once.
+    pub fn choose_recipients(&mut self, validators: &[ValidatorId]) -> Vec<ValidatorId> {
+        let remaining = &mut self.remaining_validators;
+        if remaining.is_empty() {
+            let indices = self.sampler.sample_distinct(validators.len() as u64, validators.len());
+            remaining.extend(indices.into_iter().map(|index| validators[index as usize]));
+        }
+        let query_count = (MIN_QUERY_COUNT + self.reports.len()).min(MAX_QUERY_COUNT);
+        remaining.split_off(remaining.len().saturating_sub(query_count))
+    }
+
+    /// Records the time `unix_ms` that the authenticated `validator` has reported at `now`.
+    pub fn record_report(&mut self, now: Now, validator: ValidatorId, unix_ms: u64) {
+        if unix_ms.saturating_sub(now.unix_ms) > MIN_LEAD_MS {
+            self.reports.insert(validator, Now { unix_ms, ..now });
+        } else {
+            self.reports.remove(&validator);
+        }
+    }
+
+    /// Returns the time that a third of `validators` have reached at the monotonic time `now`, if
+    /// that many are ahead of the node.
+    pub fn compute_lower_bound_ms(
+        &mut self,
+        now: Duration,
+        validators: &[ValidatorId],
+    ) -> Option<u64> {
+        let get_age = |report: &Now| now.saturating_sub(report.monotonic);
+        self.reports.retain(|_, report| get_age(report) <= MAX_REPORT_AGE);
+        let mut times_ms: Vec<_> = (validators.iter().filter_map(|id| self.reports.get(id)))
+            .map(|report| report.unix_ms.saturating_add(get_age(report).as_millis() as u64))
+            .collect();
+        times_ms.sort_unstable();
+        let max_faulty_count = validators.len().checked_sub(compute_quorum(validators.len()))?;
+        times_ms.into_iter().nth_back(max_faulty_count)
+    }
+}
