@@ -326,6 +326,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [clocks-ahead-at-a-start](clocks-ahead-at-a-start.md): A quorum that restarted with clocks ahead settled draws, and why a reboot still can.
 - [slow-clock-of-a-needed-validator](slow-clock-of-a-needed-validator.md): A paused chain did not resume after a slow clock was corrected.
 - [small-backward-step-was-reverted](small-backward-step-was-reverted.md): An obsolete bound on the chain's time reverted a backward slew.
+- [time-polls](time-polls.md): A chain that needed a paused machine did not resume, and which steps no node can confirm.
 - [paused-virtual-machines](paused-virtual-machines.md): Nodes served stale state after a pause of their virtual machine.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
 - [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): A restart fence renews its producer's term, so the lanes take the backlog of an outage.

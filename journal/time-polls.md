@@ -41,7 +41,9 @@ Working through cases changed the first draft three times:
 
 Compare two runs. In the first, the machines of a set `X` are paused for an hour, at most 30% of the validators keep running, and any others are down. In the second, the system clocks of `X` wrongly step by an hour, those 30% lie, and the others are cut off. `X` reads the same clocks and receives the same messages in both. Following the step in the second run makes correct validators report and sign a false time, so `X` cannot follow it in the first. A poll needs a third instead of just over 30%, which is the margin of a quorum.
 
-The chain then stays behind if `X` is a quorum, and can otherwise pause. Both end unaided once a third of the validators have the true time. `known_issue_long_pause_of_all_machines_leaves_the_chain_behind` shows it.
+The chain then stays behind if `X` is a quorum, and can otherwise pause. Both end unaided once a third of the validators have the true time. `known_issue_long_pause_of_all_machines_leaves_the_chain_behind` shows it. On real processes, the chain was current 3 s after one of three paused validators had confirmed the step, and 4 s after a stopped validator had joined two paused ones.
+
+By reading, paused machines that hold a group's threshold can also notarize a block with their old time, until their system clocks have stepped and their polls have ended.
 
 ## Cost
 
