@@ -146,23 +146,21 @@ fn simulate_query(
     (query.compute_tally(PauseReason::Skip, View(0)).unwrap(), connection_count)
 }
 
-/// Returns the tally after the signers 0 to 4 have signed, and 1 and 2 have stopped.
-fn compute_tally_after_stops(validator_count: u32) -> Tally {
-    let get_state =
-        |id| if matches!(id, 1 | 2) { SignerState::Stopped } else { SignerState::Running };
-    simulate_query(validator_count, 5, get_state).0
-}
-
 #[test]
 fn signer_that_has_stopped_since_its_signature_is_absent() {
-    let tally = compute_tally_after_stops(7);
-    assert_eq!((tally.seen_count, tally.missing_count, tally.max_seen_count), (3, 2, 5));
-    assert_eq!(tally.absent_validators, [1, 2, 5, 6].map(ValidatorId));
+    let mut query = create_query_with_signers(PauseReason::Skip, None, 7, &[101, 102]);
+    (0..8).for_each(|id| query.add_report(ValidatorId(id), create_report(0, 5)));
+    let tally = query.compute_tally(PauseReason::Skip, View(0)).unwrap();
+    assert_eq!((tally.seen_count, tally.missing_count, tally.max_seen_count), (3, 3, 5));
+    assert_eq!(tally.absent_validators, [101, 102, 105, 106].map(ValidatorId));
 }
 
 #[test]
 fn large_step_omits_stopped_signers() {
-    assert_eq!(compute_tally_after_stops(FIRST_BATCH_SIZE as u32 + 1).seen_count, 3);
+    let get_state =
+        |id| if matches!(id, 21 | 22) { SignerState::Stopped } else { SignerState::Running };
+    let (tally, _) = simulate_query(FIRST_BATCH_SIZE as u32 + 1, 86, get_state);
+    assert_eq!((tally.seen_count, tally.missing_count), (84, 3));
 }
 
 #[test]
