@@ -4,6 +4,7 @@ from audit.encoding import Json
 from audit.state import PPM, State, fail_unless
 from audit.transactions import Transaction
 
+HEIGHT_ORDERED_OPERATIONS = {"list_item", "recover_account", "set_recovery_key"}
 BURNED_ITEM = {
     "owner": "burned",
     "issuer": 0,
@@ -35,7 +36,13 @@ def get_royalty_ppm(state: State, item: Json) -> int:
 
 def move_item(state: State, item_id: int, previous_owner: int, owner: int) -> None:
     item = state.items[item_id] | {"owner": {"account": owner}, "price": None}
-    state.items[item_id] = item if owner == previous_owner else item | {"listing_sequence": 0}
+    if owner != previous_owner:
+        sequence = 0
+        if state.version >= 3 and state.transaction_id is not None:
+            state.previous_sequences[item_id, previous_owner] = item["listing_sequence"]
+            sequence = state.previous_sequences.get((item_id, owner), 0)
+        item["listing_sequence"] = sequence
+    state.items[item_id] = item
 
 
 def trade_item(
@@ -64,7 +71,8 @@ def set_listing(
     sequence = transaction.get_extension("listing_sequence", transaction.expiry << 20)
     limit, min_sequence = (state.height + 61) << 20, item["listing_sequence"]
     if state.version >= 3 and price is not None:
-        fail_unless(sequence < limit, "stale_listing")
+        previous_sequence = state.previous_sequences.get((item_id, sender), 0)
+        fail_unless(previous_sequence <= sequence < limit, "stale_listing")
         is_explicit = transaction.get_extension("listing_sequence", None) is not None
         min_sequence += is_explicit and item["price"] is not None
     elif state.version >= 3 and item["price"] is not None and sequence >= 1 << 52:
@@ -72,8 +80,13 @@ def set_listing(
     is_repeated = state.version >= 3 and ("item", item_id) in state.ordered_records
     fail_unless(is_repeated or sequence >= min_sequence, "stale_listing")
     state.ordered_records.add(("item", item_id))
-    sequence = min(sequence + (state.version >= 3 and price is None), limit)
-    state.items[item_id] = item | {"price": price, "listing_sequence": sequence}
+    if state.version >= 3 and price is not None:
+        sequence = max(sequence, item["listing_sequence"])
+    elif state.version >= 3:
+        operations = [entry["operation"] for entry in transaction.operations]
+        names = {name for entry in operations if isinstance(entry, dict) for name in entry}
+        sequence = limit if names & HEIGHT_ORDERED_OPERATIONS else sequence + 1
+    state.items[item_id] = item | {"price": price, "listing_sequence": min(sequence, limit)}
 
 
 def buy_item(state: State, buyer: int, item_id: int, price: int) -> None:

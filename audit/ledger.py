@@ -108,6 +108,7 @@ class Ledger(State):
         """Applies all operations or none, and returns the receipt's `outcome` and `group`."""
         created: list[Json] = []
         guard, self.ordered_records = RoyaltyGuard(self), set()
+        self.previous_sequences = {}
         try:
             with self.roll_back_on_failure():
                 for index in range(len(transaction.operations)):

@@ -69,6 +69,8 @@ class State:
         self.recovery_heights: list[tuple[int, int]] = []
         # The items and accounts whose order the current transaction has checked.
         self.ordered_records: set[tuple[str, int]] = set()
+        # By item and account, the number with which the item last left it in this transaction.
+        self.previous_sequences: dict[tuple[int, int], int] = {}
         self.transaction_id: str | None = None  # None while the block itself changes balances.
         self.results = BlockResults()
 

@@ -4,6 +4,7 @@ use dervanta_types::*;
 
 use crate::Ledger;
 use crate::execution::BlockScope;
+use crate::listing_operations::PreviousSequences;
 
 impl RoyaltyRecords for Ledger {
     fn find_seller(&self, item: ItemId) -> Option<(AccountId, Option<CollectionId>)> {
@@ -53,6 +54,7 @@ impl Ledger {
         let operation = body.operation.clone();
         let first_entry = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
         let (mut guard, mut assigned_keys) = (RoyaltyGuard::default(), Vec::new());
+        let mut sequences = PreviousSequences::default();
         for entry in std::iter::once(&first_entry).chain(body.get_group_operations()) {
             let operation = (entry.resolve_references(|index| created.get(index).copied()))
                 .expect("check_form has resolved the references");
@@ -67,7 +69,7 @@ impl Ledger {
                 self.check_capacity(scope.context.parameters, new_bytes)?;
             }
             guard.record_operation(self, signer, &operation);
-            let result = self.apply_operation(scope, body, signer, &operation)?;
+            let result = sequences.apply_operation(self, scope, body, signer, &operation)?;
             if guard.find_bypassing_seller(scope.context.version).is_some() {
                 return Err(Failure::RoyaltyBypassed);
             }

@@ -1,9 +1,51 @@
 //! Listings and cancellations, in the order in which they were signed.
 
+use std::collections::BTreeMap;
+
 use dervanta_types::*;
 
 use crate::Ledger;
 use crate::execution::BlockScope;
+
+/// The `listing_sequence` that each item had when it last left an account in the current group. From
+/// version 3, it regains that value if it returns, so that a group cannot undo a cancellation.
+#[derive(Default)]
+pub(crate) struct PreviousSequences(BTreeMap<(ItemId, AccountId), u64>);
+
+impl PreviousSequences {
+    /// Performs [`Ledger::apply_operation`] for an operation of the group.
+    pub fn apply_operation(
+        &mut self,
+        ledger: &mut Ledger,
+        scope: &mut BlockScope,
+        body: &TransactionBody,
+        signer: AccountId,
+        operation: &Operation,
+    ) -> Result<Created, Failure> {
+        let item_move = match *operation {
+            _ if scope.context.version < 3 => None,
+            Operation::TransferItem { item, recipient } => Some((item, recipient)),
+            Operation::BuyItem { item, .. } => Some((item, signer)),
+            _ => None,
+        };
+        let previous_row = item_move.and_then(|(item, _)| ledger.items.get_row(item.0));
+        let created = ledger.apply_operation(scope, body, signer, operation)?;
+        if let Operation::ListItem { item, .. } = *operation
+            && self.0.get(&(item, signer)).is_some_and(|&min| body.get_listing_sequence() < min)
+        {
+            return Err(Failure::StaleListing);
+        }
+        if let Some(((item, recipient), previous_row)) = item_move.zip(previous_row)
+            && let Some(owner) = previous_row.owner.get_account().filter(|&id| id != recipient)
+        {
+            self.0.insert((item, owner), previous_row.listing_sequence);
+            if let Some(&sequence) = self.0.get(&(item, recipient)) {
+                ledger.items.edit_row(item.0, |row| row.listing_sequence = sequence);
+            }
+        }
+        Ok(created)
+    }
+}
 
 impl Ledger {
     /// Lists `item` at `price`, or cancels its listing for `None`.
@@ -40,9 +82,16 @@ impl Ledger {
             {
                 return Err(Failure::StaleListing);
             }
-            // A cancellation wins a tie.
-            row.listing_sequence =
-                sequence.saturating_add(is_strict_cancellation.into()).min(limit);
+            row.listing_sequence = if is_strict_listing {
+                // What a cancellation of this transaction has revoked stays revoked.
+                sequence.max(row.listing_sequence)
+            } else if is_strict && body.iter_operations().any(Operation::needs_signing_height) {
+                // The number is that of another operation, and so cannot be a cancellation's.
+                limit
+            } else {
+                // A cancellation wins a tie.
+                sequence.saturating_add(is_strict_cancellation.into()).min(limit)
+            };
             row.price = price;
             Ok(())
         })?

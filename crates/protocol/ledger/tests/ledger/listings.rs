@@ -163,3 +163,56 @@ fn applied_cancellation_revokes_a_pending_listing_above_its_height_bound() {
         assert_eq!(fixture.execute_transactions(&[later, listing]), [APPLIED, STALE]);
     }
 }
+
+fn build_ordered_group(sequence: u64, group: GroupBuilder) -> Transaction {
+    let mut transaction = group.build();
+    transaction.body.extensions.insert(0, TransactionExtension::ListingSequence(sequence));
+    transaction
+}
+
+fn build_item_transfer(recipient: u32) -> Operation {
+    Operation::TransferItem { item: ItemId(0), recipient: AccountId(recipient) }
+}
+
+#[test]
+fn cancellation_that_shares_its_number_revokes_every_listing_before_its_block() {
+    let limit = get_first_listing_sequence(Height(1));
+    for (signer, operation) in [
+        (1, build_listing(1, 70)),
+        (0, build_listing(0, 70)),
+        (0, Operation::SetRecoveryKey { recovery_key: None }),
+    ] {
+        let group = GroupBuilder::new(0, CANCELLATION).add_operation(signer, operation);
+        let mut fixture = Fixture::new();
+        let block =
+            [build_ordered_group(5, group), add_sequence(0, limit - 1, build_listing(0, 5))];
+        assert_eq!(fixture.execute_transactions(&block), [APPLIED, STALE]);
+        let block = [add_sequence(0, limit + 1, build_listing(0, 9))];
+        assert_eq!(fixture.execute_transactions(&block), [APPLIED]);
+    }
+}
+
+#[test]
+fn item_that_returns_within_a_transaction_keeps_its_sequence() {
+    let start_group = || GroupBuilder::new(0, build_item_transfer(1));
+    let return_by_transfer = || start_group().add_operation(1, build_item_transfer(0));
+    let return_by_purchase = || {
+        (start_group().add_operation(1, build_listing(0, 1)))
+            .add_operation(0, Operation::BuyItem { item: ItemId(0), price: Amount(1) })
+    };
+    for build_return in [&return_by_transfer as &dyn Fn() -> GroupBuilder, &return_by_purchase] {
+        for (version, sequence, expected) in [(3, 5, STALE), (3, 10, APPLIED), (2, 5, APPLIED)] {
+            let execute_block = |block: &[Transaction]| {
+                Fixture { version, ..Fixture::new() }.execute_transactions(block)
+            };
+            let cancellation = add_sequence(0, 9, CANCELLATION);
+            let sale = build_return().add_operation(0, build_listing(0, 500));
+            let block = [cancellation.clone(), build_ordered_group(sequence, sale)];
+            assert_eq!(execute_block(&block), [APPLIED, expected]);
+
+            let listing = add_sequence(0, sequence, build_listing(0, 500));
+            let block = [cancellation, build_ordered_group(1, build_return()), listing];
+            assert_eq!(execute_block(&block), [APPLIED, APPLIED, expected]);
+        }
+    }
+}

@@ -28,6 +28,7 @@ impl Model {
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
         self.ordered_records.clear();
+        self.previous_sequences.clear();
         if body.get_group().is_none() {
             created.push(self.apply_operation(body, body.sender, &body.operation, registry)?);
             return Ok(());

@@ -50,6 +50,8 @@ pub struct Model {
     pub(super) key_histories: HashMap<AccountId, KeyHistory>,
     /// The items and accounts whose order the current transaction has already checked.
     pub(super) ordered_records: Vec<RecordId>,
+    /// From version 3, the number with which an item last left an account in the current transaction.
+    pub(super) previous_sequences: BTreeMap<(ItemId, AccountId), u64>,
     /// Protocol version of the current block.
     pub(super) version: u32,
     pub(super) totals: BlockTotals,
@@ -102,6 +104,7 @@ impl Model {
             finished_draw_bytes: 0,
             key_histories: HashMap::new(),
             ordered_records: Vec::new(),
+            previous_sequences: BTreeMap::new(),
             version: header.version,
             totals: BlockTotals::default(),
             burned: 0,

@@ -53,7 +53,7 @@ impl Model {
             Operation::TransferItem { item, recipient } => {
                 self.get_owned_item(sender, item)?;
                 self.accounts.get_record(recipient.to_index()).ok_or(UnknownAccount)?;
-                self.move_item(item, sender, recipient);
+                self.trade_item(item, sender, recipient);
             }
             Operation::BurnItem { item } => {
                 self.state_bytes -= measure_item(&self.get_owned_item(sender, item)?.name);
@@ -84,7 +84,7 @@ impl Model {
                 self.debit_account(sender, price.0.into())?;
                 self.credit_account(payee, royalty);
                 self.credit_account(seller, price.0 - royalty);
-                self.move_item(item, seller, sender);
+                self.trade_item(item, seller, sender);
             }
             Operation::ChangeKey { public_key } => self.set_key(sender, public_key)?,
             Operation::SetRecoveryKey { recovery_key } => {
@@ -178,6 +178,17 @@ impl Model {
         Ok(item)
     }
 
+    /// Performs [`Self::move_item`] within a transaction.
+    fn trade_item(&mut self, id: ItemId, owner: AccountId, recipient: AccountId) {
+        let sequence = self.items.get_records()[id.to_index()].listing_sequence;
+        self.move_item(id, owner, recipient);
+        if self.version >= 3 && recipient != owner {
+            self.previous_sequences.insert((id, owner), sequence);
+            self.items.edit_record(id.to_index()).listing_sequence =
+                self.previous_sequences.get(&(id, recipient)).copied().unwrap_or(0);
+        }
+    }
+
     fn set_price(
         &mut self,
         body: &TransactionBody,
@@ -195,11 +206,16 @@ impl Model {
         if self.version >= 3 && price.is_some() {
             let is_tie = is_explicit && item.price.is_some() && sequence == item.listing_sequence;
             require(sequence < max_sequence && (is_repeated || !is_tie), StaleListing)?;
+            let previous_sequence = (item.owner.get_account())
+                .and_then(|owner| self.previous_sequences.get(&(id, owner)));
+            require(previous_sequence.is_none_or(|&previous| sequence >= previous), StaleListing)?;
+            sequence = sequence.max(item.listing_sequence);
         } else if self.version >= 3 {
             if item.price.is_some() && sequence >= 1 << 52 {
                 require(sequence - (1 << 52) >= item.listing_sequence, StaleListing)?;
             }
-            sequence += 1;
+            let is_shared = body.iter_operations().any(Operation::needs_signing_height);
+            sequence = if is_shared { max_sequence } else { sequence + 1 };
         }
         self.ordered_records.push(RecordId::Item(id));
         let item = self.items.edit_record(id.to_index());

@@ -379,3 +379,36 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
         failures.iter().filter(|&&failure| failure as u8 >= Failure::RecoveryKeyRequired as u8);
     assert_eq!(specific_failures.count(), 7, "{failures:?}");
 }
+
+#[test]
+fn agrees_with_ledger_on_an_item_that_returns_within_a_group() {
+    let (item, price) = (ItemId(0), Amount(1));
+    for (sequence, is_stale) in [(5, true), (10, false)] {
+        let mut chain = TestChain::new(ACCOUNT_COUNT, 0, 1 << 40);
+        let create_body = |sequence, operation| {
+            let mut body =
+                TransactionBody::new(AccountId(0), Height(9), 0, Amount(u64::MAX), operation);
+            body.extensions.extend(Option::map(sequence, TransactionExtension::ListingSequence));
+            body
+        };
+        let steps = [
+            (1, Operation::ListItem { item, price }),
+            (0, Operation::BuyItem { item, price }),
+            (0, Operation::ListItem { item, price }),
+        ];
+        let operations = Vec::from(steps.map(|(signer_index, operation)| GroupOperation {
+            signer_index,
+            operation,
+            reference_mask: 0,
+        }));
+        let cosigners = vec![Cosigner::Account(AccountId(1))];
+        let bodies = [
+            create_body(None, Operation::MintItem { name: String::new() }),
+            create_body(Some(9), Operation::CancelListing { item }),
+            create_body(Some(sequence), Operation::TransferItem { item, recipient: AccountId(1) })
+                .with_group(AtomicGroup { cosigners, payer_index: 0, operations }),
+        ];
+        chain.execute_block(GENESIS_TIME_MS + 1, &bodies);
+        assert_eq!(chain.model.items.get_records()[0].price.is_none(), is_stale);
+    }
+}
