@@ -7,8 +7,10 @@ import { assert, expect, onTestFinished, test, vi } from 'vitest';
 import { describeBody, type GroupStep, type Transaction } from '../src/index.js';
 import { getFirstSequence } from '../src/transaction/listing-order.js';
 import { describeCollection, startFixture, TRANSFER } from './support/fixture.js';
+import { startProxy } from './support/proxy.js';
 
-const { client, seller, buyer, connectClient, applyOperation, createRecord } = await startFixture();
+const { devnet, nodeUrl, client, seller, buyer, connectClient, applyOperation, createRecord } =
+  await startFixture();
 const { chainId } = client;
 
 function getSequence({ body }: Transaction): number {
@@ -64,6 +66,50 @@ test('a listing is ordered by the current state, and not by the cached one', asy
   const oldHeight = idleClient.highestHeight;
   const listing = await idleClient.signOperation(seller, { type: 'list_item', item: 0, price: 5n });
   expect(getSequence(listing)).toBeGreaterThanOrEqual(getFirstSequence(oldHeight + 1));
+});
+
+test('a listing waits until its lagging node has every final block', async () => {
+  const oldState = await (await fetch(`${nodeUrl}/v1/state`)).text();
+  while ((await client.getState()).height < Number(/"height":(\d+)/.exec(oldState)?.[1]) + 2)
+    await applyOperation(seller, TRANSFER);
+  const height = client.highestHeight;
+  let readCount = 0;
+  const proxyUrl = await startProxy(nodeUrl, /\/state(\?|$)/, ({ forward }) =>
+    ++readCount <= 3 ? new Response(oldState) : forward(),
+  );
+  // A new module has none of the sequence numbers of this process.
+  vi.resetModules();
+  const { Client } = await import('../src/index.js');
+  const laggingClient = await Client.connect({
+    chainId,
+    endpoints: [proxyUrl],
+    checkpointUrl: devnet.manifest.checkpoint_url,
+    checkpointStore: null,
+    maxStateAgeMs: 3_600_000,
+  });
+  const listing = await laggingClient.signGroup([
+    { signer: seller.account, operation: { type: 'list_item', item: 0, price: 5n } },
+  ]);
+  expect(getSequence(listing)).toBeGreaterThanOrEqual(getFirstSequence(height));
+});
+
+test('an item that leaves its seller and returns does not escape a cancellation', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Axe' });
+  const proposal = await client.signGroup(
+    [
+      { signer: 0, operation: { type: 'transfer_item', item, recipient: 1 } },
+      { signer: 1, operation: { type: 'transfer_item', item, recipient: 0 } },
+      { signer: 0, operation: { type: 'list_item', item, price: 5n } },
+    ],
+    { validForMs: 3_600_000 },
+  );
+  await expect(seller.signTransaction(chainId, proposal)).rejects.toMatchObject({
+    code: 'irrevocable_listing',
+  });
+  const sale = await buyer.signTransaction(chainId, seller.signBody(chainId, proposal.body));
+  await applyOperation(seller, { type: 'cancel_listing', item });
+  expect(await client.predictFailure(sale)).toMatchObject({ code: 'stale_listing' });
+  expect(await client.sendTransaction(sale)).toMatchObject({ failure: 'stale_listing' });
 });
 
 test('a cancellation beside a listing does not make that irrevocable', async () => {

@@ -1,6 +1,7 @@
-/** Calls with an explicit salt, whose steps have a sequence number. */
+/** Calls with an explicit salt. */
 
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { Reader } from '../src/calls/reader.js';
 import { type GroupStep, Wallet } from '../src/index.js';
 import { getDefaultExpiryDistance } from '../src/transaction/fees.js';
 import { startFixture, TRANSFER } from './support/fixture.js';
@@ -42,10 +43,37 @@ test('pays once beside a cancellation or a recovery key', async () => {
 
 test('refuses a listing, and an expiry that would make a recovery step irrevocable', async () => {
   await expect(
-    client.signOperation(seller, { type: 'list_item', item: 0, price: 5n }, { salt: 7 }),
+    client.signOperation(
+      seller,
+      { type: 'list_item', item: 0, price: 5n },
+      { salt: 7, expiry: client.highestHeight + 10 },
+    ),
   ).rejects.toThrow('explicit salt');
   const options = { salt: 7, expiry: client.highestHeight + 5000 };
   await expect(
     client.signOperation(seller, { type: 'set_recovery_key', recoveryKey }, options),
   ).rejects.toThrow('explicit salt');
+});
+
+test('the default maxFee depends on neither the height nor the prices', async () => {
+  const options = { salt: 8, expiry: client.highestHeight + 5000 };
+  const contextRead = vi.spyOn(Reader.prototype, 'getRecentContext');
+  onTestFinished(() => contextRead.mockRestore());
+  const { transaction } = await applyOperation(seller, TRANSFER, options);
+  const context = await (contextRead.mock.results[0]?.value as ReturnType<
+    Reader['getRecentContext']
+  >);
+  for (const change of [
+    { height: options.expiry - 5 },
+    { prices: { spaceUnit: 3n, stateByte: 2n } },
+  ]) {
+    contextRead.mockResolvedValue({ ...context, ...change });
+    expect(await client.signOperation(seller, TRANSFER, options)).toEqual(transaction);
+  }
+});
+
+test('refuses a salt without an expiry', async () => {
+  await expect(client.executeOperation(seller, TRANSFER, { salt: 9 })).rejects.toThrow(
+    'needs the option expiry',
+  );
 });

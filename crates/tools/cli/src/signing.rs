@@ -18,7 +18,7 @@ use crate::options::GlobalOptions;
 use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
-use crate::wallet_state::advance_listing_sequence;
+use crate::wallet_state::{advance_listing_sequence, store_item_sequences_or_warn};
 
 #[derive(clap::Args)]
 pub struct TransactionOptions {
@@ -135,6 +135,9 @@ impl TransactionOptions {
             };
             report_precheck(options, result)?;
             check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
+        }
+        for path in self.list_signer_paths(options) {
+            store_item_sequences_or_warn(path, &chain_id, &transaction.body);
         }
         if let Some(path) = &self.output {
             self.link_new_wallet()?;

@@ -26,6 +26,7 @@ use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
 use crate::transaction_review::{check_effects, check_revocation, print_review};
 use crate::wallet::unlock_wallet;
+use crate::wallet_state::{check_item_sequences, store_item_sequences_or_warn};
 
 #[derive(clap::Subcommand)]
 pub enum TransactionCommand {
@@ -75,7 +76,7 @@ pub struct SignArguments {
     #[arg(long)]
     height: Option<u64>,
     /// Sign even if the effect is unknown, a listing or a recovery might be irrevocable, or an earlier
-    /// key change could undo this one
+    /// key change or listing could undo this one
     #[arg(long)]
     no_precheck: bool,
 }
@@ -132,6 +133,8 @@ impl SignArguments {
             check_revocation(options, &transaction.body, signer, self.height.map(Height))
                 .await
                 .context("nothing was signed")?;
+            check_item_sequences(&options.wallet, &chain_id, &transaction.body, signer)
+                .context("nothing was signed")?;
             check_wallet_key_changes(options, &chain_id, &transaction.body)
                 .await
                 .context("nothing was signed")?;
@@ -140,6 +143,7 @@ impl SignArguments {
             prompt_confirmation("Sign this transaction?")?;
         }
         store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
+        store_item_sequences_or_warn(&options.wallet, &chain_id, &transaction.body);
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.
             Err(TransactionFileError::ConflictingSignature {

@@ -59,7 +59,10 @@ pub async fn check_revocation(
 ) -> Result<()> {
     let result = check_signing_height(body, signer, final_height.unwrap_or_default());
     match result {
-        Ok(()) | Err(SigningHeightError::UnorderedRecovery) => Ok(result?),
+        Ok(())
+        | Err(
+            SigningHeightError::UnorderedRecovery | SigningHeightError::ListingAfterTransfer(_),
+        ) => Ok(result?),
         Err(error) if final_height.is_some() => Err(error.into()),
         Err(_) => {
             ensure!(

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use dervanta_client::{Quote, is_listing, lock_file, write_public_file};
+use anyhow::ensure;
+use dervanta_client::{Quote, is_listing, iter_steps, lock_file, write_public_file};
 use dervanta_types::*;
 
 /// Returns the directory for the wallet at `wallet_path` on the chain `chain_id`. It is beside the
@@ -55,4 +56,65 @@ pub fn advance_listing_sequence(
         *sequence = (*sequence).max(last_sequence + 1);
     }
     write_public_file(&path, format!("{sequence}\n").as_bytes(), true)
+}
+
+/// Returns the file for the number of the wallet's last listing of the existing item that `step`
+/// lists or cancels.
+fn get_item_sequence_path(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    step: &GroupOperation,
+) -> Option<PathBuf> {
+    let (Operation::ListItem { item, .. } | Operation::CancelListing { item }) = step.operation
+    else {
+        return None;
+    };
+    (step.reference_mask == 0).then(|| {
+        get_state_directory(wallet_path, chain_id).join(format!("listing-sequence-{item}"))
+    })
+}
+
+/// Stores the sequence number of the signed `body` for each item that it lists.
+pub fn store_item_sequences_or_warn(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    body: &TransactionBody,
+) {
+    let text = format!("{}\n", body.get_listing_sequence());
+    let result = iter_steps(body)
+        .filter(|step| is_listing(&step.operation))
+        .filter_map(|step| get_item_sequence_path(wallet_path, chain_id, &step))
+        .try_for_each(|path| {
+            create_state_directory(wallet_path, chain_id)?;
+            write_public_file(&path, text.as_bytes(), true)
+        });
+    if let Err(error) = result {
+        eprintln!(
+            "warning: cannot store the item's sequence number beside {wallet_path:?}: {error}"
+        );
+    }
+}
+
+/// Fails if `signer` lists or cancels an item in `body`, and the wallet has signed a listing of it
+/// with a higher number. A body gets its number when it is created, and not when it is signed.
+pub fn check_item_sequences(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    body: &TransactionBody,
+    signer: Cosigner,
+) -> anyhow::Result<()> {
+    // A number beyond the expiry is that of a test chain that was started anew.
+    let later_sequences =
+        body.get_listing_sequence().saturating_add(1)..get_first_listing_sequence(body.expiry);
+    for (index, step) in iter_steps(body).enumerate() {
+        let stored_sequence = get_item_sequence_path(wallet_path, chain_id, &step)
+            .filter(|_| body.get_signer(step.signer_index) == Some(signer))
+            .and_then(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok());
+        ensure!(
+            stored_sequence.is_none_or(|sequence| !later_sequences.contains(&sequence)),
+            "the wallet has signed a listing that was created later than step {index}, for the same \
+             item, and that could replace it; create this transaction again"
+        );
+    }
+    Ok(())
 }

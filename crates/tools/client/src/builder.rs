@@ -103,7 +103,7 @@ impl TransactionBuilder {
         Ok(Transaction::new(body, MISSING_SIGNATURE))
     }
 
-    fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
+    pub(crate) fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
         let operations = self.group.operations.iter().map(|entry| &entry.operation);
         std::iter::once(&self.operation).chain(operations)
     }

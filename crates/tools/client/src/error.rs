@@ -240,6 +240,11 @@ pub enum SigningHeightError {
     )]
     FutureListing { height: Height, final_height: Height },
     #[error(
+        "a cancellation might not revoke this listing: the transaction transfers item {0} \
+         before it lists it"
+    )]
+    ListingAfterTransfer(ItemId),
+    #[error(
         "a later recovery could not revoke this transaction: recovery_height is {height}; \
          expected at most {final_height}"
     )]

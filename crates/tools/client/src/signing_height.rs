@@ -42,6 +42,19 @@ pub fn check_signing_height(
     final_height: Height,
 ) -> Result<(), SigningHeightError> {
     let is_requester = |step: &GroupOperation| body.get_signer(step.signer_index) == Some(signer);
+    // Under protocol version 2, an item that leaves its owner and returns loses its cancellations.
+    let mut transferred_items = Vec::new();
+    for step in iter_steps(body).filter(is_requester) {
+        match step.operation {
+            // Bit 0 marks an item that the transaction creates.
+            _ if step.reference_mask & 1 != 0 => {}
+            Operation::TransferItem { item, .. } => transferred_items.push(item),
+            Operation::ListItem { item, .. } if transferred_items.contains(&item) => {
+                return Err(SigningHeightError::ListingAfterTransfer(item));
+            }
+            _ => {}
+        }
+    }
     if iter_steps(body).any(|step| is_listing(&step.operation) && is_requester(&step))
         && let Some(height) = get_listing_height(body).filter(|&height| height > final_height)
     {

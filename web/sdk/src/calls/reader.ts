@@ -125,31 +125,53 @@ export class Reader {
     options: CallOptions,
     isConclusive?: (record: R) => boolean,
   ) {
-    const { roundIntervalMs, networkDelayMs } = this.view.keys.genesis.parameters;
     const startTimeMs = performance.now();
     for (;;) {
       const { state, record } = await this.findRecord(table, id, options);
-      const { height, timestampMs } = state.certificate.statement;
-      const elapsedMs = performance.now() - startTimeMs;
-      const nextBlockTimeMs =
-        timestampMs + roundIntervalMs - CLOCK_TOLERANCE_DELAY_COUNT * networkDelayMs;
-      const isCurrent =
-        !isConclusive ||
-        nextBlockTimeMs > this.view.nowMs - elapsedMs ||
-        this.view.getReadQuery().allow_stale;
+      const isCurrent = !isConclusive || this.#isCurrent(state, startTimeMs);
       if (record !== undefined && (isCurrent || isConclusive(record))) return { state, record };
       if (isCurrent) {
         throw new ClientError(
           'not_found',
-          `${table.kind} ${id} does not exist at height ${height}`,
+          `${table.kind} ${id} does not exist at height ${state.certificate.statement.height}`,
         );
       }
-      if (elapsedMs > this.endpoints.readTimeoutMs + roundIntervalMs) {
-        const message = `no endpoint has a block after height ${height}, so ${table.kind} ${id} may have changed`;
-        throw new ClientError('timeout', message);
-      }
-      await waitUntil(performance.now() + RETRY_INTERVAL_MS, options.signal);
+      await this.#waitForRetry(state, startTimeMs, `${table.kind} ${id}`, options);
     }
+  }
+
+  /** Reads the state until it includes every block that was final at `startTimeMs` of `performance.now()`. */
+  async waitForCurrentState(startTimeMs: number, options: CallOptions): Promise<CertifiedState> {
+    for (;;) {
+      const state = await this.getState(options);
+      if (this.#isCurrent(state, startTimeMs)) return state;
+      await this.#waitForRetry(state, startTimeMs, 'the final height', options);
+    }
+  }
+
+  #isCurrent({ certificate }: CertifiedState, startTimeMs: number): boolean {
+    const { roundIntervalMs, networkDelayMs } = this.view.keys.genesis.parameters;
+    const nextBlockTimeMs =
+      certificate.statement.timestampMs +
+      roundIntervalMs -
+      CLOCK_TOLERANCE_DELAY_COUNT * networkDelayMs;
+    return (
+      nextBlockTimeMs > this.view.nowMs - (performance.now() - startTimeMs) ||
+      this.view.getReadQuery().allow_stale
+    );
+  }
+
+  async #waitForRetry(
+    { certificate }: CertifiedState,
+    startTimeMs: number,
+    subject: string,
+    { signal }: CallOptions,
+  ): Promise<void> {
+    if (performance.now() - startTimeMs > this.endpoints.readTimeoutMs + this.roundIntervalMs) {
+      const message = `no endpoint has a block after height ${certificate.statement.height}, so ${subject} may have changed`;
+      throw new ClientError('timeout', message);
+    }
+    await waitUntil(performance.now() + RETRY_INTERVAL_MS, signal);
   }
 
   /** Performs {@link getRecord}, and returns the record with its height. */

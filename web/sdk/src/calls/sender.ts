@@ -1,6 +1,6 @@
 /** Builds, signs, checks and sends new transactions. */
 
-import { ClientError, RefusalError } from '../errors.js';
+import { ClientError, FormatError, RefusalError } from '../errors.js';
 import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Semaphore } from '../semaphore.js';
@@ -84,7 +84,7 @@ export class Sender {
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
     // A caller can quote a transaction with the options that will execute it.
     checkOptions(options, EXECUTE_OPTION_KEYS);
-    const context = await this.reader.getRecentContext(options);
+    const context = await this.#getContext(options);
     const listingSequence = getFirstSequence(context.height);
     return quoteBody(
       createBody(createPlan(steps, options), { ...context, listingSequence }, options),
@@ -151,20 +151,38 @@ export class Sender {
     return { id, transaction, status: 'refused', error };
   }
 
+  /** The default `maxFee` is part of the ID, so with an explicit salt it must not depend on the state. */
+  async #getContext(options: SignOptions, maxAgeMs?: number) {
+    const { transactionFee, stateBytePrice = 1n } = this.reader.view.keys.genesis.parameters;
+    const basePrices = { spaceUnit: transactionFee, stateByte: stateBytePrice };
+    const context = await this.reader.getRecentContext(options, maxAgeMs);
+    return { ...context, ...(options.salt !== undefined && { fixedPrices: basePrices }) };
+  }
+
   async #createBody(steps: readonly GroupStep[], options: SignOptions) {
     const plan = createPlan(steps, options);
     const isOrdered = needsSigningHeight(plan) || hasOperation(plan, 'cancel_listing');
+    if (options.salt !== undefined && options.expiry === undefined) {
+      throw new FormatError(
+        'an explicit salt needs the option expiry; with the default, a repeated call would execute again',
+      );
+    }
     // A cached state could order this transaction before one that another client signed earlier.
+    // A lagging one could do that to a listing.
     if (isOrdered) {
+      const startTimeMs = performance.now();
       const releasePermit = await this.#precheckPermits.acquirePermit(options.signal);
-      await this.reader.getState(options).finally(releasePermit);
+      const stateRead = hasOperation(plan, 'list_item')
+        ? this.reader.waitForCurrentState(startTimeMs, options)
+        : this.reader.getState(options);
+      await stateRead.finally(releasePermit);
     }
     // The expiry counts from the state's height, so the age of that state shortens the validity.
     const { roundIntervalMs } = this.reader;
     const validityMs =
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
     const maxAgeMs = isOrdered ? Infinity : validityMs / MIN_VALIDITY_TO_AGE_RATIO;
-    const context = await this.reader.getRecentContext(options, maxAgeMs);
+    const context = await this.#getContext(options, maxAgeMs);
     // An explicit salt requests the same body each time.
     const sequences =
       options.salt === undefined

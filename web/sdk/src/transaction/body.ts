@@ -25,7 +25,10 @@ export interface BodyOptions {
   expiry?: number;
   /** Sets `expiry` to the height this much time ahead, at most a day. */
   validForMs?: number;
-  /** Transactions that are equal in this and in every other field execute once. Default: unique. */
+  /**
+   * Calls with this value and otherwise equal arguments execute once. It requires `expiry`, and the
+   * default `maxFee` then follows the base prices. Default: unique.
+   */
   salt?: number;
   /** Public text of at most 256 UTF-8 bytes. */
   memo?: string;

@@ -41,6 +41,8 @@ export interface PriceContext {
   prices: Prices;
   /** The price of a byte that a new draw reserves. Default: `prices.stateByte`. */
   depositBytePrice?: bigint;
+  /** If set, the default maximum fee follows these prices, and covers a distant expiry at any height. */
+  fixedPrices?: Prices;
 }
 
 /** What an operation costs, besides the amounts that it names. */
@@ -82,12 +84,16 @@ export function computeDepositBytePrice(
 
 /** Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is. */
 export function quoteBody(body: TransactionBody, context: PriceContext): Quote {
-  const { prices, depositBytePrice = prices.stateByte } = context;
+  const { prices, depositBytePrice = prices.stateByte, fixedPrices } = context;
   const maxPrices = {
-    spaceUnit: PRICE_MARGINS.spaceUnit * prices.spaceUnit,
-    stateByte: PRICE_MARGINS.stateByte * prices.stateByte,
+    spaceUnit: PRICE_MARGINS.spaceUnit * (fixedPrices ?? prices).spaceUnit,
+    stateByte: PRICE_MARGINS.stateByte * (fixedPrices ?? prices).stateByte,
   };
-  const maxFee = computeFee({ ...body, maxFee: MAX_U64 }, { ...context, prices: maxPrices });
+  const height = fixedPrices ? 0 : context.height;
+  const maxFee = computeFee(
+    { ...body, maxFee: MAX_U64 },
+    { ...context, height, prices: maxPrices },
+  );
   const deposit = BigInt(sumOverOperations(body, measureReservedState)) * depositBytePrice;
   return { fee: computeFee({ ...body, maxFee }, context), maxFee, deposit };
 }

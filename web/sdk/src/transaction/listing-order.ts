@@ -151,8 +151,24 @@ export function generateOfflineSequence(chainId: Hex, expiry: number): number | 
 }
 
 /**
- * Returns whether `body` lists an item of `account` with a number that states a height above
- * the final `height`, so that a cancellation would not revoke it.
+ * Returns an item that `account` transfers and then lists in `body`. Under protocol version 2, an
+ * item that leaves its owner and returns loses its cancellations.
+ */
+function findListingAfterTransfer(body: TransactionBody, account: number): number | undefined {
+  const transferredItems = new Set<number>();
+  for (const { signer, operation } of describeBody(body).steps) {
+    if (!areSignersEqual(signer, { type: 'account', id: account })) continue;
+    if (!('item' in operation) || typeof operation.item !== 'number') continue;
+    if (operation.type === 'transfer_item') transferredItems.add(operation.item);
+    if (operation.type === 'list_item' && transferredItems.has(operation.item))
+      return operation.item;
+  }
+  return undefined;
+}
+
+/**
+ * Returns whether `body` has a listing of `account` that a cancellation might not revoke: its number
+ * states a height above the final `height`, or the account transfers the item in an earlier step.
  */
 export function hasIrrevocableListing(
   body: TransactionBody,
@@ -162,8 +178,9 @@ export function hasIrrevocableListing(
   const { steps, listingSequence = 0 } = describeBody(body);
   const ownSteps = steps.filter(({ signer }) => signer.type === 'account' && signer.id === account);
   return (
-    listingSequence >= getFirstSequence(height + 1) &&
-    hasOperation({ steps: ownSteps }, 'list_item')
+    findListingAfterTransfer(body, account) !== undefined ||
+    (listingSequence >= getFirstSequence(height + 1) &&
+      hasOperation({ steps: ownSteps }, 'list_item'))
   );
 }
 
@@ -177,6 +194,11 @@ function checkListingSequence(
   height: number | undefined,
 ): void {
   if (!hasIrrevocableListing(body, account, height ?? -Infinity)) return;
+  const item = findListingAfterTransfer(body, account);
+  if (item !== undefined) {
+    const message = `the transaction transfers item ${item} before it lists it, so a cancellation might not revoke the listing`;
+    throw new WalletError('irrevocable_listing', message);
+  }
   const expected =
     height === undefined
       ? 'the current height as the option height'

@@ -55,6 +55,8 @@ export class Simulation {
   /** The current owners of the other items that a step buys. No signature binds these sellers. */
   readonly publicSellers = new Set<number>();
   readonly #royaltyGuard = new RoyaltyGuard();
+  /** For each item and account, the sequence number with which the item last left the account. */
+  readonly #previousSequences = new Map<Item, Map<number, number>>();
 
   /** `timestampMs` is that of a final block. */
   constructor(
@@ -99,7 +101,7 @@ export class Simulation {
       case 'transfer_item': {
         const item = this.#getOwnedItem(signer, operation.item);
         this.#royaltyGuard.recordGift(this.#describeSale(item, signer));
-        this.#moveItem(item, signer, operation.recipient);
+        this.#moveItem(item, signer, operation.recipient, version);
         this.#getRecord('account', operation.recipient);
         break;
       }
@@ -116,7 +118,7 @@ export class Simulation {
         this.#getOwnedItem(signer, operation.item).owner = { type: 'burned' };
         break;
       case 'buy_item':
-        this.#buyItem(signer, operation);
+        this.#buyItem(signer, operation, version);
         break;
       case 'create_draw':
         this.#createDraw(signer, operation);
@@ -154,7 +156,7 @@ export class Simulation {
     item.price = price;
   }
 
-  #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>): void {
+  #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>, version: number): void {
     const item = this.#getItem(id);
     if (item.price === null || item.owner.type !== 'account') {
       throw new Rejection('item_not_listed', `item ${id} is not for sale`);
@@ -167,7 +169,7 @@ export class Simulation {
     const sale = this.#describeSale(item, seller);
     this.#royaltyGuard.recordPurchase(sale, buyer, id, price);
     this.#royaltyGuard.recordRoyalty(sale, item.issuer, buyer, price);
-    this.#moveItem(item, seller, buyer);
+    this.#moveItem(item, seller, buyer, version);
     this.#debitCoins(buyer, price);
     this.#creditCoins(item.issuer, royalty);
     this.royaltyBySeller.set(seller, (this.royaltyBySeller.get(seller) ?? 0n) + royalty);
@@ -319,8 +321,10 @@ export class Simulation {
     return { seller, collection: hasRoyalty ? item.edition?.collection : undefined };
   }
 
-  #moveItem(item: Item, owner: number, recipient: number): void {
-    if (recipient !== owner) item.listingSequence = 0;
+  #moveItem(item: Item, owner: number, recipient: number, version: number): void {
+    const sequences = this.#previousSequences.get(item) ?? new Map<number, number>();
+    if (version >= 3) this.#previousSequences.set(item, sequences);
+    item.listingSequence = sequences.set(owner, item.listingSequence).get(recipient) ?? 0;
     [item.owner, item.price] = [{ type: 'account', id: recipient }, null];
   }
 

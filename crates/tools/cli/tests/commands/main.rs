@@ -4,6 +4,7 @@ mod closed_pipes;
 mod draw_proofs;
 mod inputs;
 mod key_changes;
+mod listing_order;
 mod output_files;
 mod proposals;
 mod refusals;

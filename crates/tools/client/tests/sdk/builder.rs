@@ -170,7 +170,7 @@ async fn keeps_every_signature_that_parties_save_concurrently() {
 async fn detects_a_signing_height_that_its_cosigner_could_not_revoke() {
     use SigningHeightError::*;
 
-    let client = connect_client(&create_chain(1_000), &[Honest]).await;
+    let client = connect_client(&create_chain(600_000), &[Honest]).await;
     let final_height = client.get_state().await.unwrap().height;
     let (payer, owner) = (AccountId(1), AccountId(2));
     let (height, public_key) = (final_height.get_next(), Wallet::generate().get_public_key());
@@ -201,5 +201,23 @@ async fn detects_a_signing_height_that_its_cosigner_could_not_revoke() {
         body.extensions.remove(0);
         let is_unordered = check_signing_height(&body, signer, height) == Err(UnorderedRecovery);
         assert_eq!(is_unordered, signer == Cosigner::Key(public_key));
+    }
+}
+
+#[tokio::test]
+async fn detects_a_listing_whose_item_first_leaves_its_cosigner() {
+    let client = connect_client(&create_chain(600_000), &[Honest]).await;
+    let (buyer, seller, item) = (AccountId(1), AccountId(2), ItemId(0));
+    for (listed_item, expected) in
+        [(item, Err(SigningHeightError::ListingAfterTransfer(item))), (ItemId(1), Ok(()))]
+    {
+        let builder =
+            TransactionBuilder::new(seller, Operation::TransferItem { item, recipient: buyer })
+                .add_operation(buyer, Operation::TransferItem { item, recipient: seller })
+                .add_operation(seller, Operation::ListItem { item: listed_item, price: Amount(1) });
+        let body = client.prepare_transaction(builder).await.unwrap().body;
+        let height = client.get_highest_height();
+        assert_eq!(check_signing_height(&body, Cosigner::Account(seller), height), expected);
+        assert_eq!(check_signing_height(&body, Cosigner::Account(buyer), height), Ok(()));
     }
 }

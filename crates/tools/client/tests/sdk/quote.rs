@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_client::{Quote, TransactionBuilder, Wallet};
+use dervanta_client::{Client, ClientConfig, ClientError, Quote, TransactionBuilder, Wallet};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
@@ -227,4 +227,46 @@ async fn delayed_offline_recovery_key_does_not_return_after_its_removal() {
     chain.lock().produce_block(&[removal]);
     chain.lock().produce_block(&[delayed]);
     assert_eq!(read_recovery_key().await, None);
+}
+
+#[tokio::test]
+async fn signs_no_listing_from_a_lagging_state() {
+    let (chain, signer) = (create_chain(600_000), create_signer(1));
+    chain.lock().clock_lag = Duration::from_secs(601);
+    chain.lock().produce_block(&[]);
+    let (read_timeout, max_state_age) = (Duration::from_secs(5), Some(Duration::from_secs(3600)));
+    let config = create_config(&chain, &[Fault::Honest]).await;
+    let client =
+        Client::connect(ClientConfig { read_timeout, max_state_age, ..config }).await.unwrap();
+    let listing = Operation::ListItem { item: ItemId(0), price: Amount(1) };
+    let results = tokio::join!(
+        client.sign_operation(&signer, listing.clone()),
+        client.prepare_transaction(TransactionBuilder::new(AccountId(1), listing.clone()))
+    );
+    for result in <[_; 2]>::from(results) {
+        assert_eq!(result.err(), Some(ClientError::Timeout(read_timeout)));
+    }
+    client.sign_operation(&signer, Operation::CancelListing { item: ItemId(0) }).await.unwrap();
+
+    chain.lock().clock_lag = Duration::ZERO;
+    chain.lock().produce_block(&[]);
+    let body = client.sign_operation(&signer, listing).await.unwrap().body;
+    assert_eq!(get_signing_height(body.get_listing_sequence()), chain.lock().get_height());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a prepared listing is ordered by its creation")]
+async fn known_issue_prepared_listing_is_ordered_by_its_creation() {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    let build_listing = |price| Operation::ListItem { item, price: Amount(price) };
+    let builder = TransactionBuilder::new(AccountId(1), build_listing(900));
+    let prepared = client.prepare_transaction(builder).await.unwrap();
+    let delayed = client.sign_operation(&signer, build_listing(5)).await.unwrap();
+    let later = signer.sign_body(&client.get_chain_id(), prepared.body);
+    chain.lock().produce_block(&[mint.unwrap(), later]);
+    chain.lock().produce_block(&[delayed]);
+    let price = client.get_item(item).await.unwrap().value.price.unwrap();
+    assert_eq!(price, Amount(900), "known issue: a prepared listing is ordered by its creation");
 }
