@@ -211,6 +211,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 ### Ledger rules
 
 - [delayed-key-operations](delayed-key-operations.md): Version 3 orders recoveries by a signing height, and a replaced key cannot return for a day.
+- [listing-from-a-lagging-node](listing-from-a-lagging-node.md): A listing waits for a state with every final block.
+- [cancellation-beside-a-listing](cancellation-beside-a-listing.md): A cancellation that shares its number stores its block's limit.
+- [sale-that-reset-its-order](sale-that-reset-its-order.md): An item that returns within a group regains its sequence number.
 - [listing-ties](listing-ties.md): A cancellation wins a tie, and a listing from the future fails.
 - [disguised-sales](disguised-sales.md): One group can no longer hide a sale behind another item or a ticket; why the rest cannot be closed.
 - [unsold-reservations](unsold-reservations.md): Unsold tickets get half of the state, and no longer raise the price of records.

@@ -13,3 +13,15 @@ A model testing the clients called TypeScript's `executeGroup` twice with equal 
 **Cost.** With a salt, a recovery step cannot have more than the default validity, and with less it can fail after a recent one. Its ID differs from the previous release's, so a call that is repeated across the update executes twice; the changelog has the upgrade step. A delayed cancellation with a salt removes later listings.
 
 **Test.** `repeated-calls.test.ts`.
+
+## The default maximum fee
+
+A model testing the clients then repeated a transfer with equal `salt` and `expiry` and no `maxFee`, 15 blocks later. Both applied: the default was 84 and then 4, because it followed the distance to the expiry and the current prices.
+
+**Fix.** With a salt, the default follows the base prices and counts the expiry from height 0, as the offline signer does. The default expiry follows the state too and has no such substitute, so a salt without `expiry` is an error.
+
+**Rejected.** Requiring `maxFee` would break programs that the fixed default keeps working.
+
+**Cost.** That default does not rise with congestion. With a near expiry, the ID differs from the previous release's.
+
+**Test.** `the default maxFee depends on neither the height nor the prices` and `refuses a salt without an expiry`. On real nodes, the two calls now have one ID.
