@@ -107,13 +107,12 @@ impl Query {
 
     /// Returns the tally of `step` as of `view`, if a collector has answered for it.
     ///
-    /// It rests on the median answer, which lies between two correct ones if most are correct. A
-    /// signer that was asked and has not answered counts as absent, and so does a voter that cannot vote.
+    /// A signer that was asked and has not answered counts as absent, and so does a voter that cannot vote.
     pub fn compute_tally(&self, step: PauseReason, view: View) -> Option<Tally> {
         let (_, roles) = self.steps.iter().find(|(asked_step, _)| *asked_step == step)?;
         let is_vote = roles.group_id.is_none();
         let answers = self.sort_answers(step, roles, view);
-        let (_, signers) = answers.get(answers.len() / 2)?;
+        let signers = combine_answers(&answers, roles);
         let has_stopped = |id| {
             self.pending_peers.contains(&id)
                 || self.reports.get(&id).is_some_and(|report| is_vote && !report.can_vote())
@@ -130,7 +129,7 @@ impl Query {
             seen_count,
             missing_count: (roles.required_count as u32).saturating_sub(seen_count),
             min_seen_count: answers.first()?.0.min(seen_count),
-            max_seen_count: answers.last()?.0,
+            max_seen_count: answers.last()?.0.max(seen_count),
             collector_count: answers.len() as u32,
             absent_validators,
         })
@@ -175,15 +174,23 @@ impl Query {
         recipients
     }
 
-    /// Returns the median collector's signers that were neither asked nor reported as available.
+    /// Returns the collectors' signers that were neither asked nor reported as available.
     fn list_unconfirmed_signers(&self, step: PauseReason, roles: &StepRoles) -> Vec<ValidatorId> {
         let answers = self.sort_answers(step, roles, self.view);
-        let Some((_, signers)) = answers.get(answers.len() / 2) else { return Vec::new() };
+        let signers = combine_answers(&answers, roles);
         (signers.iter_positions().map(|position| roles.signers[position]))
             .filter(|id| !self.pending_peers.contains(id) && !self.reports.contains_key(id))
             .filter(|&id| !self.link_scores.is_available(id))
             .collect()
     }
+}
+
+/// Returns the signers that at least half of `answers` have, so that a minority decides about none.
+fn combine_answers(answers: &[(u32, &Bitmap)], roles: &StepRoles) -> Bitmap {
+    let min_count = answers.len().div_ceil(2).max(1);
+    let count_answers =
+        |position| answers.iter().filter(|(_, signers)| signers.contains(position)).count();
+    (0..roles.signers.len()).filter(|&position| count_answers(position) >= min_count).collect()
 }
 
 fn select_signers(

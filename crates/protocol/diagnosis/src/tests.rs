@@ -222,6 +222,22 @@ fn minority_of_false_reports_changes_only_the_range() {
 }
 
 #[test]
+fn false_report_with_the_true_count_names_no_absent_validator() {
+    for faulty_collector in 0..7 {
+        let mut query = create_query(PauseReason::Beacon, Some(GroupId(3)));
+        for collector in 0..7 {
+            let mut report = create_report(0, 4);
+            if collector == faulty_collector {
+                report.signatures.beacon = (6..10).collect();
+            }
+            query.add_report(ValidatorId(collector), report);
+        }
+        let tally = query.compute_tally(PauseReason::Beacon, View(0)).unwrap();
+        assert_eq!(tally.absent_validators, Vec::from_iter((104..110).map(ValidatorId)));
+    }
+}
+
+#[test]
 fn ignores_unsolicited_repeated_oversized_and_unrelated_reports() {
     let mut query = create_query(PauseReason::Skip, None);
     query.add_report(ValidatorId(0), create_report(0, 5));

@@ -116,7 +116,7 @@ pub struct Shortfall {
 /// The signatures that collectors claim to hold.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tally {
-    /// The median of the collectors' counts.
+    /// The number of available signers that at least half of the collectors have heard from.
     pub seen_count: u32,
     /// `required_count` minus `seen_count`, or 0.
     pub missing_count: u32,
@@ -126,7 +126,7 @@ pub struct Tally {
     pub max_seen_count: u32,
     /// Collectors that answered.
     pub collector_count: u32,
-    /// The first 256 signers that the median collector has nothing from, ascending.
+    /// The first 256 signers that `seen_count` omits, ascending.
     pub absent_validators: Vec<ValidatorId>,
 }
 
