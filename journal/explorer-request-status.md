@@ -4,6 +4,6 @@ A model that tested the explorer opened the link of an executed swap while no no
 
 The page took a missing receipt for a proof. It now says "expired" only after `Client.verifyExpiry`, and otherwise that the outcome is unknown. Before the expiry nothing can prove that a request has not executed, so "cannot execute now" says that it may have.
 
-The page never asked the outbox for a repeat. It does now, and the outbox compares single operations of the visitor instead of whole transactions, because the other party could add a step to hide the repeat. As before, the outbox forgets a resolved transaction when the next one is added.
+The page never asked the outbox for a repeat. It does now, and the outbox compares single operations of the visitor instead of whole transactions, because the other party could add a step to hide the repeat. The outbox still [forgot transactions too early](explorer-repeat-retention.md).
 
 `an executed request is not called expired while no node proves its outcome` and `a request that repeats a payment warns first` in `web/explorer/test/requests.test.ts` fail on the released explorer. The first simulates pruned nodes in the browser.

@@ -1,6 +1,11 @@
 /** What `/sign` says about a request that another party has composed. */
 
-import { encodeTransaction, type GroupStep, type Transaction } from '@dervanta/sdk';
+import {
+  decodeTransaction,
+  encodeTransaction,
+  type GroupStep,
+  type Transaction,
+} from '@dervanta/sdk';
 import { assert, expect, test } from 'vitest';
 
 import { expectText, PHONE, registerSite, type Visitor } from './support/browser.js';
@@ -169,4 +174,50 @@ test('a request that repeats a payment warns first, and its signer sees no fee o
     await signRequest([{ signer: sponsor, operation: { ...payment, amount: 0n } }, ...steps]),
   );
   await player.expectSection('Your signature', 'You already sent this');
+});
+
+test('a repeat warns after another transaction', async () => {
+  const player = await createPlayer(site);
+  for (const amount of [5, 6])
+    await executeForm(player, `Send ${amount} coins`, 'Send', {
+      'Recipient address': getAddress(site, 2),
+      Amount: amount,
+    });
+  await player.submitForm('Send', { Amount: 5 });
+  await player.expectSection('Send coins', 'You already sent this');
+});
+
+test('past its expiry, a proposal counts as a repeat only if another party sent it', async () => {
+  const [player, client] = await Promise.all([createPlayer(site), connectClient(site.devnet)]);
+  const sponsor = deriveSigner(site.devnet, 5);
+  const createPayment = (amount: bigint, expiry?: number) =>
+    signRequest(
+      [{ signer: player.account, operation: { type: 'transfer', recipient: 2, amount } }],
+      { sponsor: sponsor.account, expiry },
+    );
+  const expiry = (await client.getState()).height + 60;
+  for (const amount of [5n, 6n]) {
+    await openRequest(player, await createPayment(amount, expiry));
+    await player.page.getByLabel('I have checked').check();
+    await player.clickButton('Sign');
+    await player.expectSection('Pass it on', 'It still needs');
+  }
+  const { searchParams } = new URL(player.page.url());
+  await player.page.goto('/wallet');
+  await player.expectSection('Requests that you signed', 'Send 5 coins', 'Send 6 coins');
+  const proposal = decodeTransaction(searchParams.get('transaction') ?? '');
+  const result = await client.sendTransaction(
+    await sponsor.sponsorTransaction(client.chainId, proposal, 1000n),
+  );
+  expect(result.status).toBe('applied');
+  await client.waitForBeacon(expiry + 1);
+  await player.getSection('Requests that you signed').waitFor({ state: 'detached' });
+
+  await openRequest(player, await createPayment(6n));
+  await player.expectSection('Your signature', 'You already sent this');
+  await openRequest(player, await createPayment(5n));
+  expect(await player.getSection('Your signature').innerText()).not.toContain(
+    'You already sent this',
+  );
+  expect(searchParams.get('chain')).toBe(client.chainId);
 });

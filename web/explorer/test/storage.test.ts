@@ -1,11 +1,13 @@
 /** What the browser keeps across crashes, reloads and releases. */
 
+import { readFile } from 'node:fs/promises';
+
 import { computeTransactionId, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
 import { formatValue } from '../src/wallet/submission-store.js';
 import { expectText, registerSite, Visitor } from './support/browser.js';
-import { connectClient, createRecord } from './support/ledger.js';
+import { connectClient, createWallet } from './support/ledger.js';
 import {
   createPlayer,
   executeForm,
@@ -15,12 +17,6 @@ import {
 } from './support/player.js';
 
 const site = registerSite();
-
-async function createWallet(): Promise<Wallet> {
-  const wallet = Wallet.generate();
-  const operation = { type: 'create_account', publicKey: wallet.publicKey, amount: 1000n } as const;
-  return Object.assign(wallet, { account: (await createRecord(site.devnet, 0, operation)).index });
-}
 
 test('a key change is sent only after strict commits of its key and its transaction', async () => {
   const player = await createPlayer(site);
@@ -68,8 +64,8 @@ test('the wallets and the outbox of the previous release move out of localStorag
   const [visitor, client, wallet, otherWallet] = await Promise.all([
     Visitor.create(site),
     connectClient(site.devnet),
-    createWallet(),
-    createWallet(),
+    createWallet(site.devnet),
+    createWallet(site.devnet),
   ]);
   const payment = { type: 'transfer', recipient: 0, amount: 7n } as const;
   const transaction = await client.signOperation(wallet.createSigner(), payment);
@@ -101,7 +97,7 @@ test('the wallets and the outbox of the previous release move out of localStorag
 });
 
 test('a wallet of the chain before a relaunch is used if it has its account’s key', async () => {
-  const [visitor, wallet] = await Promise.all([Visitor.create(site), createWallet()]);
+  const [visitor, wallet] = await Promise.all([Visitor.create(site), createWallet(site.devnet)]);
   const foreignWallet = Object.assign(Wallet.generate(), { account: 0 });
   const entries = {
     [`dervanta/wallet/${'11'.repeat(32)}`]: await foreignWallet.exportFile(),
@@ -213,4 +209,36 @@ test('a stored height is replaced after the chain has resumed from an earlier co
   );
   await page.goto('/item/1');
   await visitor.expectContent('Item type 1');
+});
+
+test('a tab whose node lags behind a key change exports the new key', async () => {
+  const [player, client] = await Promise.all([createPlayer(site), connectClient(site.devnet)]);
+  const path = `/v1/accounts/${player.account}`;
+  const secondTab = await player.page.context().newPage();
+  // The tab verifies no later state than that of `oldText`.
+  await secondTab.route(/\/v1\/(state|events)/, (route) => route.abort());
+  let oldText: string | undefined;
+  let staleAnswerCount = Infinity;
+  await secondTab.route(`**${path}?*`, async (route) => {
+    const response = await route.fetch().catch(() => undefined);
+    if (!response?.ok()) return route.abort();
+    const text = await response.text();
+    oldText ??= text;
+    return route.fulfill({ response, body: staleAnswerCount-- > 0 ? oldText : text });
+  });
+  await secondTab.goto('/keys');
+  await expectText(secondTab.getByRole('main'), 'You have none');
+  for (const label of ['New password', 'Repeat the password'])
+    await secondTab.getByLabel(label, { exact: true }).first().fill('secret');
+  await player.page.goto('/keys');
+  await executeForm(player, 'Change the account’s key', 'Change the key');
+
+  staleAnswerCount = 1;
+  const [download] = await Promise.all([
+    secondTab.waitForEvent('download'),
+    secondTab.getByRole('button', { name: 'Download the wallet file' }).click(),
+  ]);
+  await secondTab.unrouteAll({ behavior: 'ignoreErrors' });
+  const wallet = await Wallet.importFile(await readFile(await download.path(), 'utf8'), 'secret');
+  expect((await client.getWalletAccount(wallet)).value.keyChange?.height).toBeGreaterThan(0);
 });

@@ -107,7 +107,8 @@ function ReplacedKeyNotice({ player, ownKey }: { player: Player; ownKey: Hex }) 
 }
 
 function AccountLists({ account }: { account: number }) {
-  const { unverified } = useExplorer().client;
+  const { unverified, genesis } = useExplorer().client;
+  const hasPreviousDraws = genesis.state.ledger.drawCount > 0;
   const { path, query } = useLocation();
   const listName = LIST_NAMES.find((name) => name === query.list) ?? 'items';
   const tabs = LIST_NAMES.map((name) => ({
@@ -134,8 +135,14 @@ function AccountLists({ account }: { account: number }) {
           openList={(options) => unverified.listAccountTickets(account, options)}
           renderEntry={(entry) => renderTicketRow(account, entry)}
           layout="entries"
-          emptyText="The account has bought no tickets."
+          emptyText="The account has bought no tickets on this chain."
         />
+      )}
+      {listName === 'tickets' && hasPreviousDraws && (
+        <p class="muted small">
+          This list omits purchases from before the relaunch. The page of a draw that carried over
+          includes them.
+        </p>
       )}
       {listName === 'statement' && <AccountStatement key={account} account={account} />}
       {listName === 'history' && (
@@ -144,7 +151,7 @@ function AccountLists({ account }: { account: number }) {
           openList={(options) => unverified.listAccountHistory(account, options)}
           renderEntry={renderHistoryRow}
           layout="entries"
-          emptyText="The account has no history."
+          emptyText="The account has no history on this chain."
         />
       )}
     </Section>

@@ -1,6 +1,7 @@
 import { type Client, type Draw, isValuablePrize, type VerifiedTickets } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
+import { scanPurchases } from '../chain/purchase-scan.js';
 import { useQuery } from '../chain/use-query.js';
 import { Form } from '../components/form.js';
 import { Section } from '../components/layout.js';
@@ -38,13 +39,18 @@ export function countTickets(purchases: TicketRange[]): number {
   return purchases.reduce((sum, { ticketCount }) => sum + ticketCount, 0);
 }
 
-/** Returns the purchases of `account` in the draw `index` that an indexed node reports, oldest first. */
+/** Returns the purchases of `account` in the draw `index` that a node reports, oldest first. */
 export async function fetchReportedPurchases(
   client: Client,
   index: number,
   account: number,
   signal?: AbortSignal,
 ) {
+  // No index has the purchases from before a relaunch.
+  if (index < client.genesis.state.ledger.drawCount) {
+    const purchases = await scanPurchases(client, index, account, signal);
+    return { purchases, hasOlderPage: false, firstHeight: 1 };
+  }
   const { entries, nextCursor, firstHeight } = await client.unverified
     .listAccountTickets(account, { limit: SEARCHED_PURCHASE_COUNT, signal })
     .getPage();

@@ -1,5 +1,6 @@
 import {
   type BodyDescription,
+  type Client,
   computeTransactionId,
   decodeTransaction,
   describeBody,
@@ -8,7 +9,6 @@ import {
   listMissingSigners,
   parseTransaction,
   type Transaction,
-  type TransactionBody,
 } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
@@ -31,17 +31,23 @@ import { SignatureForm } from '../wallet/signature-form.js';
 interface ProposalProps {
   transaction: Transaction;
   description: BodyDescription;
+  /** The link's `chain` parameter, which links of earlier releases lack. */
+  linkChainId: Hex | undefined;
 }
 
 /** Shows a partly signed transaction from its bytes, which are all that a signature covers. */
 export function SignPage() {
-  const bytes = useLocation().query.transaction;
+  const { transaction: bytes, chain } = useLocation().query;
   return (
     <Page
       title="Sign a request"
       subtitle="A swap, a sponsored fee or an approved purchase needs several signatures. Nothing happens until it has all."
     >
-      {bytes === undefined ? <ProposalInput /> : <DecodedProposal key={bytes} bytes={bytes} />}
+      {bytes === undefined ? (
+        <ProposalInput />
+      ) : (
+        <DecodedProposal key={bytes} bytes={bytes} linkChainId={chain} />
+      )}
     </Page>
   );
 }
@@ -53,9 +59,12 @@ function ProposalInput() {
     const text = hasValue(values, 'Link or text')
       ? readText(values, 'Link or text')
       : await readFile(values, 'Request file').text();
-    const bytes = URL.canParse(text) ? new URL(text).searchParams.get('transaction') : null;
+    const parameters = new URLSearchParams(URL.canParse(text) ? new URL(text).search : '');
+    const bytes = parameters.get('transaction');
     route(
-      getProposalPath(bytes === null ? parseTransaction(chainId, text) : decodeTransaction(bytes)),
+      bytes === null
+        ? getProposalPath(parseTransaction(chainId, text), chainId)
+        : getProposalPath(decodeTransaction(bytes), parameters.get('chain') ?? undefined),
     );
   }
   return (
@@ -70,15 +79,26 @@ function ProposalInput() {
   );
 }
 
-function DecodedProposal({ bytes }: { bytes: string }) {
+function DecodedProposal({ bytes, linkChainId }: { bytes: string; linkChainId: Hex | undefined }) {
+  const { chainId } = useExplorer().client;
   let proposal: ProposalProps;
   try {
     const transaction = decodeTransaction(bytes);
-    proposal = { transaction, description: describeBody(transaction.body) };
+    proposal = { transaction, description: describeBody(transaction.body), linkChainId };
   } catch (error) {
     return (
       <Notice tone="danger" title="The link is incomplete or damaged">
         <p>{getErrorMessage(error)}</p>
+      </Notice>
+    );
+  }
+  if (linkChainId !== undefined && linkChainId !== chainId) {
+    return (
+      <Notice tone="warning" title="The request belongs to another chain">
+        <p>
+          It may have executed there, for example before a relaunch. This site can neither sign it
+          nor prove its outcome.
+        </p>
       </Notice>
     );
   }
@@ -177,7 +197,7 @@ function ProposalStatus(proposal: ProposalProps) {
   }
   const isReceiptLoading = receiptQuery.status === 'loading';
   if (isPastExpiry)
-    return <ExpiryStatus id={id} body={transaction.body} isReceiptLoading={isReceiptLoading} />;
+    return <ExpiryStatus {...proposal} id={id} isReceiptLoading={isReceiptLoading} />;
   if (
     player?.outbox.visibleSubmissions.value.some(
       (submission) => submission.id === id && submission.outcome.status !== 'refused',
@@ -190,7 +210,7 @@ function ProposalStatus(proposal: ProposalProps) {
   const ownSigner = missingSigners.find((signer) =>
     signer.type === 'account'
       ? signer.id === account
-      : signer.publicKey === player?.publicKey.value,
+      : player?.storedKeys.value.includes(signer.publicKey),
   );
   return (
     <QueryView query={failureQuery}>
@@ -213,33 +233,76 @@ function ProposalStatus(proposal: ProposalProps) {
             />
           </Section>
         ) : player && account !== undefined && ownSigner ? (
-          <SignatureForm
-            key={account}
-            {...proposal}
-            player={player}
-            account={account}
-            role={ownSigner.type}
-          />
+          <>
+            <UnknownChainNotice {...proposal} />
+            <SignatureForm
+              key={account}
+              {...proposal}
+              player={player}
+              account={account}
+              signer={ownSigner}
+            />
+          </>
         ) : (
-          <ProposalExport transaction={transaction} />
+          <>
+            <UnknownChainNotice {...proposal} />
+            <ProposalExport {...proposal} />
+          </>
         )
       }
     </QueryView>
   );
 }
 
+function hasSignature({ transaction, description }: ProposalProps): boolean {
+  return listMissingSigners(transaction).length < description.signers.length;
+}
+
+/** Returns whether the link or a signature shows that `proposal` was made for the chain of `client`. */
+async function isBoundToChain(
+  client: Client,
+  proposal: ProposalProps,
+  signal: AbortSignal,
+): Promise<boolean> {
+  if (proposal.linkChainId === client.chainId) return true;
+  if (!hasSignature(proposal)) return false;
+  const failure = await client.predictFailure(proposal.transaction, { signal });
+  return failure?.code !== 'invalid_signature' && failure?.code !== 'unknown_sender';
+}
+
+function UnknownChainNotice(proposal: ProposalProps) {
+  if (proposal.linkChainId !== undefined || hasSignature(proposal)) return null;
+  return (
+    <Notice tone="warning" title="The link names no chain">
+      <p>If the request executed before a relaunch, signing it here executes it again.</p>
+    </Notice>
+  );
+}
+
 /** The status of a request without a receipt, which no later block can include. */
 function ExpiryStatus({
   id,
-  body,
   isReceiptLoading,
-}: {
-  id: Hex;
-  body: TransactionBody;
-  isReceiptLoading: boolean;
-}) {
+  ...proposal
+}: ProposalProps & { id: Hex; isReceiptLoading: boolean }) {
   const { client } = useExplorer();
-  const query = useQuery((signal) => client.verifyExpiry(body, { signal }), [id]);
+  const query = useQuery(
+    async (signal) => {
+      await client.verifyExpiry(proposal.transaction.body, { signal });
+      return { isBound: await isBoundToChain(client, proposal, signal) };
+    },
+    [id, proposal.linkChainId],
+  );
+  if (query.status === 'ready' && !query.value.isBound) {
+    return (
+      <Notice tone="warning" title="The request can no longer execute">
+        <p>
+          No block of this chain included it. But the link does not show for which chain it was
+          made, so it may have executed before a relaunch.
+        </p>
+      </Notice>
+    );
+  }
   if (query.status === 'ready') {
     return (
       <Notice tone="neutral" title="The request has expired">
@@ -258,7 +321,7 @@ function ExpiryStatus({
   );
 }
 
-function ProposalExport({ transaction }: { transaction: Transaction }) {
+function ProposalExport({ transaction, linkChainId }: ProposalProps) {
   const {
     client: { chainId },
     player,
@@ -269,7 +332,7 @@ function ProposalExport({ transaction }: { transaction: Transaction }) {
         It still needs <SignerList signers={listMissingSigners(transaction)} />. Send them this link
         or the file. This page shows the result.
       </p>
-      <HexValue hex={location.origin + getProposalPath(transaction)} label="link" />
+      <HexValue hex={location.origin + getProposalPath(transaction, linkChainId)} label="link" />
       <button
         onClick={() =>
           downloadJson('dervanta-request.json', formatTransaction(chainId, transaction))

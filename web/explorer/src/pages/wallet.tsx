@@ -80,6 +80,7 @@ export function WalletPage() {
 }
 
 function Proposals({ outbox }: { outbox: Outbox }) {
+  const { chainId } = useExplorer().client;
   if (outbox.proposals.value.length === 0) return null;
   return (
     <Section title="Requests that you signed">
@@ -89,7 +90,7 @@ function Proposals({ outbox }: { outbox: Outbox }) {
             <p>
               <BodySummary body={transaction.body} />
             </p>
-            <a class="small nowrap" href={getProposalPath(transaction)}>
+            <a class="small nowrap" href={getProposalPath(transaction, chainId)}>
               Status
             </a>
           </li>

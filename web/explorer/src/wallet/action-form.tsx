@@ -91,7 +91,7 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       const submission = await player.outbox.addTransaction(transaction, account, repeatId);
       if (!submission) continue;
       if (submission.outcome.status === 'proposed') {
-        route(getProposalPath(transaction));
+        route(getProposalPath(transaction, client.chainId));
         return;
       }
       const outcome = await player.outbox.sendSubmission(submission);

@@ -1,9 +1,10 @@
 import { type ApiError, describeBody } from '@dervanta/sdk';
 
+import { Disclosure } from '../components/form.js';
 import { Icon } from '../components/icon.js';
 import { BodySummary, OutcomeDetail } from '../components/operation.js';
 import { Notice, type Tone, TrustBadge } from '../components/status.js';
-import { IndexLink } from '../components/values.js';
+import { HexValue, IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins } from '../text/format.js';
 import type { Outbox } from './outbox.js';
@@ -12,6 +13,7 @@ import type { Submission } from './submission-store.js';
 const APPEARANCE_BY_STATUS: Record<Submission['outcome']['status'], { tone: Tone; title: string }> =
   {
     proposed: { tone: 'neutral', title: 'Signed' },
+    presumed_applied: { tone: 'neutral', title: 'Signed' },
     pending: { tone: 'info', title: 'Pending' },
     unknown: { tone: 'warning', title: 'No receipt yet' },
     applied: { tone: 'success', title: 'Final' },
@@ -33,17 +35,33 @@ export function Activity({ outbox }: { outbox: Outbox }) {
   return (
     <aside class="activity container" aria-label="Your transactions">
       <ul class="stack narrow" aria-live="polite">
+        {outbox.orphanedSubmissions.value.map(({ id, chainId, transaction: { body } }) => (
+          <li key={id}>
+            <Notice
+              tone="warning"
+              title="Outcome unknown"
+              action={<DismissButton onDismiss={() => outbox.deleteOrphanedSubmission(id)} />}
+            >
+              <p>
+                <BodySummary body={body} />
+              </p>
+              <p>
+                It may have executed before the relaunch, and cannot execute now. Look it up at an
+                archive of the previous chain before you send it again.
+              </p>
+              <Disclosure title="Transaction ID, chain ID and expiry">
+                <HexValue hex={id} label="transaction ID" />
+                <HexValue hex={chainId} label="chain ID" />
+                <p>Height {body.expiry}</p>
+              </Disclosure>
+            </Notice>
+          </li>
+        ))}
         {outbox.visibleSubmissions.value.map((submission) => {
           const { id, transaction, outcome } = submission;
           const canExecute = outbox.canExecute(submission);
           const closeButton = !canExecute && (
-            <button
-              class="quiet"
-              aria-label="Dismiss"
-              onClick={() => void outbox.dismissSubmission(submission)}
-            >
-              <Icon name="cross" />
-            </button>
+            <DismissButton onDismiss={() => outbox.dismissSubmission(submission)} />
           );
           return (
             <li key={id}>
@@ -61,6 +79,14 @@ export function Activity({ outbox }: { outbox: Outbox }) {
   );
 }
 
+function DismissButton({ onDismiss }: { onDismiss: () => Promise<void> }) {
+  return (
+    <button class="quiet" aria-label="Dismiss" onClick={() => void onDismiss()}>
+      <Icon name="cross" />
+    </button>
+  );
+}
+
 function RefusalReport({ cause }: { cause: ApiError | undefined }) {
   return cause && <>A node reports that {REASON_BY_REFUSAL.get(cause.code) ?? 'it is invalid'}. </>;
 }
@@ -75,6 +101,8 @@ function SubmissionDetail({
   switch (outcome.status) {
     case 'proposed':
       return <p>It needs another signature.</p>;
+    case 'presumed_applied':
+      return <p>Another party may have sent it.</p>;
     case 'pending':
       return <p>Waiting for a final block.</p>;
     case 'unknown':

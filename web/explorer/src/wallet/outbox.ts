@@ -8,12 +8,19 @@ import {
   type SendOutcome,
   type Transaction,
 } from '@dervanta/sdk';
-import { computed } from '@preact/signals';
+import { computed, signal } from '@preact/signals';
 
 import type { ChainMonitor } from '../chain/monitor.js';
 import { waitForDelay } from '../timing.js';
 import { listOwnOperations } from './proposal.js';
-import { formatValue, isUnresolved, type Submission, SubmissionStore } from './submission-store.js';
+import {
+  formatValue,
+  isOutstanding,
+  isUnresolved,
+  mayBeApplied,
+  type Submission,
+  SubmissionStore,
+} from './submission-store.js';
 
 const MAX_PENDING_COUNT = 16;
 /** One attempt lasts this many round intervals, and at least `MIN_TIMEOUT_MS`. */
@@ -32,8 +39,16 @@ export class Outbox {
   readonly proposals = computed(() =>
     this.store.submissions.value.filter(({ outcome }) => outcome.status === 'proposed'),
   );
+  /** The stores of the chains before a relaunch. Their submissions count as repeats, and are never sent. */
+  readonly previousStores = signal<SubmissionStore[]>([]);
+  /** The submissions that had no outcome at a relaunch. No node of this chain can prove one. */
+  readonly orphanedSubmissions = computed(() =>
+    this.previousStores.value.flatMap(({ chainId, submissions }) =>
+      submissions.value.filter(isOutstanding).map((submission) => ({ ...submission, chainId })),
+    ),
+  );
   readonly #timeoutMs: number;
-  /** The submissions that this tab is sending. */
+  /** The submissions that this tab is sending or looking up. */
   readonly #trackedIds = new Set<Hex>();
 
   private constructor(
@@ -47,7 +62,7 @@ export class Outbox {
     );
     this.#adoptSubmissions();
     setInterval(() => this.#adoptSubmissions(), this.#timeoutMs);
-    monitor.height.subscribe((height) => this.#deleteExpiredProposals(height ?? 0));
+    monitor.height.subscribe((height) => this.#resolveProposals(height ?? 0));
   }
 
   static async open(monitor: ChainMonitor): Promise<Outbox> {
@@ -65,10 +80,13 @@ export class Outbox {
   ): Submission | undefined {
     const id = computeTransactionId(this.monitor.client.chainId, transaction.body);
     const requests = listRequests(transaction, account);
-    return submissions.findLast(
+    const previousSubmissions = this.previousStores.value.flatMap(
+      (store) => store.submissions.value,
+    );
+    return [...previousSubmissions, ...submissions].findLast(
       (submission) =>
         submission.id !== id &&
-        (isUnresolved(submission) || ['applied', 'proposed'].includes(submission.outcome.status)) &&
+        mayBeApplied(submission) &&
         listRequests(submission.transaction, account).some((request) => requests.includes(request)),
     );
   }
@@ -149,6 +167,11 @@ export class Outbox {
     );
   }
 
+  async deleteOrphanedSubmission(id: Hex): Promise<void> {
+    for (const store of this.previousStores.peek())
+      await store.updateSubmission(id, () => undefined);
+  }
+
   async dismissAppliedSubmissions(): Promise<void> {
     for (const submission of this.visibleSubmissions.peek()) {
       if (submission.outcome.status === 'applied') await this.dismissSubmission(submission);
@@ -165,13 +188,30 @@ export class Outbox {
     });
   }
 
-  #deleteExpiredProposals(height: number): void {
-    for (const { id, transaction } of this.proposals.peek()) {
-      if (transaction.body.expiry > height) continue;
-      void this.store.updateSubmission(id, (submission) =>
-        submission.outcome.status === 'proposed' ? undefined : submission,
-      );
+  /** Resolves the proposals whose expiry is below `height`. */
+  #resolveProposals(height: number): void {
+    for (const proposal of this.proposals.peek()) {
+      const { id, transaction } = proposal;
+      if (transaction.body.expiry >= height || this.#trackedIds.has(id)) continue;
+      this.#trackedIds.add(id);
+      void this.#resolveProposal(proposal).finally(() => this.#trackedIds.delete(id));
     }
+  }
+
+  /** Another party may have sent the proposal, so only a proof of its failure or expiry deletes it. */
+  async #resolveProposal({ id, transaction: { body } }: Submission): Promise<void> {
+    const { client } = this.monitor;
+    const hasNoEffect = await client
+      .getReceipt(id, { expiry: body.expiry })
+      .then(
+        ({ value }) => value.type === 'failed',
+        () => client.verifyExpiry(body).then(() => true),
+      )
+      .catch(() => false);
+    await this.store.updateSubmission(id, (submission) => {
+      if (submission.outcome.status !== 'proposed') return submission;
+      return hasNoEffect ? undefined : { ...submission, outcome: { status: 'presumed_applied' } };
+    });
   }
 
   #adoptSubmissions(): void {

@@ -1,10 +1,12 @@
-import { type Account, type Transaction, Wallet } from '@dervanta/sdk';
+import { type Account, type Hex, type Transaction, Wallet, WalletError } from '@dervanta/sdk';
 import { computed, signal } from '@preact/signals';
 
 import { classifyFailure } from '../chain/failure.js';
 import type { ChainMonitor } from '../chain/monitor.js';
+import { loadVerifiedHeight } from '../chain/verified-height.js';
 import { waitForDelay } from '../timing.js';
 import { fetchGrant, type Grant } from './faucet.js';
+import { loadOtherChains, type OtherChain } from './other-chains.js';
 import { Outbox } from './outbox.js';
 import { WalletStore } from './wallet-store.js';
 
@@ -23,12 +25,15 @@ export class Player {
   readonly publicKey = computed(() => this.#wallet.value?.publicKey);
   /** The other accounts for which this browser has stored a key. */
   readonly otherAccounts = signal<number[]>([]);
+  /** Every key in this browser. One that an account has replaced can still be a draw's admission key. */
+  readonly storedKeys = signal<Hex[]>([]);
 
   private constructor(
     private readonly monitor: ChainMonitor,
     private readonly faucetUrl: string,
     private readonly store: WalletStore,
     readonly outbox: Outbox,
+    private readonly otherChains: OtherChain[],
   ) {}
 
   /**
@@ -37,7 +42,13 @@ export class Player {
    */
   static async restore(monitor: ChainMonitor, faucetUrl: string): Promise<Player> {
     const store = await WalletStore.open(monitor.client.chainId);
-    const player = new Player(monitor, faucetUrl, store, await Outbox.open(monitor));
+    const player = new Player(
+      monitor,
+      faucetUrl,
+      store,
+      await Outbox.open(monitor),
+      await loadOtherChains(monitor.client.chainId),
+    );
     await player.#loadWallet();
     store.addChangeListener(() => void player.#loadWallet());
     void player.#linkStoredKeys();
@@ -96,7 +107,9 @@ export class Player {
   async refreshAccount(signal?: AbortSignal): Promise<Account> {
     const wallet = this.getWallet();
     const { account } = wallet.createSigner();
-    const { value } = await this.monitor.client.getAccount(account, { signal });
+    let { value } = await this.monitor.client.getAccount(account, { signal });
+    // A lagging node still proves the key that another tab has replaced.
+    if (value.publicKey !== wallet.publicKey) value = await this.#getCurrentAccount(wallet, signal);
     if (value.publicKey !== wallet.publicKey) {
       const newWallet = await this.store.loadWallet(account, value.publicKey);
       if (newWallet && this.account.peek() === account) await this.#activateWallet(newWallet);
@@ -119,6 +132,8 @@ export class Player {
         'A key change is pending, and the file would stop working. Export the wallet once it is final.',
       );
     }
+    // No later read accepts a lower state than this one.
+    await this.#getCurrentAccount(this.getWallet());
     await this.checkKey();
     return this.getWallet();
   }
@@ -152,6 +167,34 @@ export class Player {
       .signTransaction(this.monitor.client.chainId, transaction);
   }
 
+  /** Adds the signature of the stored key `publicKey`, which does not act for an account. */
+  async cosignTransaction(transaction: Transaction, publicKey: Hex): Promise<Transaction> {
+    const wallet = (await this.store.loadWallets()).find(
+      (wallet) => wallet.publicKey === publicKey,
+    );
+    if (!wallet) throw new Error(`this browser does not hold the key ${publicKey}`);
+    return wallet.cosignTransaction(this.monitor.client.chainId, transaction);
+  }
+
+  /** Returns the account of `wallet` after every block that was final before the call, whatever its key. */
+  async #getCurrentAccount(wallet: Wallet, signal?: AbortSignal): Promise<Account> {
+    const { client } = this.monitor;
+    // The client accepts stale states during a stall, but another tab may have verified a later one.
+    const minHeight = loadVerifiedHeight(client.chainId);
+    const readAccount = () =>
+      client.getWalletAccount(wallet, { signal }).catch((error: unknown) => {
+        if (!(error instanceof WalletError)) throw error;
+        return client.getAccount(wallet.createSigner().account, { signal });
+      });
+    const deadlineMs = performance.now() + VERIFICATION_TIMEOUT_MS;
+    while (performance.now() < deadlineMs) {
+      const { height, value } = await readAccount();
+      if (height >= minHeight) return value;
+      await waitForDelay(HEIGHT_POLL_INTERVAL_MS);
+    }
+    throw new Error(`no node has proven the account’s key at height ${minHeight} or above`);
+  }
+
   async #hasCurrentKey(): Promise<boolean> {
     return (await this.refreshAccount()).publicKey === this.publicKey.peek();
   }
@@ -170,20 +213,24 @@ export class Player {
 
   /**
    * A relaunch keeps accounts and keys under a new chain ID, so this stores each wallet of another
-   * chain that has its account's key on this one. The next visit repeats a failed attempt.
+   * chain that has its account's key on this one, and that account's earlier keys. The next visit
+   * repeats a failed attempt.
    */
   async #adoptRelaunchedWallets(): Promise<void> {
     const { client } = this.monitor;
-    for (const chainId of await WalletStore.listChainIds()) {
-      if (chainId === client.chainId) continue;
-      const wallets = await WalletStore.open(chainId)
-        .then((store) => store.loadWallets())
-        .catch(() => []);
+    for (const { wallets } of this.otherChains) {
       for (const wallet of wallets) {
         const { account, publicKey } = wallet;
         if (account === null || (await this.store.loadWallet(account, publicKey))) continue;
         const record = await client.getAccount(account).catch(() => undefined);
         if (record?.value.publicKey === publicKey && !(await this.store.storeFirstWallet(wallet)))
+          await this.store.storeWallet(wallet, { isActive: false });
+      }
+      const accounts = wallets
+        .filter((wallet) => this.store.hasWallet(wallet))
+        .map(({ account }) => account);
+      for (const wallet of wallets) {
+        if (accounts.includes(wallet.account) && !this.store.hasWallet(wallet))
           await this.store.storeWallet(wallet, { isActive: false });
       }
     }
@@ -218,6 +265,11 @@ export class Player {
 
   async #loadWallet(): Promise<void> {
     const wallet = await this.store.loadActiveWallet();
+    // No genesis names its predecessor. A shared wallet distinguishes it from an unrelated chain.
+    this.outbox.previousStores.value = this.otherChains
+      .filter(({ wallets }) => wallets.some((wallet) => this.store.hasWallet(wallet)))
+      .flatMap(({ submissionStore }) => submissionStore ?? []);
+    this.storedKeys.value = this.store.listPublicKeys();
     this.#wallet.value = wallet;
     this.otherAccounts.value = this.store
       .listAccounts()

@@ -3,6 +3,7 @@
 import {
   type BodyDescription,
   encodeTransaction,
+  type Hex,
   type StepOperation,
   type Transaction,
 } from '@dervanta/sdk';
@@ -20,9 +21,17 @@ const TRADE_OPERATIONS: StepOperation['type'][] = [
   'buy_tickets',
 ];
 
-/** Returns the path of the page that shows and signs `transaction`. */
-export function getProposalPath(transaction: Transaction): string {
-  return `/sign?transaction=${encodeTransaction(transaction)}`;
+/**
+ * Returns the path of the page that shows and signs `transaction`. Its bytes do not name their chain,
+ * so the path does, unless `chainId` is unknown.
+ */
+export function getProposalPath(transaction: Transaction, chainId: Hex | undefined): string {
+  const parameters = {
+    ...(chainId !== undefined && { chain: chainId }),
+    // A truncated link must fail to decode instead of losing `chain`, so this parameter is last.
+    transaction: encodeTransaction(transaction),
+  };
+  return `/sign?${String(new URLSearchParams(parameters))}`;
 }
 
 export function listOwnOperations({ steps }: BodyDescription, account: number): StepOperation[] {

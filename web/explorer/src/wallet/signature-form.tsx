@@ -29,19 +29,20 @@ interface SignatureFormProps {
   description: BodyDescription;
   player: Player;
   account: number;
-  role: SignerId['type'];
+  /** `account`, or a key that this browser stores. */
+  signer: SignerId;
 }
 
 export function SignatureForm(props: SignatureFormProps) {
-  const { description, account, role } = props;
-  const refusalReason = findRefusalReason(description, account, role);
+  const { description, account, signer } = props;
+  const refusalReason = findRefusalReason(description, account, signer.type);
   if (refusalReason !== undefined) return <Refusal>{refusalReason}</Refusal>;
-  if (role === 'account' && listOwnOperations(description, account).length > 0)
+  if (signer.type === 'account' && listOwnOperations(description, account).length > 0)
     return <TradeForm {...props} />;
   return (
     <ConsentForm {...props}>
       <p>
-        {role === 'key'
+        {signer.type === 'key'
           ? 'You approve this purchase with the draw’s admission key.'
           : 'You are the sponsor: you pay the fee, and nothing else.'}
       </p>
@@ -97,7 +98,7 @@ function ConsentForm({
   description,
   player,
   account,
-  role,
+  signer,
   terms,
   children,
 }: ConsentFormProps) {
@@ -109,12 +110,12 @@ function ConsentForm({
   const shownTerms = formatValue([terms, repeatId]);
 
   async function signProposal() {
-    if (role === 'account') await player.checkKey();
-    const signed = await (role === 'account'
+    if (signer.type === 'account') await player.checkKey();
+    const signed = await (signer.type === 'account'
       ? player.signTransaction(transaction)
-      : player.getWallet().cosignTransaction(chainId, transaction));
+      : player.cosignTransaction(transaction, signer.publicKey));
     const submission = await player.outbox.addTransaction(signed, account, repeatId);
-    if (submission?.outcome.status === 'proposed') route(getProposalPath(signed), true);
+    if (submission?.outcome.status === 'proposed') route(getProposalPath(signed, chainId), true);
     else if (submission) await player.outbox.sendSubmission(submission);
   }
   const maxFee = transaction.body.maxFee ?? genesis.parameters.transactionFee;

@@ -3,16 +3,21 @@ import { computed } from '@preact/signals';
 
 import { DurableStore, type Entries, listLocalEntries } from './durable-store.js';
 
+/** Number of resolved submissions that are kept to detect repeats. */
+const MAX_RETAINED_COUNT = 100;
+
 /**
  * A signed transaction. It is `unknown` once an attempt has timed out, and is then sent again. It is
- * `proposed` if another party must sign and send it.
+ * `proposed` if another party must sign and send it. After its expiry, a proposal is
+ * `presumed_applied` unless a node has proven that it failed or expired.
  */
 export interface Submission {
   id: Hex;
   /** Orders the submissions. */
   sequence: number;
   transaction: Transaction;
-  outcome: SendOutcome | { status: 'pending' } | { status: 'proposed' };
+  outcome:
+    SendOutcome | { status: 'pending' } | { status: 'proposed' } | { status: 'presumed_applied' };
   /** A dismissed submission is hidden, but a repeat of it still needs confirmation. */
   isDismissed: boolean;
 }
@@ -21,13 +26,27 @@ export function isUnresolved({ outcome }: Submission): boolean {
   return outcome.status === 'pending' || outcome.status === 'unknown';
 }
 
+function isApplied({ outcome }: Submission): boolean {
+  return outcome.status === 'applied' || outcome.status === 'presumed_applied';
+}
+
+/** Returns whether `submission` is unresolved or proposed. */
+export function isOutstanding(submission: Submission): boolean {
+  return isUnresolved(submission) || submission.outcome.status === 'proposed';
+}
+
+/** Returns whether `submission` has been applied, or still may be. */
+export function mayBeApplied(submission: Submission): boolean {
+  return isOutstanding(submission) || isApplied(submission);
+}
+
 /** The submissions of every tab, by ID. A write is on disk when it resolves. */
 export class SubmissionStore {
-  /** The unresolved submissions, and those that resolved after the last one was added. */
+  /** The outstanding and the newest applied submissions, and those that resolved after the last was added. */
   readonly submissions = computed(() => listSubmissions(this.store.entries.value));
 
   private constructor(
-    private readonly chainId: Hex,
+    readonly chainId: Hex,
     private readonly store: DurableStore,
   ) {}
 
@@ -54,7 +73,7 @@ export class SubmissionStore {
   }
 
   /**
-   * Stores `transaction`, and deletes the resolved submissions. It stores nothing unless `isAllowed`
+   * Stores `transaction`, and hides the resolved submissions. It stores nothing unless `isAllowed`
    * holds for the present ones, which no other tab can change meanwhile.
    */
   addTransaction(
@@ -97,8 +116,11 @@ function insertTransaction(
   status: 'pending' | 'proposed',
 ): Submission {
   const submissions = listSubmissions(entries);
+  const retainedSubmissions = submissions.filter(isApplied).slice(-MAX_RETAINED_COUNT);
   for (const other of submissions) {
-    if (!isUnresolved(other) && other.outcome.status !== 'proposed') entries.delete(other.id);
+    if (retainedSubmissions.includes(other))
+      entries.set(other.id, formatValue({ ...other, isDismissed: true }));
+    else if (!isOutstanding(other)) entries.delete(other.id);
   }
   const submission: Submission = {
     id: computeTransactionId(chainId, transaction.body),

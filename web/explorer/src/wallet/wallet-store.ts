@@ -63,6 +63,14 @@ export class WalletStore {
     return parseWallet((await this.store.loadEntries()).get(getEntryKey({ account, publicKey })));
   }
 
+  hasWallet(wallet: Wallet): boolean {
+    return this.store.entries.peek().has(getEntryKey(wallet));
+  }
+
+  listPublicKeys(): Hex[] {
+    return [...this.store.entries.peek().keys()].flatMap((key) => key.split('/').slice(1));
+  }
+
   /** Returns the keys that may have an account which this browser does not know. */
   loadUnlinkedWallets(): Promise<Wallet[]> {
     const entries = [...this.store.entries.peek()].filter(([key]) => key.startsWith(NO_ACCOUNT));

@@ -45,6 +45,13 @@ export async function createRecord(devnet: Devnet, account: number, operation: O
   return { ...result, index: result.created.id };
 }
 
+/** Returns the wallet of a new account with 1,000 coins. */
+export async function createWallet(devnet: Devnet): Promise<Wallet> {
+  const wallet = Wallet.generate();
+  const operation = { type: 'create_account', publicKey: wallet.publicKey, amount: 1000n } as const;
+  return Object.assign(wallet, { account: (await createRecord(devnet, 0, operation)).index });
+}
+
 /** Returns the operation that creates a draw of one hour, with defaults for the omitted `terms`. */
 export function defineDraw(terms: Partial<DrawTerms> & { rules?: DrawRule[] }): Operation {
   return {

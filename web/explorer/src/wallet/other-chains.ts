@@ -1,0 +1,25 @@
+import type { Hex, Wallet } from '@dervanta/sdk';
+
+import { SubmissionStore } from './submission-store.js';
+import { WalletStore } from './wallet-store.js';
+
+/** What this browser has stored for a chain that the site served earlier. */
+export interface OtherChain {
+  wallets: Wallet[];
+  submissionStore: SubmissionStore | undefined;
+}
+
+/** Loads every chain except `currentChainId`. It omits unreadable data, which must not disable the wallet. */
+export async function loadOtherChains(currentChainId: Hex): Promise<OtherChain[]> {
+  const chainIds = await WalletStore.listChainIds().catch(() => []);
+  return Promise.all(
+    chainIds
+      .filter((chainId) => chainId !== currentChainId)
+      .map(async (chainId) => ({
+        wallets: await WalletStore.open(chainId)
+          .then((store) => store.loadWallets())
+          .catch(() => []),
+        submissionStore: await SubmissionStore.open(chainId).catch(() => undefined),
+      })),
+  );
+}
