@@ -182,6 +182,12 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [typescript-delayed-recoveries](typescript-delayed-recoveries.md): The web clients replace the recovery key in each recovery.
 - [explorer-key-changes](explorer-key-changes.md): Lagging nodes, exports, theft and the faucet each lost track of a key.
 - [explorer-request-status](explorer-request-status.md): `/sign` called an executed swap expired, and lacked the repeat warning.
+- [explorer-relaunched-links](explorer-relaunched-links.md): `/sign` called a request of the previous chain expired.
+- [explorer-relaunched-outbox](explorer-relaunched-outbox.md): A relaunch hid pending payments, and their repeats had no warning.
+- [explorer-relaunched-tickets](explorer-relaunched-tickets.md): Tickets that a relaunch carried over were not counted.
+- [explorer-repeat-retention](explorer-repeat-retention.md): The outbox keeps the last 100 applied transactions to detect repeats.
+- [explorer-stale-export](explorer-stale-export.md): A tab with a lagging node exported the replaced key.
+- [explorer-admission-key](explorer-admission-key.md): A key change disabled a draw's admission key.
 - [example-backend-restarts](example-backend-restarts.md): The example backend was stuck once a draw closed while it was down.
 - [explorer-verified-height](explorer-verified-height.md): The explorer keeps its verified height across reloads.
 - [typescript-retry-limit](typescript-retry-limit.md): The TypeScript SDK limits its concurrent retries.
