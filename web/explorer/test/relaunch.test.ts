@@ -112,6 +112,18 @@ test('an unsigned link that was paid on the previous chain warns of the repeat',
   await visitor.expectContent('You already sent this', 'The link names no chain');
 });
 
+test('known_issue_unsigned_link_without_a_chain_is_payable_on_every_chain', async () => {
+  const { wallet, transaction } = await createUnsignedPayment();
+  const visitor = await createVisitor({
+    [`dervanta/wallet/${PREVIOUS_CHAIN_ID}`]: await wallet.exportFile(),
+  });
+  await visitor.page.goto(`/sign?transaction=${encodeTransaction(transaction)}`);
+  await visitor.page.getByLabel('I have checked').check();
+  const button = visitor.page.getByRole('button', { name: 'Sign and send' });
+  const [isPayable, message] = [await button.isEnabled(), 'known issue: the link names no chain'];
+  expect(() => expect(isPayable, message).toBe(false)).toThrow(message);
+});
+
 test('a payment on an unrelated chain is no repeat', async () => {
   const { wallet, transaction } = await createUnsignedPayment();
   const foreignWallet = Object.assign(Wallet.generate(), { account: wallet.account });
