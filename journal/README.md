@@ -315,6 +315,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [history-ended-at-a-shorter-index](history-ended-at-a-shorter-index.md): The last page of a history comes from the longest index.
 - [one-endpoint-blocked-a-read](one-endpoint-blocked-a-read.md): Statements, account searches and waits survive a lying or dead endpoint.
 - [relaunch-keeps-winners](relaunch-keeps-winners.md): Nodes store a beacon before they serve it, and a relaunch pays its winners.
+- [uncertified-last-block](uncertified-last-block.md): A lookup denied a payment that a relaunch had carried over.
 - [draw-closed-at-a-relaunch](draw-closed-at-a-relaunch.md): The beacon of height 1 needs no history entry in a draw proof.
 - [old-draws-over-a-long-link](old-draws-over-a-long-link.md): A download of version 1 headers has no total timeout.
 - [quotes-from-genesis-parameters](quotes-from-genesis-parameters.md): No version changes a parameter that a quote uses, so the code stays.

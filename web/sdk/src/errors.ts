@@ -84,6 +84,7 @@ export class NodeError extends DervantaError<
   | 'transport'
   | 'invalid_response'
   | 'no_receipt'
+  | 'not_final'
   | 'not_indexed'
   | 'pruned'
   | 'lagging'

@@ -130,6 +130,43 @@ test.each([undefined, 'pruned', 'unavailable'])(
   },
 );
 
+test.each([
+  ['pending', undefined, 'not_final'],
+  ['pending', 'not_included', 'no_receipt'],
+  ['unknown', 'not_included', 'no_receipt'],
+  ['unknown', 'unavailable', 'pruned'],
+])('a receipt with the status %s and the cause %s fails with %s', async (status, cause, code) => {
+  const id = '11'.repeat(32);
+  const other = await connectProxy(
+    /receipts/,
+    changeField('/results/0', () => ({ id, status, cause })),
+  );
+  await expect(other.getReceipt(id, { expiry: 1 })).rejects.toMatchObject({ cause: { code } });
+});
+
+test('a receipt without a state certificate outranks a denial and an unreachable node', async () => {
+  const id = '11'.repeat(32);
+  const handlers = [
+    changeField('/results/0', () => ({ id, status: 'pending' })),
+    () => new Response(null, { status: 502 }),
+  ];
+  const proxies = await Promise.all(
+    handlers.map((handler) => startProxy(nodeUrl, /receipts/, handler)),
+  );
+  const other = await connectClient({ endpoints: [nodeUrl, ...proxies] });
+  await expect(other.getReceipt(id, { expiry: 1 })).rejects.toMatchObject({
+    cause: { code: 'not_final' },
+  });
+});
+
+test('states the height at which a draw is open', async () => {
+  const proxy = await startProxy(nodeUrl, /v1\/draws/, () => new Response(openDrawText));
+  const other = await connectClient({ endpoints: [proxy], allowStale: true });
+  const { height } = JSON.parse(openDrawText) as { height: number };
+  await expect(other.verifyDraw(drawId)).rejects.toThrow(`at height ${height}`);
+  await expect(other.verifyTickets(drawId, loser)).rejects.toThrow(`at height ${height}`);
+});
+
 const truncateHistory: ProxyHandler = () =>
   Response.json({ height: client.highestHeight, first_height: 1000, entries: [] });
 

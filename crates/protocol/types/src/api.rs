@@ -357,11 +357,11 @@ pub struct ReceiptsRequest {
     pub wait_ms: u64,
 }
 
-/// The reason that a receipt search ended as `unknown`.
+/// The reason that a receipt search has found no provable outcome and no uncertified receipt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum UnknownCause {
-    /// No block up to the response's height includes the transaction, and the node does not hold it.
+    /// No block up to the response's height includes the transaction.
     NotIncluded,
     /// The query has no `expiry`, and the last 128 blocks do not include the transaction.
     NoExpiry,
@@ -388,10 +388,23 @@ pub struct ReceiptResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expiry_proof: Option<ExpiryProof>,
-    /// Present if the status is `unknown`.
+    /// Present if the status is `unknown`, or `pending` without an `uncertified_receipt`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub cause: Option<UnknownCause>,
+    /// Present if the status is `pending` and a final block includes the transaction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub uncertified_receipt: Option<UncertifiedReceipt>,
+}
+
+/// A receipt in a final block without a state certificate. It has no proof, so a faulty node can forge it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UncertifiedReceipt {
+    /// Height of the block.
+    pub height: Height,
+    /// The node's own result of the transaction.
+    pub receipt: Receipt,
 }
 
 /// Response to [`ReceiptsRequest`].

@@ -124,7 +124,14 @@ fn build_result(
     proofs: &BTreeMap<Height, Result<LeafProof<HistoryEntry>, UnknownCause>>,
 ) -> ReceiptResult {
     let status = finding.get_status();
-    let result = ReceiptResult { id, status, receipt_proof: None, expiry_proof: None, cause: None };
+    let result = ReceiptResult {
+        id,
+        status,
+        receipt_proof: None,
+        expiry_proof: None,
+        cause: None,
+        uncertified_receipt: None,
+    };
     let history = finding.get_height().and_then(|height| proofs.get(&height).cloned());
     let cause = match (finding, history) {
         (Finding::Included(_, receipt), Some(Ok(history))) => {
@@ -138,8 +145,17 @@ fn build_result(
             return ReceiptResult { expiry_proof, ..result };
         }
         (Finding::Incomplete(cause), _) | (_, Some(Err(cause))) => cause,
-        (Finding::Pending | Finding::Included(..) | Finding::Expired(..), _) => {
-            return ReceiptResult { status: TransactionStatus::Pending, ..result };
+        (Finding::Included(height, proof), None) => {
+            let uncertified_receipt = Some(UncertifiedReceipt { height, receipt: proof.leaf });
+            return ReceiptResult {
+                status: TransactionStatus::Pending,
+                uncertified_receipt,
+                ..result
+            };
+        }
+        (Finding::Pending | Finding::Expired(..), _) => {
+            let cause = Some(UnknownCause::NotIncluded);
+            return ReceiptResult { status: TransactionStatus::Pending, cause, ..result };
         }
         (Finding::NotIncluded | Finding::NeverValid, _) => UnknownCause::NotIncluded,
         (Finding::Unresolved(_), _) if expiry.is_none() => UnknownCause::NoExpiry,

@@ -232,7 +232,14 @@ impl Node {
             }
             _ => TransactionStatus::Pending,
         };
-        ReceiptResult { id, status, receipt_proof, expiry_proof, cause: None }
+        ReceiptResult {
+            id,
+            status,
+            receipt_proof,
+            expiry_proof,
+            cause: None,
+            uncertified_receipt: None,
+        }
     }
 
     fn read_receipts(&self, queries: &[ReceiptQuery]) -> ReceiptsResponse {

@@ -10,7 +10,8 @@ use dervanta_types::{DrawId, Operation};
 use crate::address::AccountArgument;
 use crate::draw_creation::CreationArguments;
 use crate::draw_proof::{
-    anchor_proof_file, export_draw, verify_draw, verify_player_proof, verify_proof_file,
+    add_state_height, anchor_proof_file, export_draw, verify_draw, verify_player_proof,
+    verify_proof_file,
 };
 use crate::draw_purchase::{PurchaseArguments, TicketArguments};
 use crate::lists::{PageArguments, build_stage_parser};
@@ -109,7 +110,9 @@ impl DrawCommand {
                 let draw = draw.context("pass a draw or --file")?;
                 let client = options.connect_client().await?;
                 let account = select_account(options, &client, account).await?;
-                return options.print_result(&client.get_tickets(draw, account).await?);
+                let tickets = client.get_tickets(draw, account).await;
+                return options
+                    .print_result(&tickets.map_err(|error| add_state_height(&client, error))?);
             }
             Self::Verify { file: Some(path), .. } => {
                 return verify_proof_file(options, &path).await;

@@ -32,8 +32,27 @@ struct ProofSubject {
 
 pub async fn verify_draw(options: &GlobalOptions, draw_id: DrawId) -> Result<()> {
     let client = options.connect_client().await?;
-    let result = client.verify_draw_with_progress(draw_id, &create_progress_printer()).await?;
+    let result = (client.verify_draw_with_progress(draw_id, &create_progress_printer()).await)
+        .map_err(|error| add_state_height(&client, error))?;
     options.print_result(&describe_draw(client.get_chain_id(), draw_id, &result))
+}
+
+/// Names the height of the proven state in an `error` that a later final block can make obsolete.
+pub fn add_state_height(client: &Client, error: ClientError) -> anyhow::Error {
+    use {
+        ClientError::*,
+        DrawStatus::{Closed, Open},
+    };
+
+    match error {
+        DrawNotClosed(_, Open)
+        | NoTicketResult(_, Open | Closed { .. })
+        | DrawNotSettled { .. } => anyhow::Error::new(error).context(format!(
+            "in the certified state of height {}, which may precede the last final block",
+            client.get_highest_height()
+        )),
+        _ => error.into(),
+    }
 }
 
 /// Verifies the proof at `path`. It contacts a node only if the proof is not anchored.
@@ -137,7 +156,8 @@ pub async fn export_draw(
     output_path: Option<&Path>,
 ) -> Result<()> {
     let client = options.connect_client().await?;
-    let proof = client.export_draw(draw_id, &create_progress_printer()).await?;
+    let proof = (client.export_draw(draw_id, &create_progress_printer()).await)
+        .map_err(|error| add_state_height(&client, error))?;
     let text = match account {
         Some(account) => {
             let player_proof = proof.create_player_proof(account).with_context(|| {

@@ -32,6 +32,8 @@ pub enum Failure {
          run: dervanta resend {0}"
     )]
     Timeout(String),
+    #[error("no node proves the outcome, so do not treat the transaction as absent")]
+    Unproven,
     #[error("the transaction was refused: {0}")]
     Refused(ApiError),
     #[error("the transaction expired without effect; it is safe to repeat the command")]
@@ -78,6 +80,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     match (error.downcast_ref::<Failure>(), client_error) {
         _ if error.is::<EndpointError>() || error.is::<AddressError>() => (2, "invalid_arguments"),
         (Some(Failure::Receipt(_)), _) => (3, "failed"),
+        (Some(Failure::Unproven), _) => (4, "unproven"),
         (Some(Failure::Timeout(_)), _)
         | (_, Some(ClientError::Timeout(_) | ClientError::BeaconTimeout { .. })) => (4, "timeout"),
         _ if verification_error.is_some() => match verification_error {

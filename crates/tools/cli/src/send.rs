@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientError, SendOptions, SendOutcome};
+use dervanta_client::{Client, ClientError, NodeError, SendOptions, SendOutcome};
 use dervanta_crypto::ed25519::verify_signature;
+use dervanta_types::api::{ErrorCode, UncertifiedReceipt};
 use dervanta_types::encoding::encode;
 use dervanta_types::{
     ChainId, Created, GroupOutcome, Height, Outcome, Receipt, TRANSACTION_NAMESPACE, Transaction,
@@ -160,10 +161,36 @@ pub struct ReceiptOptions {
 
 impl ReceiptOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let receipt =
-            options.connect_client().await?.get_receipt_with_fee(self.id, self.expiry).await?;
-        let description = describe_receipt(receipt.height, receipt.value);
-        print_outcome(options, json!({ "id": self.id }), description)
+        let (client, key) = (options.connect_client().await?, json!({ "id": self.id }));
+        let error = match client.get_receipt_with_fee(self.id, self.expiry).await {
+            Ok(receipt) => {
+                return print_outcome(
+                    options,
+                    key,
+                    describe_receipt(receipt.height, receipt.value),
+                );
+            }
+            Err(error) => error,
+        };
+        let ClientError::Exhausted { error: cause, .. } = &error else { return Err(error.into()) };
+        if matches!(cause, NodeError::NoReceipt(_)) && self.expiry.is_none() {
+            return Err(error).context("without --expiry, nodes search only their recent blocks");
+        }
+        if cause.get_code() != Some(ErrorCode::NotFinal) {
+            return Err(error.into());
+        }
+        let (mut fields, mut message) = (json!({ "status": "unknown" }), error.to_string());
+        if let Ok(UncertifiedReceipt { height, receipt }) =
+            client.get_unverified_receipt(self.id, self.expiry).await
+        {
+            let (description, _) = describe_receipt(height, receipt);
+            message = format!(
+                "a node reports the status {} in final block {height}, which has no state certificate",
+                description["status"]
+            );
+            fields["unverified_receipt"] = description;
+        }
+        print_outcome(options, key, (fields, Some(Failure::Unproven))).context(message)
     }
 }
 

@@ -490,6 +490,8 @@ fn compute_backoff(minimum: Duration, maximum: Duration, exponent: u32) -> Durat
 /// Ranks errors by how much they tell the caller. A failed read reports the highest.
 fn rank_error(error: &NodeError) -> u8 {
     match error {
+        // A receipt without a state certificate outranks its denial by a node that lacks the block.
+        NodeError::Api { status: 200, error, .. } if error.code == ErrorCode::NotFinal => 4,
         _ if error.is_missing_data() => 3,
         NodeError::Verification(_) => 2,
         NodeError::Api { error, .. } if error.code != ErrorCode::NotIndexed => 1,

@@ -108,6 +108,8 @@ impl Client {
     ///
     /// `expiry` only tells nodes where to search. An ID does not reveal its expiry, so only
     /// [`Self::send_transactions`], which has the body, can prove that a transaction expired.
+    ///
+    /// After a node's error with the code `not_final` or `pruned`, the transaction may have executed.
     pub async fn get_receipt(
         &self,
         id: TransactionId,
@@ -134,6 +136,22 @@ impl Client {
                 let state = self.accept_state(node, state).await?;
                 let (height, _) = self.verifier.verify_receipt(&state, &id, proof)?;
                 Ok(Verified { height, value: proof.receipt.leaf.clone() })
+            })
+            .await
+    }
+
+    /// Returns one node's receipt of `id` from a final block without a state certificate. It is not
+    /// verified, and no proof of it exists unless the chain resumes.
+    pub async fn get_unverified_receipt(
+        &self,
+        id: TransactionId,
+        expiry: Option<Height>,
+    ) -> Result<UncertifiedReceipt, ClientError> {
+        let request = &ReceiptsRequest { queries: vec![ReceiptQuery { id, expiry }], wait_ms: 0 };
+        self.endpoints
+            .read_with_failover(|node| async move {
+                let result = node.get_receipts(request).await?.results.into_iter().next();
+                result.and_then(|result| result.uncertified_receipt).ok_or(NodeError::NoReceipt(id))
             })
             .await
     }
@@ -299,20 +317,29 @@ async fn fetch_receipt(
     Ok(response)
 }
 
-/// A search that may have missed a block counts as `pruned`, so that the read looks for an archive
-/// among all endpoints. A node of an earlier release states no cause.
+/// Only a search of every block that may include the transaction yields [`NodeError::NoReceipt`].
+/// One that may have missed a block counts as `pruned`, so that the read looks for an archive among
+/// all endpoints. A node of an earlier release states no cause.
 fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> NodeError {
-    let reason = match response.results.first().map(|result| (result.status, result.cause)) {
-        Some((_, Some(UnknownCause::Pruned))) => "has pruned",
-        Some((_, Some(UnknownCause::Unavailable))) => "cannot read",
-        Some((TransactionStatus::Unknown, None)) if query.expiry.is_some() => "may have pruned",
+    use ErrorCode::{NotFinal, Pruned};
+
+    let answer = response.results.first().map(|result| (result.status, result.cause));
+    let (code, reason) = match answer {
+        Some((_, Some(UnknownCause::Pruned))) => (Pruned, "has pruned"),
+        Some((_, Some(UnknownCause::Unavailable | UnknownCause::ReadLimit))) => {
+            (Pruned, "cannot read")
+        }
+        Some((TransactionStatus::Unknown, None)) if query.expiry.is_some() => {
+            (Pruned, "may have pruned")
+        }
+        Some((TransactionStatus::Pending, None)) => (NotFinal, "has no state certificate for"),
         _ => return NodeError::NoReceipt(query.id),
     };
     let message = format!(
-        "the node has no receipt for transaction {}, and {reason} a block of its validity window",
+        "transaction {} may have executed: the node {reason} a block of its validity window",
         query.id
     );
-    let error = ApiError { code: ErrorCode::Pruned, message, height: response.height };
+    let error = ApiError { code, message, height: response.height };
     NodeError::Api { status: 200, error, retry_after: None }
 }
 

@@ -67,9 +67,10 @@ export async function verifyAccountTickets(
   options: CallOptions,
 ): Promise<VerifiedTickets> {
   // A node's refusal has no proof, so it would count as a failure of that node.
-  const { status } = (await reader.getRecord(DRAW_TABLE, drawId, options, isFinished)).record;
+  const { state, record } = await reader.getRecord(DRAW_TABLE, drawId, options, isFinished);
+  const [{ status }, { height }] = [record, state.certificate.statement];
   if (status.type !== 'settled' && status.type !== 'refunded') {
-    const message = `draw ${drawId} is ${status.type}, so its tickets have no result`;
+    const message = `draw ${drawId} is ${status.type}, so its tickets have no result at height ${height}`;
     throw new VerificationError('draw_not_closed', message);
   }
   const { draw, purchases, isComplete } = await reader.readWithFailover(
@@ -198,8 +199,9 @@ async function getDrawFacts(
     { signal },
     ({ status }) => status.type !== 'open',
   );
-  const beaconHeight = getBeaconHeight(drawId, draw);
+  const { height } = state.certificate.statement;
+  const beaconHeight = getBeaconHeight(drawId, draw, height);
   onProgress?.({ stage: 'beacon' });
   const beacon = await getDrawBeacon(reader, draw, beaconHeight, { signal });
-  return { height: state.certificate.statement.height, state, draw, beacon };
+  return { height, state, draw, beacon };
 }

@@ -47,6 +47,8 @@ export class ReadFailures<Node> {
 
 function rankError(error: DervantaError, isAbsenceConfirmed: boolean): number {
   if (isNodeIncapable(error)) return error.code === 'pruned' ? -2 : -4;
+  // A receipt without a state certificate outranks its denial by a node that lacks the block.
+  if (error instanceof NodeError && error.code === 'not_final') return 4;
   // Nodes that have pruned a height contradict a single one that calls it not final.
   if (isDataAbsent(error) && !isAbsenceConfirmed) return error.code === 'not_final' ? -3 : -1;
   // Only the nodes that hold a pending transaction know of it.

@@ -79,10 +79,15 @@ function explainMissingProof(
   expiry: number | undefined,
 ): NodeError {
   const [message, cause] = [`the node has no ${subject}`, result?.cause];
-  if (cause === 'pruned')
-    return new NodeError('pruned', `${message}, and has pruned a block of its validity window`);
+  const describeGap = (reason: string) =>
+    `the node cannot prove any ${subject}: it ${reason} a block of its validity window`;
+  if (cause === 'pruned') return new NodeError('pruned', describeGap('has pruned'));
+  if (cause === 'unavailable' || cause === 'read_limit')
+    return new NodeError('pruned', describeGap('cannot read'));
+  if (result?.status === 'pending' && cause === null)
+    return new NodeError('not_final', describeGap('has no state certificate for'));
   const mayHavePruned = result?.status === 'unknown' && cause === null && expiry !== undefined;
-  if (mayHavePruned || cause === 'unavailable')
+  if (mayHavePruned)
     return new IncompleteSearchError('no_receipt', `${message}, and may lack one of its blocks`);
   return new NodeError('no_receipt', message);
 }

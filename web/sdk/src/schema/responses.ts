@@ -74,7 +74,7 @@ const RECEIPT_RESULT = defineRecord({
   status: TRANSACTION_STATUS,
   receiptProof: defineOptional(RECEIPT_PROOF),
   expiryProof: defineOptional(EXPIRY_PROOF),
-  /** Why the status is `unknown`. A node of an earlier release states none. */
+  /** Why the node has found no receipt. A node of an earlier release states none. */
   cause: defineOptional(defineString(64)),
 });
 

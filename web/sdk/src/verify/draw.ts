@@ -67,11 +67,16 @@ export interface DrawOptions {
  * Returns the height of the beacon that decides `draw`, which must be closed or settled. With a
  * `previous_beacon` rule, it is a height of the previous chain.
  */
-export function getBeaconHeight(drawId: number, { status, rules }: Draw): number {
+export function getBeaconHeight(
+  drawId: number,
+  { status, rules }: Draw,
+  stateHeight?: number,
+): number {
   const [previous] = filterRules(rules, 'previous_beacon');
   if (status.type === 'closed' || status.type === 'settled')
     return previous?.beacon.height ?? status.closingHeight + 1;
-  const message = `draw ${drawId} is ${status.type}, so it has no winners`;
+  const suffix = stateHeight === undefined ? '' : ` at height ${stateHeight}`;
+  const message = `draw ${drawId} is ${status.type}, so it has no winners${suffix}`;
   throw new VerificationError('draw_not_closed', message);
 }
 

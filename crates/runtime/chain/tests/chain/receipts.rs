@@ -15,8 +15,16 @@ fn check_leaf<T: Serialize>(proof: &LeafProof<T>, root: &dervanta_crypto::merkle
 
 /// Checks every proof against the response's state, and returns the statuses.
 fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
-    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause } in &response.results {
-        assert_eq!(cause.is_some(), *status == Unknown);
+    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause, uncertified_receipt } in
+        &response.results
+    {
+        match (status, uncertified_receipt) {
+            (Pending, Some(entry)) => {
+                assert_eq!((entry.receipt.transaction_id, *cause), (*id, None))
+            }
+            (Pending, None) => assert_eq!(*cause, Some(UnknownCause::NotIncluded)),
+            _ => assert_eq!((cause.is_some(), uncertified_receipt), (*status == Unknown, &None)),
+        }
         assert_eq!(receipt_proof.is_some(), matches!(status, Applied | Failed));
         assert_eq!(expiry_proof.is_some(), *status == Expired);
         if let Some(ReceiptProof { receipt, history }) = receipt_proof {
@@ -95,6 +103,28 @@ async fn reports_unknown_for_an_included_transaction_whose_receipt_is_lost() {
         assert_eq!(node.api.submit_transactions(&transaction).await, Ok(vec![Unknown]));
     }
     assert!(node.submitted_ids.lock().is_empty());
+}
+
+#[tokio::test]
+async fn distinguishes_an_uncertified_receipt_from_a_transaction_in_no_block() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    // The first is included, the second is in the pending set, and the third expires in that block.
+    let transactions = [9, 8, 2].map(|expiry| fixture.sign_transfer(0, expiry, 1));
+    let queries = transactions.each_ref().map(|transaction| fixture.create_query(transaction));
+    assert_eq!(node.api.submit_transactions(&transactions[1..2]).await, Ok(vec![Pending]));
+    node.apply_block(&node.build_block(&transactions[..1], get_unix_time_ms()));
+    let response = node.api.get_receipts(&queries, 0).await;
+    assert_eq!(verify_response(&response), [Pending; 3]);
+    let heights =
+        response.results.into_iter().map(|result| Some(result.uncertified_receipt?.height));
+    assert_eq!(Vec::from_iter(heights), [Some(Height(2)), None, None]);
+    node.certify_state();
+    assert_eq!(
+        verify_response(&node.api.get_receipts(&queries, 0).await),
+        [Applied, Pending, Expired]
+    );
 }
 
 #[tokio::test]

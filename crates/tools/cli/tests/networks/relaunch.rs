@@ -22,7 +22,11 @@ const PUBLIC_SEED: &str = "8f2c61d07b9a4e35a1c6f0d39e7b5248";
 const OPEN_DRAW: DrawId = DrawId(1);
 
 /// Executes each pair of a sender and an operation in a block of its own, and kills the nodes.
-async fn run_previous_chain(workspace: &Workspace, operations: Vec<(u32, Operation)>) -> Devnet {
+/// Also returns the ID and the expiry of each transaction.
+async fn run_previous_chain(
+    workspace: &Workspace,
+    operations: Vec<(u32, Operation)>,
+) -> (Devnet, Vec<(TransactionId, Height)>) {
     let mut devnet = Devnet::start(&DevnetOptions {
         directory: workspace.get_path("old"),
         chain: ChainFlags {
@@ -41,14 +45,16 @@ async fn run_previous_chain(workspace: &Workspace, operations: Vec<(u32, Operati
     .unwrap();
     let manifest = devnet.get_manifest();
     let client = Client::connect(manifest.create_client_config()).await.unwrap();
+    let mut transactions = Vec::new();
     for (sender, operation) in operations {
-        client
+        let execution = client
             .execute_operation(&manifest.create_signer(AccountId(sender)), operation)
             .await
             .unwrap();
+        transactions.push((execution.id, execution.transaction.body.expiry));
     }
     devnet.kill_nodes();
-    devnet
+    (devnet, transactions)
 }
 
 fn create_draw(ticket_cap: u32, prizes: Vec<Prize>) -> Operation {
@@ -163,7 +169,7 @@ fn start_new_chain(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     let workspace = Workspace::new();
-    let devnet = run_previous_chain(&workspace, list_previous_operations()).await;
+    let (devnet, _) = run_previous_chain(&workspace, list_previous_operations()).await;
     let manifest = devnet.get_manifest();
     let previous_genesis = Genesis::open(&manifest.genesis_directory).unwrap();
     let (newest_index, previous) = (manifest.nodes.iter())
@@ -232,6 +238,16 @@ fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, Chai
     open_chain(Arc::new(genesis), options, Box::new(drop)).unwrap()
 }
 
+/// Returns the block of `devnet` that follows the tip of `chain`.
+fn read_next_block(devnet: &Devnet, chain: &Chain) -> FinalBlock {
+    let height = chain.read_state().tip.height.get_next();
+    let blocks = (devnet.get_manifest().nodes.iter())
+        .map(|node| HeightLog::open_read_only(node.data_directory.join("blocks")).unwrap())
+        .max_by_key(|log| log.get_range().map(|range| *range.end()))
+        .unwrap();
+    decode_versioned(&blocks.read(height.0).unwrap().unwrap()).unwrap()
+}
+
 /// Two further directories receive a devnet's blocks up to the one that closes a draw, and one of
 /// them also the next beacon. The new chain must pay and prove what the devnet's next block paid.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -246,24 +262,16 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
         (2, purchase),
         (3, Operation::BurnItem { item: ItemId(3) }),
     ];
-    let devnet = run_previous_chain(&workspace, operations).await;
-    let blocks = (devnet.get_manifest().nodes.iter())
-        .map(|node| HeightLog::open_read_only(node.data_directory.join("blocks")).unwrap())
-        .max_by_key(|log| log.get_range().map(|range| *range.end()))
-        .unwrap();
-    let read_next_block = |chain: &Chain| -> FinalBlock {
-        let height = chain.read_state().tip.height.get_next();
-        decode_versioned(&blocks.read(height.0).unwrap().unwrap()).unwrap()
-    };
+    let (devnet, _) = run_previous_chain(&workspace, operations).await;
     let (index_with_beacon, index_without_beacon) = (NODE_COUNT as usize, NODE_COUNT as usize + 1);
     let [chain, _] = [index_with_beacon, index_without_beacon].map(|index| {
         let (chain, mut writer) = open_previous_chain(&workspace, index);
         while chain.read_state().ledger.iter_closed_draws().next().is_none() {
-            writer.apply_block(&read_next_block(&chain)).unwrap();
+            writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
         }
         chain
     });
-    let (previous, next_block) = (chain.read_state(), read_next_block(&chain));
+    let (previous, next_block) = (chain.read_state(), read_next_block(&devnet, &chain));
     let beacon = next_block.block.header.beacon;
     chain.publish_beacon(next_block.get_height(), beacon).unwrap();
     let served_winners = chain.read_winners(DrawId(0), Access::Disk).unwrap().winners;
@@ -329,5 +337,79 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     assert_eq!(
         run_offline("draw tickets --file tickets.json")["prizes"].as_array().unwrap().len(),
         served_winners.iter().filter(|winner| winner.account == AccountId(1)).count()
+    );
+}
+
+/// Sells out draw 0, and starts an archive whose last block is the first in which that draw satisfies
+/// `is_last_block`. That block has no state certificate. Returns the process, the flags of a client,
+/// the block's height and the ID and expiry of the purchase.
+async fn start_uncertified_archive(
+    workspace: &Workspace,
+    is_last_block: impl Fn(&Draw) -> bool,
+) -> (impl Sized, String, Height, (TransactionId, Height)) {
+    let operations = vec![
+        (0, create_draw(5, vec![Prize::Coins(Amount(7))])),
+        (1, Operation::BuyTickets { draw: DrawId(0), ticket_count: 5 }),
+        (3, Operation::BurnItem { item: ItemId(3) }),
+    ];
+    let (devnet, transactions) = run_previous_chain(workspace, operations).await;
+    let (chain, mut writer) = open_previous_chain(workspace, NODE_COUNT as usize);
+    while !chain.read_state().ledger.get_draw(DrawId(0)).is_some_and(|draw| is_last_block(&draw)) {
+        writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
+    }
+    let state = chain.read_state();
+    drop((chain, writer));
+    let url = &devnet.get_manifest().list_api_urls()[0];
+    workspace.run_command("init --key-directory archive-keys");
+    let node = workspace.spawn_command(&format!(
+        "node --genesis old/genesis --key-directory archive-keys --threads 1 --archive \
+         --data-directory old/nodes/{NODE_COUNT}/data --listen {} --api-listen {}",
+        devnet.get_peer_address(0),
+        url.trim_start_matches("http://")
+    ));
+    let flags = format!("--allow-stale --chain-id {} --endpoint {url}", state.chain_id);
+    workspace.wait_for_result(&format!("account show 0 {flags}"), |_| true);
+    ((node, devnet), flags, state.tip.height, transactions[1])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_archive_reports_the_outcomes_of_a_last_block_without_a_state_certificate() {
+    let workspace = Workspace::new();
+    let (_node, flags, height, (id, expiry)) =
+        start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
+    let lookup = format!("receipt {id} --expiry {expiry} {flags}");
+    workspace.assert_failure(&lookup, r#""code":"unproven""#);
+    let expected = json!({ "status": "applied", "height": height, "fee": "1", "first_ticket": 0 });
+    workspace.wait_for_result(&lookup, |result| result["unverified_receipt"] == expected);
+    let absent_id = "11".repeat(32);
+    workspace.assert_failure(
+        &format!("receipt {absent_id} --expiry {expiry} {flags}"),
+        "has no receipt",
+    );
+    workspace.assert_failure(&format!("receipt {absent_id} {flags}"), "without --expiry");
+    for command in ["verify 0", "export 0", "tickets 0 --account 1"] {
+        let expected_text = format!("certified state of height {},", height.0 - 1);
+        workspace.assert_failure(&format!("draw {command} {flags}"), &expected_text);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(
+    expected = "known issue: no proof file for a draw that an uncertified block settled"
+)]
+async fn known_issue_draw_settled_in_an_uncertified_last_block_has_no_proof_file() {
+    let workspace = Workspace::new();
+    let (_node, flags, ..) = start_uncertified_archive(&workspace, Draw::is_finished).await;
+    assert_eq!(
+        workspace.run_command(&format!("draw verify 0 {flags}"))["winners"][0]["account"],
+        1
+    );
+    workspace.assert_failure(
+        &format!("draw export 0 --output proof.json {flags}"),
+        "draw 0 is not settled",
+    );
+    assert!(
+        workspace.get_path("proof.json").exists(),
+        "known issue: no proof file for a draw that an uncertified block settled"
     );
 }
