@@ -7,4 +7,4 @@ A model testing the operator's tools backed up an archive while it caught up fro
 **Fix.** It now deletes files at the top level only. A plain `--delete` would also empty the backup after the node had lost its blocks. The change is in the manual, so only the finder's script with the new command checks it.
 
 The same tester showed a node stuck in three more ways: with a backup older than the evidence period, as an indexed node without an intact snapshot, and as a needed validator without one.
-All three waited for a proof of their tip, and ended with [that rule](unprovable-tip.md).
+The first two waited for a proof of their tip, and ended with [that rule](unprovable-tip.md). The third needed [a fix of its own](paused-chain-without-a-snapshot.md).

@@ -44,7 +44,8 @@ impl Chain {
     /// Returns the stored block after the tip. Recovery keeps the blocks above a damaged one, and
     /// they can be executed once a peer has supplied that one.
     pub fn load_unexecuted_block(&self) -> Option<FinalBlock> {
-        self.store.read_block(self.get_height().get_next())
+        let height = self.get_height().get_next();
+        self.store.read_block(height).filter(|_| !self.store.is_forged(height))
     }
 
     /// Records that no peer supplies the block of `height`, so that an archive's index continues above

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
 use dervanta_state::{State, Tip};
-use dervanta_types::{ChainId, DrawRecord, Height, SettledDraw, TransactionId};
+use dervanta_types::{BlockId, ChainId, DrawRecord, Height, SettledDraw, TransactionId};
 
 use super::recovery::{is_connected, load_snapshot};
 use super::{Chain, ChainError, ChainState};
@@ -45,6 +45,15 @@ impl ChainSource for Chain {
 
     fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool {
         self.store.unlinked.get_withheld_heights().overlaps(&(heights.start().0..=heights.end().0))
+    }
+
+    fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        let Tip { height: tip_height, block_id, .. } = self.read_state().tip;
+        if height < tip_height {
+            self.find_stored_id(height)
+        } else {
+            (height == tip_height).then_some(block_id)
+        }
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {

@@ -4,6 +4,7 @@
 
 use std::sync::atomic::Ordering;
 
+use dervanta_api::Backend;
 use dervanta_sync::PinnedBlock;
 use dervanta_types::{BlockId, Height, HistoryBlock, HistoryRecord};
 
@@ -23,7 +24,7 @@ impl Chain {
             let pinned_block = pinned_block.filter(|block| block.height == last_height);
             let true_id =
                 self.find_linked_id(last_height).or(pinned_block.map(|block| block.block_id));
-            let is_match = true_id.map(|block_id| last_block_id == Some(block_id));
+            let is_match = true_id.map(|block_id| last_block_id == block_id);
             let child_height = last_height.get_next().0;
             // The expired height covers a range that the tip has passed without a snapshot.
             if is_match == Some(true) || !store.unlinked.is_withheld(&range) {
@@ -37,7 +38,7 @@ impl Chain {
                     event = "blocks_forged",
                     %first_height,
                     %last_height,
-                    "the stored block of last_height is forged or lost, so the node serves none of \
+                    "the stored block of last_height is forged, so the node serves none of \
                      these heights; restore an earlier backup of the data directory, or delete it if \
                      another archive has every block"
                 );
@@ -72,30 +73,58 @@ impl Chain {
         }
     }
 
-    /// Durably lists the stored heights above `expired_height`, for the snapshot that follows them.
-    pub(super) fn record_unlinked_ranges(&self, expired_height: Height) -> Result<(), ChainError> {
+    /// Returns whether the snapshot of `block` leaves no record of another chain above the tip. Recovery
+    /// keeps the records above a damaged block, and those that extend `block` are as good as a peer's.
+    pub fn may_install_snapshot(&self, block: PinnedBlock) -> bool {
+        !self.has_unverified_blocks()
+            || block.height > self.get_stored_height()
+            || self.find_stored_id(block.height) == Some(block.block_id)
+    }
+
+    /// Durably lists the stored heights above `expired_height` that the snapshot of `snapshot_height`
+    /// does not verify.
+    pub(super) fn record_unlinked_ranges(
+        &self,
+        expired_height: Height,
+        snapshot_height: Height,
+    ) -> Result<(), ChainError> {
         let (store, stored_height) = (&self.store, self.get_stored_height());
         let tip = &self.read_state().tip;
-        let executed_range = UnlinkedRange {
+        let executed_range = (expired_height < tip.height).then(|| UnlinkedRange {
             first_height: expired_height.get_next(),
             last_height: tip.height,
-            last_block_id: Some(tip.block_id),
-        };
+            last_block_id: tip.block_id,
+        });
         // The records that recovery has kept above a damaged block may not extend the tip.
-        let unexecuted_range = UnlinkedRange {
-            first_height: expired_height.max(tip.height).get_next(),
-            last_height: stored_height,
-            last_block_id: (store.read_block(stored_height))
-                .map(|block| block.block.header.compute_id())
-                .or_else(|| get_recorded_id(&store.history.read_record(stored_height)?)),
-        };
+        let mut unexecuted_range = None;
+        if stored_height < snapshot_height {
+            let base_height = expired_height.max(tip.height);
+            let first_height = base_height.get_next();
+            let mut heights = (first_height.0..=stored_height.0).rev().map(Height);
+            unexecuted_range = heights.find_map(|last_height| {
+                let last_block_id = self.find_stored_id(last_height)?;
+                Some(UnlinkedRange { first_height, last_height, last_block_id })
+            });
+            // No block ID can ever link the higher results.
+            store.truncate_results(
+                unexecuted_range.map_or(base_height, |range| range.last_height),
+            )?;
+        }
         store.unlinked.edit_ranges(|ranges| {
-            for range in [executed_range, unexecuted_range] {
-                if range.first_height <= range.last_height && !ranges.contains(&range) {
+            for range in executed_range.into_iter().chain(unexecuted_range) {
+                if !ranges.contains(&range) {
                     ranges.push(range);
                 }
             }
         })
+    }
+
+    /// Returns the block ID of `height` according to the records that are not withheld, even above the tip.
+    pub(super) fn find_stored_id(&self, height: Height) -> Option<BlockId> {
+        let read_header = |height| Some(self.store.read_block(height)?.block.header);
+        (self.store.read_history_record(height).as_ref().and_then(get_recorded_id))
+            .or_else(|| Some(read_header(height)?.compute_id()))
+            .or_else(|| Some(read_header(height.get_next())?.parent_id))
     }
 
     /// Returns the block ID of `height` to which a served record of the next height commits.

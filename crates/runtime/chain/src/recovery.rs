@@ -4,8 +4,9 @@
 //! be used shows a fault in this program, which every node would meet alike. Recovery then stops, and
 //! it removes no block or snapshot before it has ruled that out.
 //!
-//! It never removes an intact record. Afterwards the logs reach the tip, with lost records for the
-//! heights that they lack. They also keep the records above a damaged block, which are above the tip.
+//! It removes no intact record, except the snapshots of a forged range. Afterwards the logs reach the
+//! tip, with lost records for the heights that they lack. They also keep the records above a damaged
+//! block, which are above the tip.
 
 use std::sync::Arc;
 
@@ -26,6 +27,9 @@ pub(super) fn recover_state(
     store: &Store,
     certificates: &mut CertificateRecovery,
 ) -> Result<ChainState, ChainError> {
+    (store.snapshots.list_heights().into_iter())
+        .filter(|&height| store.is_forged(Height(height)))
+        .try_for_each(|height| store.snapshots.remove_snapshot(height))?;
     let (mut state, skipped_snapshots) =
         match rebuild_newest_snapshot(genesis, rules, store, certificates) {
             Some(state) => (state, Vec::new()),
@@ -203,7 +207,7 @@ fn replay_blocks(
     Ok(())
 }
 
-/// Returns the stored block that extends `state`, or `None` if it is absent or damaged.
+/// Returns the stored block that extends `state`, or `None` if it is absent, damaged or forged.
 fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBlock>, ChainError> {
     let height = state.tip.height.get_next();
     let record = match store.blocks.read(height.0) {
@@ -213,7 +217,7 @@ fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBloc
         }
         result => result?,
     };
-    let Some(record) = record else { return Ok(None) };
+    let Some(record) = record.filter(|_| !store.is_forged(height)) else { return Ok(None) };
     let reject = |cause| ChainError::UnusableRecord { record_name: "block", height, cause };
     let block: FinalBlock = decode_versioned(&record).map_err(|error| reject(error.to_string()))?;
     state.check_header(&block.block.header).map_err(|error| reject(error.to_string()))?;

@@ -46,6 +46,14 @@ impl DigestFile {
     pub fn write_digest(&self, digest: &ResultsDigest) -> io::Result<()> {
         self.0.write_all_at(&encode_entry(digest), get_entry_offset(digest.height))
     }
+
+    /// Durably erases the entries above `height`. The file keeps its size, for [`has_digest_from`].
+    pub fn erase_digests_after(&self, height: Height) -> io::Result<()> {
+        let size_bytes = self.0.metadata()?.len();
+        self.0.set_len(size_bytes.min(get_entry_offset(height.get_next())))?;
+        self.0.set_len(size_bytes)?;
+        self.0.sync_all()
+    }
 }
 
 fn encode_entry(ResultsDigest { height, size_bytes, hash }: &ResultsDigest) -> Vec<u8> {

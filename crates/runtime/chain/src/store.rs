@@ -178,6 +178,19 @@ impl Store {
         block
     }
 
+    /// Returns whether `height` is in an unlinked range that the stored block above contradicts. That
+    /// ends once a peer's block has replaced the range's last one.
+    pub fn is_forged(&self, height: Height) -> bool {
+        let read_header = |height| Some(self.read_block(height)?.block.header);
+        self.unlinked.list_ranges().iter().any(|range| {
+            range.get_heights().contains(&height.0)
+                && read_header(range.last_height.get_next()).is_some_and(|child| {
+                    let last_id = read_header(range.last_height).map(|header| header.compute_id());
+                    child.parent_id != last_id.unwrap_or(range.last_block_id)
+                })
+        })
+    }
+
     pub fn read_results(&self, height: Height) -> Option<BlockResults> {
         let results = decode_results(&self.read_results_bytes(height)?).ok()?;
         (results.height == height).then_some(results)
@@ -223,6 +236,14 @@ impl Store {
             return Ok(self.results.append_payload(height, &record)?);
         }
         Ok(self.results.write(height, &encode_versioned(results))?)
+    }
+
+    /// Durably removes the results above `height`, and the digests that would accept a peer's copy.
+    pub fn truncate_results(&self, height: Height) -> Result<(), ChainError> {
+        if let Some(file) = &self.results_digests {
+            file.erase_digests_after(height).map_err(ChainError::ResultsDigests)?;
+        }
+        Ok(self.results.truncate_after(height.0)?)
     }
 
     pub fn index_finished_draws(&self, results: &BlockResults) -> Result<(), ChainError> {

@@ -80,8 +80,8 @@ impl Chain {
     }
 
     /// Replaces the state with `snapshot`, which is above the tip. An archive keeps its logs, with
-    /// a gap, and so does a node whose stored blocks reach beyond `snapshot`. It must be above every
-    /// unverified record.
+    /// a gap, and so does a node whose stored blocks reach beyond `snapshot`. The caller has checked
+    /// [`Self::may_install_snapshot`].
     ///
     /// Recovery starts from the newest snapshot, so a crash at any step recovers either the old tip
     /// or `snapshot`.
@@ -94,7 +94,7 @@ impl Chain {
         if let Some(expired_height) = self.get_expired_height()
             && expired_height < self.get_stored_height()
         {
-            self.record_unlinked_ranges(expired_height)?;
+            self.record_unlinked_ranges(expired_height, height)?;
             self.validator_owners.clear_owners()?;
             certificate_file.clear_states().map_err(ChainError::Certificates)?;
             self.head.lock().clear_signatures();

@@ -23,12 +23,11 @@ const FORMAT_VERSION: u8 = 1;
 pub(super) struct UnlinkedRange {
     pub first_height: Height,
     pub last_height: Height,
-    /// `None` if damage has cost both the block and its history record.
-    pub last_block_id: Option<BlockId>,
+    pub last_block_id: BlockId,
 }
 
 impl UnlinkedRange {
-    fn get_heights(&self) -> RangeInclusive<u64> {
+    pub fn get_heights(&self) -> RangeInclusive<u64> {
         self.first_height.0..=self.last_height.0
     }
 }

@@ -51,6 +51,10 @@ impl ChainSource for StaticChain {
         false
     }
 
+    fn find_block_id(&self, _: Height) -> Option<BlockId> {
+        None
+    }
+
     fn start_replay(self: Arc<Self>, _: Height) -> Option<Box<dyn Replay>> {
         None
     }

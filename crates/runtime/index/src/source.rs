@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_ledger::{Ledger, TraceEvent};
 use dervanta_types::api::BlockResponse;
 use dervanta_types::{
-    BlockResults, ChainId, CheckedTransaction, Height, StateSummary, TransactionId,
+    BlockId, BlockResults, ChainId, CheckedTransaction, Height, StateSummary, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,9 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns whether the node withholds any of `heights`, because a snapshot has replaced blocks
     /// that may be forged.
     fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool;
+
+    /// Returns the ID of the final block of `height`, if the node has a record of it.
+    fn find_block_id(&self, height: Height) -> Option<BlockId>;
 
     /// Starts a replay at the tip if that is at or below `height`, or else at the state of
     /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.

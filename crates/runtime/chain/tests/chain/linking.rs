@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_chain::ChainError;
-use dervanta_sync::LocalChain;
+use dervanta_index::Indexer;
+use dervanta_storage::HeightLog;
+use dervanta_sync::{LocalChain, PinnedBlock};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::marketplace::{AccountHistoryEntry, ListPage};
 use dervanta_types::*;
@@ -82,6 +84,19 @@ impl Scenario {
             let record = &self.history_records[height.0 as usize - 1];
             assert!(node.chain.repair_history_record(record).unwrap());
         }
+    }
+
+    fn truncate_logs(&self, last_heights: [(&str, u64); 2]) {
+        for (log_name, height) in last_heights {
+            let log = HeightLog::open(self.fixture.get_data_path(log_name)).unwrap();
+            log.truncate_after(height).unwrap();
+        }
+    }
+
+    async fn restart_without_snapshots(&self, node: Node) -> Node {
+        node.stop_node().await;
+        fs::remove_dir_all(self.fixture.get_data_path("snapshots")).unwrap();
+        self.fixture.start_node().await
     }
 
     async fn restart_node(&self, node: Node) -> Node {
@@ -247,4 +262,101 @@ async fn serves_no_certified_state_of_the_unverified_chain_after_a_snapshot() {
             node = scenario.restart_node(node).await;
         }
     }
+}
+
+/// A backup of a running node copies the blocks first, then the history records, then the results.
+#[tokio::test]
+async fn links_logs_that_end_at_different_heights() {
+    let scenario = Scenario::create().await;
+    scenario.extend_expired_tip(false).await.stop_node().await;
+    scenario.truncate_logs([("blocks", 21), ("history", 23)]);
+    let mut node = scenario.fixture.start_node().await;
+    node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+    scenario.install_snapshot(&mut node);
+    for _ in 0..2 {
+        scenario.supply_blocks(&mut node);
+        node.chain.link_ranges(None).unwrap();
+    }
+    // Nothing verifies the old results of the last two heights, nor their digests.
+    assert!(node.chain.read_results_record(Height(24)).is_none());
+    assert_eq!(node.chain.list_damaged_results(), []);
+    assert!(node.chain.recompute_records(&mut Vec::new()).unwrap());
+    assert_served_until(&node, OLD_HEIGHT).await;
+}
+
+#[tokio::test]
+async fn true_blocks_replace_a_forged_range_whose_snapshot_is_lost() {
+    let scenario = Scenario::create().await;
+    let mut node = scenario.extend_expired_tip(true).await;
+    scenario.install_snapshot(&mut node);
+    scenario.supply_blocks(&mut node);
+    fs::remove_file(scenario.fixture.get_data_path(&format_snapshot_name(SNAPSHOT_HEIGHT)))
+        .unwrap();
+    // The first attempt ends within the range.
+    for last_height in [OLD_HEIGHT - 3, OLD_HEIGHT + 1] {
+        node = scenario.restart_node(node).await;
+        assert_eq!(node.chain.get_height(), Height(EXPIRED_HEIGHT));
+        for block in &scenario.blocks[EXPIRED_HEIGHT as usize..last_height as usize] {
+            let expected = block.get_height().0 > OLD_HEIGHT;
+            assert_eq!(node.chain.load_unexecuted_block().is_some(), expected);
+            node.apply_block(block);
+        }
+    }
+    let node = scenario.restart_node(node).await;
+    assert_eq!(node.chain.get_height(), Height(SNAPSHOT_HEIGHT));
+    assert_eq!(node.chain.read_history_record(Height(20)).unwrap(), scenario.history_records[19]);
+}
+
+#[tokio::test]
+async fn index_discards_its_forged_rows_once_the_chain_has_other_blocks() {
+    for is_list_deleted in [false, true] {
+        let mut scenario = Scenario::create().await;
+        scenario.fixture.options.is_archive = false;
+        scenario.fixture.options.retained_block_count = SNAPSHOT_HEIGHT;
+        let mut node = scenario.extend_expired_tip(true).await;
+        // The API of `start_index` would keep the data directory locked.
+        let index_directory = scenario.fixture.get_data_path("index");
+        let indexer = Indexer::start(node.chain.clone(), index_directory, None, || {}).unwrap();
+        wait_for_history(&indexer, OLD_HEIGHT).await;
+        drop(indexer);
+        scenario.install_snapshot(&mut node);
+        if is_list_deleted {
+            fs::remove_file(scenario.fixture.get_data_path("unlinked-ranges")).unwrap();
+        }
+
+        let mut node = scenario.restart_without_snapshots(node).await;
+        let (indexer, api) = start_index(&scenario.fixture, &node).await;
+        wait_for_history(&indexer, OLD_HEIGHT).await;
+        let query = scenario.fixture.create_query(&scenario.fixture.sign_transfer(0, 20, 777));
+        let transaction_path = format!("/v1/transactions/{}?allow_stale=true", query.id);
+        assert_eq!(api.get_refusal(&transaction_path).await.0, 503);
+
+        scenario.blocks[..30].iter().for_each(|block| node.apply_block(block));
+        node.chain.link_ranges(None).unwrap();
+        wait_for_history(&indexer, 30).await;
+        assert_eq!(api.get_refusal(&transaction_path).await.0, 404);
+        let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
+        assert_eq!((page.first_height, page.entries.len()), (Some(Height(1)), 30));
+    }
+}
+
+/// A paused chain has no snapshot above the stored blocks.
+#[tokio::test]
+async fn node_without_a_snapshot_installs_one_that_its_unverified_blocks_extend() {
+    let mut scenario = Scenario::create().await;
+    scenario.fixture.options.is_archive = false;
+    let mut node = scenario.fixture.start_node().await;
+    scenario.blocks.iter().for_each(|block| node.apply_block(block));
+    let mut node = scenario.restart_without_snapshots(node).await;
+    assert_eq!(node.chain.get_height(), Height(0));
+    node.chain.set_expired_height(Some(Height(0)));
+    for (block_id, expected) in [(BlockId([1; 32]), false), (scenario.get_anchor().parent_id, true)]
+    {
+        let block = PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id };
+        assert_eq!(node.chain.may_install_snapshot(block), expected);
+    }
+    scenario.install_snapshot(&mut node);
+    assert_eq!(node.chain.find_height_below_unlinked_tip(), None);
+    assert!(node.chain.read_final_block(Height(SNAPSHOT_HEIGHT)).is_some());
+    assert!(node.chain.load_unexecuted_block().is_some());
 }

@@ -187,7 +187,15 @@ impl HistoryFollower {
             return Ok(true);
         }
         let store = read_store(index);
+        let is_match = store.compare_tip(chain)?;
+        if is_match == Some(false) {
+            return Err(HistoryError::Incompatible {
+                directory: store.get_partition(store_height.get_next()).keyspace.path().to_owned(),
+                cause: format!("its block of height {store_height} differs from the chain's"),
+            });
+        }
         if parent.height == store_height
+            && is_match == Some(true)
             && store.tip.lock().state.is_none()
             && let Some(state) = TipState::load(replay)
         {

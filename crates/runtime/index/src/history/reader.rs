@@ -31,8 +31,8 @@ impl<'a> HistoryReader<'a> {
 
     /// Returns `None` for a block of protocol version 1, or one that an earlier release indexed.
     pub fn find_block(&self, height: Height) -> HistoryResult<Option<BlockResponse>> {
-        let value = self.store.find_value(List::Headers, Position::for_block_end(height))?;
-        Ok(value.map(|value| decode(&value)).transpose()?)
+        let untraced_height = self.store.tip.lock().untraced_height;
+        Ok(self.store.find_header(height)?.filter(|_| height > untraced_height))
     }
 
     /// `start` is at most at the reader's height.

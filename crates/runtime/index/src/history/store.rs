@@ -11,7 +11,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use dervanta_ledger::Ledger;
-use dervanta_types::encoding::encode;
+use dervanta_types::api::BlockResponse;
+use dervanta_types::encoding::{decode, encode};
 use dervanta_types::{ChainId, Height};
 use fjall::{Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use super::directory::{create_unique_name, prepare_directory, remove_from_store}
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{List, Position, SELLER_PREFIX, encode_seller_key};
 use super::partition::{Partition, StoredPartition};
-use crate::{Replay, StateDescription};
+use crate::{ChainSource, Replay, StateDescription};
 
 /// The retained heights fill this many partitions, and one more is being written.
 const RETAINED_PARTITION_COUNT: u64 = 8;
@@ -177,6 +178,20 @@ impl HistoryStore {
     /// Returns the height of the state after which the history starts.
     pub fn get_base_height(&self) -> Height {
         self.partitions[0].base_height
+    }
+
+    /// Returns whether `chain` has the newest visible block, or `None` if it has no ID of that height.
+    /// An earlier process may have indexed forged blocks that the chain has since replaced.
+    pub fn compare_tip(&self, chain: &dyn ChainSource) -> HistoryResult<Option<bool>> {
+        let Tip { height, state: None, .. } = *self.tip.lock() else { return Ok(Some(true)) };
+        // An empty run has no header, and earlier releases stored none.
+        let Some(header) = self.find_header(height)? else { return Ok(Some(true)) };
+        Ok(chain.find_block_id(height).map(|block_id| block_id == header.block_id))
+    }
+
+    pub(super) fn find_header(&self, height: Height) -> HistoryResult<Option<BlockResponse>> {
+        let value = self.find_value(List::Headers, Position::for_block_end(height))?;
+        Ok(value.map(|value| decode(&value)).transpose()?)
     }
 
     /// Returns the partition that holds `height`, or would hold it.

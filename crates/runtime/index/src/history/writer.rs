@@ -135,6 +135,7 @@ impl HistoryStore {
         let transactions = describe_transactions(transactions, &results);
         let mut writer = BlockWriter::new(self.database.clone(), keyspace, height);
         writer.add_transactions(&transactions);
+        writer.insert_at_end(List::Headers, &description);
         if let (Some(trace), Some(state)) = (trace, &state) {
             writer.add_draws(&results, &state.ledger);
             writer.add_trace(&trace, &transactions);
@@ -144,7 +145,6 @@ impl HistoryStore {
                 &state.ledger,
                 self.load_revert_cost(parent.height)?,
             );
-            writer.insert_at_end(List::Headers, &description);
             writer.insert_at_end(List::Blocks, &BlockValue { parent, revert_cost });
         } else {
             writer.add_prizes(results.finished_draws.iter());

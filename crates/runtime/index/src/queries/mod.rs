@@ -208,10 +208,12 @@ impl Index {
         Ok(ListPage { height, first_height: Some(first_height), entries, next_cursor })
     }
 
-    /// Returns whether no visible row of `store`, nor its base state, comes from a withheld block.
+    /// Returns whether no visible row of `store`, nor its base state, comes from a withheld or
+    /// replaced block.
     fn is_verified(&self, store: &HistoryStore) -> bool {
         // The block after the store's height may be appended during the read.
         !self.chain.has_withheld_height(store.get_base_height()..=store.get_height().get_next())
+            && matches!(self.check_result(store.compare_tip(&*self.chain)), Ok(Some(true)))
     }
 
     fn read_state<T>(

@@ -118,6 +118,10 @@ impl ChainSource for TestChain {
         self.availability.lock().damaged_height.is_none_or(|height| !heights.contains(&height))
     }
 
+    fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        (height <= self.get_height()).then_some(BlockId([0; 32]))
+    }
+
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
         let height = self.find_replay_height(height)?;
         let state = self.states.read().get(height.to_index())?.clone();

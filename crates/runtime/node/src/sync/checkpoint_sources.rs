@@ -155,16 +155,6 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Returns the lowest height of a snapshot that is above every unverified record. Recovery keeps
-    /// the records above a damaged block, and so above the tip.
-    pub fn get_min_snapshot_height(&self) -> Height {
-        let stored_height = self.chain.get_stored_height();
-        match self.expired_height.is_below(stored_height) {
-            true => stored_height.get_next(),
-            false => Height(0),
-        }
-    }
-
     fn retains_history(&self) -> bool {
         self.chain.is_archive() || self.index_directory.exists()
     }

@@ -54,7 +54,6 @@ impl Worker {
                 self.chain.publish_state_certificate(certificate)?;
             }
             self.chain.store_certified_states()?;
-            self.fetcher.set_min_snapshot_height(self.checkpoints.get_min_snapshot_height());
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
             self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());
@@ -214,12 +213,20 @@ impl Worker {
             Ok(snapshot) => {
                 // With the lock held, no block can overtake the snapshot after this check.
                 let mut executor = self.executor.lock();
-                if offer.height <= self.chain.get_height()
-                    || offer.height < self.checkpoints.get_min_snapshot_height()
-                {
+                if offer.height <= self.chain.get_height() {
                     return Ok(());
                 }
                 let block = PinnedBlock { height: offer.height, block_id: offer.anchor.parent_id };
+                if !self.chain.may_install_snapshot(block) {
+                    warn!(
+                        height = offer.height.0,
+                        stored_height = self.chain.get_stored_height().0,
+                        "awaiting a higher snapshot, since the unverified records up to \
+                         stored_height do not include the block of this one"
+                    );
+                    self.fetcher.set_min_snapshot_height(offer.height.get_next());
+                    return Ok(());
+                }
                 self.checkpoints.record_snapshot(block)?;
                 executor.install_snapshot(snapshot)?;
                 self.checkpoints.finish_snapshot(offer.height)

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use dervanta_api::Backend;
-use dervanta_chain::VerifiedSnapshot;
+use dervanta_chain::{ChainState, VerifiedSnapshot};
 use dervanta_crypto::Hash;
 use dervanta_index::ChainSource;
 use dervanta_storage::HeightLog;
@@ -68,18 +68,21 @@ fn forget_first_height(fixture: &mut Fixture) {
     fs::remove_file(fixture.get_path("data/pruned-roots")).unwrap();
 }
 
+fn get_tip_block(state: &ChainState) -> PinnedBlock {
+    PinnedBlock { height: state.tip.height, block_id: state.tip.block_id }
+}
+
 /// Performs the steps that precede the installation of a peer's snapshot, and returns it.
 fn prepare_snapshot(fixture: &Fixture, sources: &mut CheckpointSources) -> VerifiedSnapshot {
     let snapshot = fixture.download_snapshot();
-    let tip = &snapshot.get_state().tip;
-    sources.record_snapshot(PinnedBlock { height: tip.height, block_id: tip.block_id }).unwrap();
+    sources.record_snapshot(get_tip_block(snapshot.get_state())).unwrap();
     snapshot
 }
 
 /// Installs a peer's snapshot, and returns whether the node then serves each of the blocks 1 and 2.
 fn install_snapshot(fixture: &mut Fixture, sources: &mut CheckpointSources) -> [bool; 2] {
     let snapshot = prepare_snapshot(fixture, sources);
-    assert!(sources.get_min_snapshot_height() <= snapshot.get_height());
+    assert!(fixture.chain.may_install_snapshot(get_tip_block(snapshot.get_state())));
     assert!(fixture.writer.install_snapshot(snapshot).unwrap());
     sources.finish_snapshot(fixture.chain.get_height()).unwrap();
     sources.poll_checkpoints().unwrap();
@@ -369,9 +372,12 @@ fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
             HeightLog::open(directory.join("blocks")).unwrap().truncate_after(1).unwrap();
         });
         let config = configure_checkpoint(fixture.create_current_checkpoint());
-        let sources = start_sources(&fixture, config).unwrap();
+        start_sources(&fixture, config).unwrap();
         assert_eq!(fixture.chain.get_height(), Height(1));
-        assert_eq!(sources.get_min_snapshot_height(), Height(3));
+        for (height, expected) in [(2, false), (3, true)] {
+            let block = PinnedBlock { height: Height(height), block_id: BlockId([1; 32]) };
+            assert_eq!(fixture.chain.may_install_snapshot(block), expected);
+        }
         assert!(fixture.chain.has_unverified_blocks());
     }
 }
