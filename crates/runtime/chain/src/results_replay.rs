@@ -80,8 +80,15 @@ impl Chain {
             if let Err(error) = state.check_header(&block.header) {
                 return Ok(Some(error.to_string()));
             }
-            let BlockOutput { executed_block, history_records, .. } =
+            let BlockOutput { executed_block, mut history_records, .. } =
                 state.execute_block_with(&self.options.rules, &block);
+            if block.header.version == 1
+                && self.read_state().tip.version > 1
+                && height.0 == self.find_version1_history_source()
+            {
+                let last_height = self.get_version_2_height().get_previous().unwrap_or_default();
+                history_records = state.compute_version1_records(last_height);
+            }
             let missing_heights = self.get_missing_heights(&store.history.log);
             // The highest comes first, so that each write joins the segment of the previous one.
             (history_records.iter().rev())
@@ -113,12 +120,27 @@ impl Chain {
         if !self.is_archive() {
             return HeightSet::new();
         }
-        // The first block of protocol version 2 yields the history records of all earlier ones.
-        let first_height = self.read_state().membership.get_version_2_height().0;
-        let history_gaps = (self.get_missing_heights(&self.store.history.log).into_iter())
-            .map(|gap| first_height.max(*gap.start())..=first_height.max(*gap.end()));
+        let (source_height, version_2_height) =
+            (self.find_version1_history_source(), self.get_version_2_height().0);
+        let find_source = |height: u64| match height <= source_height {
+            true => source_height,
+            false => height.max(version_2_height),
+        };
         let mut heights = self.get_missing_heights(&self.store.results);
-        heights.extend(history_gaps);
+        for gap in self.get_missing_heights(&self.store.history.log) {
+            heights.insert(find_source(*gap.start())..=find_source(*gap.end()));
+        }
         heights
+    }
+
+    /// Returns the height whose execution yields the history records of protocol version 1 up to it: the
+    /// first of version 2, or else the highest one below whose block is stored.
+    fn find_version1_history_source(&self) -> u64 {
+        let height = self.get_version_2_height().0;
+        self.get_unreadable_block_heights().get(&height).map_or(height, |gap| gap.start() - 1)
+    }
+
+    fn get_version_2_height(&self) -> Height {
+        self.read_state().membership.get_version_2_height()
     }
 }

@@ -8,13 +8,17 @@ use dervanta_version1 as version1;
 use crate::Tip;
 use crate::reencoding::reencode_value;
 
-/// Returns the entries of all heights up to `tip`, the last block of version 1.
+/// Returns the entries of all heights up to `tip`, on a chain whose version 1 ends at `last_height`.
 ///
 /// They hold no draws: the ledger lists those that have finished in the first blocks of version 2.
-pub(super) fn list_history_entries(source: &version1::State, tip: &Tip) -> Vec<HistoryEntry> {
+pub(super) fn list_history_entries(
+    source: &version1::State,
+    tip: &Tip,
+    last_height: Height,
+) -> Vec<HistoryEntry> {
     let mut entries: Vec<_> = (source.ledger.get_history().iter())
         .map(|entry| HistoryEntry {
-            block: HistoryBlock::AncestorOf(tip.height),
+            block: HistoryBlock::AncestorOf(last_height),
             receipt_root: entry.receipt_root,
             retired_root: entry.retired_root,
             draw_root: History::default().get_root(),
@@ -37,7 +41,9 @@ pub(super) fn list_history_entries(source: &version1::State, tip: &Tip) -> Vec<H
             && term.retirement_height.is_none_or(|height| height == tip.height);
         active_group_count += u32::from(was_selectable);
     }
-    if let Some((entry, beacon)) = entries.last_mut().zip(tip.beacon) {
+    if tip.height == last_height
+        && let Some((entry, beacon)) = entries.last_mut().zip(tip.beacon)
+    {
         let (&Tip { block_id, timestamp_ms, .. }, group) = (tip, tip.group.get_key());
         entry.block = HistoryBlock::Recorded(BlockRecord {
             block_id,

@@ -14,7 +14,7 @@ use std::io::Read;
 use std::sync::Arc;
 
 use dervanta_membership::Membership;
-use dervanta_types::{Block, GenesisHeader, History, HistoryRecord};
+use dervanta_types::{Block, GenesisHeader, Height, History, HistoryRecord};
 use dervanta_version1 as version1;
 
 pub use self::results::decode_results;
@@ -79,8 +79,17 @@ impl State {
     /// Ends version 1, if the tip has it, and returns the history records of all its heights. The
     /// first block of version 2 starts with this.
     pub(crate) fn finish_version1(&mut self) -> Vec<Arc<HistoryRecord>> {
+        self.append_version1_history(self.tip.height)
+    }
+
+    /// Returns the history records up to a tip of version 1, if that version ends at `last_height`.
+    pub fn compute_version1_records(&self, last_height: Height) -> Vec<Arc<HistoryRecord>> {
+        self.clone().append_version1_history(last_height)
+    }
+
+    fn append_version1_history(&mut self, last_height: Height) -> Vec<Arc<HistoryRecord>> {
         let Some(source) = self.version1.take() else { return Vec::new() };
-        let entries = history::list_history_entries(&source, &self.tip);
+        let entries = history::list_history_entries(&source, &self.tip, last_height);
         entries.into_iter().map(|entry| self.history.append_entry(entry)).collect()
     }
 }

@@ -11,6 +11,7 @@ mod gaps;
 mod history;
 mod key_paths;
 mod lag;
+mod late_upgrade;
 mod leases;
 mod limits;
 mod linking;

@@ -17,7 +17,7 @@ use crate::support::*;
 use crate::transfer::install_snapshot;
 
 /// Returns a fixture with the data of node 0 of the stored devnet of protocol `version`.
-fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
+pub fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
     let (directory, mut fixture) = (TempDir::new().unwrap(), Fixture::new());
     let archive_path =
         format!("{}/../../../fixtures/version-{version}/devnet.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -97,7 +97,7 @@ async fn start_version1_nodes(fixture: &mut Fixture, block_count: u64) -> (Node,
     (server, node)
 }
 
-fn copy_blocks(server: &Node, node: &mut Node, last_height: Height) {
+pub fn copy_blocks(server: &Node, node: &mut Node, last_height: Height) {
     for height in node.chain.get_height().0 + 1..=last_height.0 {
         node.apply_block(&server.chain.load_final_block(Height(height)).unwrap());
     }

@@ -1,0 +1,100 @@
+//! What a node proves of the heights before an upgrade, if no archive has the heights after them.
+
+use dervanta_storage::HeightLog;
+use dervanta_types::*;
+use tempfile::TempDir;
+
+use crate::marketplace::{start_index, wait_for_history};
+use crate::stored_chains::{copy_blocks, unpack_devnet};
+use crate::support::*;
+use crate::transfer::install_snapshot;
+
+const SNAPSHOT_HEIGHT: Height = Height(200);
+
+/// An archive that has skipped from the heights of an earlier release to a snapshot of `peer`.
+struct Scenario {
+    archive: Node,
+    peer: Node,
+    /// The archive's last height below its gap.
+    old_height: Height,
+    _directory: TempDir,
+}
+
+impl Scenario {
+    /// The archive lacks the last `lag_height_count` blocks of the stored devnet of `version`.
+    async fn create(version: u32, lag_height_count: u64) -> Self {
+        let (mut fixture, directory) = unpack_devnet(version);
+        let mut peer = fixture.start_node().await;
+        let old_height = Height(peer.chain.get_height().0 - lag_height_count);
+        peer.commit_empty_blocks((SNAPSHOT_HEIGHT.0 + 1 - peer.chain.get_height().0) as usize);
+        fixture.options.data_directory.set_file_name("archive-data");
+        let mut archive = fixture.start_node().await;
+        copy_blocks(&peer, &mut archive, old_height);
+        let payload = peer.chain.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
+        let anchor = peer.chain.load_final_block(SNAPSHOT_HEIGHT.get_next()).unwrap();
+        install_snapshot(&mut archive, &payload, &anchor.block.header);
+        archive.chain.find_lost_records();
+        archive.chain.recompute_records(&mut Vec::new()).unwrap();
+        assert!(!archive.chain.recompute_records(&mut Vec::new()).unwrap());
+        Self { archive, peer, old_height, _directory: directory }
+    }
+
+    /// Returns whether the archive serves the proof at `path`, as the peer does.
+    async fn has_proof(&self, path: &str) -> bool {
+        let path = format!("{path}?root_height={SNAPSHOT_HEIGHT}");
+        self.peer.api.get_json::<serde_json::Value>(&path).await;
+        self.archive.api.build_get(&path).send().await.unwrap().status() == 200
+    }
+}
+
+#[tokio::test]
+async fn recomputes_the_history_of_version_1_without_the_first_block_of_version_2() {
+    for lag_height_count in [0, 3] {
+        let Scenario { archive, peer, old_height, .. } =
+            &Scenario::create(1, lag_height_count).await;
+        for height in (1..=old_height.0).map(Height) {
+            let expected = peer.chain.read_history_record(height).unwrap();
+            assert_eq!(archive.chain.read_history_record(height), Some(expected));
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the draws of version 1 need the first blocks of version 2")]
+async fn known_issue_late_archive_proves_no_draw_of_version_1() {
+    let scenario = Scenario::create(1, 0).await;
+    let (archive, peer) = (&scenario.archive.chain, &scenario.peer.chain);
+    while let Some(height) = archive.list_repairable_history_heights().pop() {
+        assert!(archive.repair_history_record(&peer.read_history_record(height).unwrap()).unwrap());
+    }
+    assert!(scenario.has_proof("/v1/history/blocks/1").await);
+    assert!(
+        scenario.has_proof("/v1/history/draws/0").await,
+        "known issue: the draws of version 1 need the first blocks of version 2"
+    );
+}
+
+/// Peers of release d33159a prune each history record with its block.
+#[tokio::test]
+#[should_panic(expected = "known issue: a proof below a gap needs the gap's history records")]
+async fn known_issue_gap_without_history_records_breaks_earlier_proofs() {
+    assert!(
+        Scenario::create(2, 0).await.has_proof("/v1/history/blocks/1").await,
+        "known issue: a proof below a gap needs the gap's history records"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: earlier releases indexed no header")]
+async fn known_issue_upgraded_index_describes_no_block_that_was_pruned() {
+    let (mut fixture, _directory) = unpack_devnet(2);
+    fixture.options.is_archive = false;
+    _ = std::fs::remove_file(fixture.get_data_path("results-digests"));
+    HeightLog::open(fixture.get_data_path("blocks")).unwrap().prune_before(33).unwrap();
+    let node = fixture.start_node().await;
+    let (indexer, api) = start_index(&fixture, &node).await;
+    wait_for_history(&indexer, node.chain.get_height().0).await;
+    api.get_json::<serde_json::Value>("/v1/blocks/5/transactions").await;
+    let status = api.build_get("/v1/blocks/5").send().await.unwrap().status();
+    assert_eq!(status, 200, "known issue: earlier releases indexed no header");
+}
