@@ -258,6 +258,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [dealings-lost-in-a-power-loss](dealings-lost-in-a-power-loss.md): Group files had no fsync, so one power loss could remove every copy.
 - [old-backups-of-the-safety-log](old-backups-of-the-safety-log.md): A large block postponed the rewrite, and the previous release stores no identity.
 - [aggregator-falsified-the-diagnosis](aggregator-falsified-the-diagnosis.md): A stalled collector verifies the aggregates that it reports.
+- [paused-chain-without-a-snapshot](paused-chain-without-a-snapshot.md): A needed validator refused every snapshot below its stored blocks.
 
 ### Peers and lanes
 
@@ -296,6 +297,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [retired-id-copies](retired-id-copies.md): Results are stored and compared without a copy of their retired IDs.
 - [backup-kept-obsolete-markers](backup-kept-obsolete-markers.md): The documented backup never removed a marker file.
 - [re-enabled-index-was-cut](re-enabled-index-was-cut.md): The deferral of pruning ended as soon as the index opened.
+- [withheld-ranges-after-a-second-fault](withheld-ranges-after-a-second-fault.md): Forged index rows, a failed start, and a true backup that counted as forged.
 
 ### Reads and proofs
 
