@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_api::Access;
+use dervanta_storage::HeightSet;
 use dervanta_types::{Height, HistoryRecord};
 
 use super::{Chain, ChainError};
@@ -21,7 +22,7 @@ impl Chain {
 
     /// Returns the highest height of each run of missing history records.
     pub fn list_repairable_history_heights(&self) -> Vec<Height> {
-        let gaps = self.get_missing_heights(&self.store.history.log);
+        let gaps = self.get_missing_history_heights();
         gaps.into_iter().map(|gap| Height(*gap.end())).collect()
     }
 
@@ -49,6 +50,22 @@ impl Chain {
     }
 
     fn is_history_missing(&self, height: Height) -> bool {
-        self.get_missing_heights(&self.store.history.log).contains(&height.0)
+        self.get_missing_history_heights().contains(&height.0)
+    }
+
+    /// Includes the last height of a withheld range, whose record can link that range. An archive that
+    /// stopped under protocol version 1 has never had it.
+    fn get_missing_history_heights(&self) -> HeightSet {
+        let (history, unlinked) = (&self.store.history, &self.store.unlinked);
+        let mut heights = self.get_missing_heights(&history.log);
+        for range in unlinked.list_ranges() {
+            if self.is_archive()
+                && unlinked.is_withheld(&range)
+                && history.read_record(range.last_height).is_none()
+            {
+                heights.insert(range.last_height.0..=range.last_height.0);
+            }
+        }
+        heights
     }
 }

@@ -44,6 +44,7 @@ mod results_digests;
 mod results_repair;
 mod results_replay;
 mod shared_diagnosis;
+mod signed_ranges;
 mod state;
 mod store;
 mod stored_ids;

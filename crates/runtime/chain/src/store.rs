@@ -1,6 +1,7 @@
 //! The data directory.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
@@ -16,7 +17,7 @@ use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
 use dervanta_types::{
-    BlockResults, ChainId, FinalBlock, Height, History, HistoryRecord, StateStatement,
+    BlockResults, ChainId, FinalBlock, Header, Height, History, HistoryRecord, StateStatement,
 };
 use parking_lot::Mutex;
 
@@ -176,6 +177,12 @@ impl Store {
             self.blocks.mark_damaged(height.0..=height.0);
         }
         block
+    }
+
+    /// Returns the stored header of `height` even if it is withheld, for its verification.
+    pub fn read_withheld_header(&self, height: Height) -> Option<Arc<Header>> {
+        let record = read_log_record(&self.blocks, "a block", height)?;
+        Some(decode_block(&record, height)?.block.header)
     }
 
     /// Returns whether `height` is in an unlinked range that the stored block above contradicts. That

@@ -1,5 +1,8 @@
 //! What a node proves of the heights before an upgrade, if no archive has the heights after them.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use dervanta_storage::HeightLog;
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -23,6 +26,14 @@ struct Scenario {
 impl Scenario {
     /// The archive lacks the last `lag_height_count` blocks of the stored devnet of `version`.
     async fn create(version: u32, lag_height_count: u64) -> Self {
+        Self::with_expired_height(version, lag_height_count, None).await
+    }
+
+    async fn with_expired_height(
+        version: u32,
+        lag_height_count: u64,
+        expired_height: Option<Height>,
+    ) -> Self {
         let (mut fixture, directory) = unpack_devnet(version);
         let mut peer = fixture.start_node().await;
         let old_height = Height(peer.chain.get_height().0 - lag_height_count);
@@ -32,11 +43,22 @@ impl Scenario {
         copy_blocks(&peer, &mut archive, old_height);
         let payload = peer.chain.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
         let anchor = peer.chain.load_final_block(SNAPSHOT_HEIGHT.get_next()).unwrap();
+        archive.chain.set_expired_height(expired_height);
         install_snapshot(&mut archive, &payload, &anchor.block.header);
+        archive.chain.set_expired_height(None);
         archive.chain.find_lost_records();
         archive.chain.recompute_records(&mut Vec::new()).unwrap();
         assert!(!archive.chain.recompute_records(&mut Vec::new()).unwrap());
         Self { archive, peer, old_height, _directory: directory }
+    }
+
+    fn supply_history_records(&self) {
+        let (archive, peer) = (&self.archive.chain, &self.peer.chain);
+        while let Some(height) = archive.list_repairable_history_heights().pop() {
+            assert!(
+                archive.repair_history_record(&peer.read_history_record(height).unwrap()).unwrap()
+            );
+        }
     }
 
     /// Returns whether the archive serves the proof at `path`, as the peer does.
@@ -45,6 +67,66 @@ impl Scenario {
         self.peer.api.get_json::<serde_json::Value>(&path).await;
         self.archive.api.build_get(&path).send().await.unwrap().status() == 200
     }
+}
+
+/// Commits blocks until one call of `link_signed_blocks` has seen a current tip.
+async fn link_at_current_tip(node: &mut Node) {
+    loop {
+        node.commit_empty_blocks(1);
+        let was_synced = node.api.is_synced().await;
+        node.chain.link_signed_blocks().unwrap();
+        if was_synced && node.api.is_synced().await {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+fn count_served_blocks(node: &Node, last_height: Height) -> u64 {
+    (1..=last_height.0).filter_map(|height| node.chain.read_final_block(Height(height))).count()
+        as u64
+}
+
+#[tokio::test]
+async fn history_record_of_a_peer_links_the_blocks_of_version_1() {
+    let scenario = Scenario::with_expired_height(1, 0, Some(Height(0))).await;
+    scenario.supply_history_records();
+    scenario.archive.chain.link_ranges(None).unwrap();
+    assert_eq!(count_served_blocks(&scenario.archive, scenario.old_height), scenario.old_height.0);
+}
+
+#[tokio::test]
+async fn signature_of_a_bonded_group_verifies_withheld_blocks() {
+    let Scenario { archive, old_height, .. } =
+        &mut Scenario::with_expired_height(2, 0, Some(Height(0))).await;
+    assert_eq!(count_served_blocks(archive, *old_height), 0);
+    link_at_current_tip(archive).await;
+    assert_eq!(count_served_blocks(archive, *old_height), old_height.0 - 1);
+}
+
+#[tokio::test]
+async fn signature_verifies_no_other_block_and_none_at_an_old_tip() {
+    let (mut fixture, _directory) = unpack_devnet(2);
+    let peer = fixture.start_node().await;
+    let load_header = |height| peer.chain.load_final_block(Height(height)).unwrap().block.header;
+    fixture.options.data_directory.set_file_name("archive-data");
+    let mut archive = fixture.start_node().await;
+    copy_blocks(&peer, &mut archive, Height(10));
+    // The forged blocks carry the signatures of the true ones.
+    for header in [11, 12, 13].map(load_header) {
+        let mut block = archive.build_block(&[], header.timestamp_ms);
+        Arc::make_mut(&mut block.block.header).parent_state_signature =
+            Some(header.parent_state_signature.unwrap());
+        archive.apply_block(&block);
+    }
+    archive.chain.set_expired_height(Some(Height(0)));
+    let payload = peer.chain.read_snapshot_chunk(Height(64), 0).unwrap();
+    install_snapshot(&mut archive, &payload, &load_header(65));
+    archive.chain.set_expired_height(None);
+    archive.chain.link_signed_blocks().unwrap();
+    assert_eq!(count_served_blocks(&archive, Height(13)), 0);
+    link_at_current_tip(&mut archive).await;
+    assert_eq!(count_served_blocks(&archive, Height(13)), 10);
 }
 
 #[tokio::test]
@@ -63,10 +145,7 @@ async fn recomputes_the_history_of_version_1_without_the_first_block_of_version_
 #[should_panic(expected = "known issue: the draws of version 1 need the first blocks of version 2")]
 async fn known_issue_late_archive_proves_no_draw_of_version_1() {
     let scenario = Scenario::create(1, 0).await;
-    let (archive, peer) = (&scenario.archive.chain, &scenario.peer.chain);
-    while let Some(height) = archive.list_repairable_history_heights().pop() {
-        assert!(archive.repair_history_record(&peer.read_history_record(height).unwrap()).unwrap());
-    }
+    scenario.supply_history_records();
     assert!(scenario.has_proof("/v1/history/blocks/1").await);
     assert!(
         scenario.has_proof("/v1/history/draws/0").await,

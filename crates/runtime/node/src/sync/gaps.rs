@@ -48,6 +48,7 @@ pub(super) fn fill_gaps(chain: &Chain) -> anyhow::Result<()> {
                 "no validator or seed has supplied these missing blocks; add an archive that has \
                  them as --seed"
             );
+            chain.link_signed_blocks()?;
             chain.report_withheld_ranges();
         }
     }

@@ -1,0 +1,81 @@
+//! Verifies withheld blocks by a group's signature, if no peer has the gap above them.
+
+use dervanta_membership::GroupTerm;
+use dervanta_types::{Height, StateStatement};
+
+use super::{Chain, ChainError};
+
+/// Number of a range's highest blocks that are searched, since a header can lack its parent's signature.
+const MAX_BLOCK_COUNT: usize = 16;
+
+impl Chain {
+    /// Serves each withheld range up to its highest block that a bonded group has signed. Only a
+    /// current tip shows which groups are bonded, so it has no effect without one.
+    pub fn link_signed_blocks(&self) -> Result<(), ChainError> {
+        let unlinked = &self.store.unlinked;
+        for range in unlinked.list_ranges() {
+            if !unlinked.is_withheld(&range) || !self.head.lock().is_current() {
+                continue;
+            }
+            let heights = (range.first_height.0..range.last_height.0).rev().take(MAX_BLOCK_COUNT);
+            let Some(last_height) =
+                heights.map(Height).find(|&height| self.has_bonded_signer(height))
+            else {
+                continue;
+            };
+            unlinked.edit_ranges(|ranges| {
+                for other in ranges.iter_mut().filter(|other| **other == range) {
+                    other.first_height = last_height.get_next();
+                }
+            })?;
+            tracing::info!(event = "blocks_linked", first_height = %range.first_height, %last_height, "verified stored blocks by a bonded group's signature");
+        }
+        Ok(())
+    }
+
+    fn has_bonded_signer(&self, height: Height) -> bool {
+        let headers =
+            [height, height.get_next()].map(|height| self.store.read_withheld_header(height));
+        let [Some(header), Some(child)] = headers else { return false };
+        let Some(signature) = child.parent_state_signature else { return false };
+        let statement = StateStatement {
+            height,
+            block_id: header.compute_id(),
+            timestamp_ms: header.timestamp_ms,
+            state_root: child.parent_state_root,
+        };
+        let (message, state) =
+            (statement.compute_message(&self.genesis.chain_id), self.read_state());
+        let genesis = &self.genesis.header;
+        let max_age = genesis.get_max_key_age_ms() / genesis.parameters.round_interval_ms;
+        let min_retirement_height = Height(state.tip.height.0.saturating_sub(max_age));
+        (state.membership.get_group_terms().iter())
+            .filter(|term| may_certify_height(term, height, min_retirement_height))
+            .any(|term| term.key.verify_signature(&message, &signature))
+    }
+}
+
+/// Returns whether `term` includes `height`, and ends late enough for its bonds to be locked.
+fn may_certify_height(term: &GroupTerm, height: Height, min_retirement_height: Height) -> bool {
+    term.activation_height <= height
+        && term.retirement_height.is_none_or(|end| end >= height.max(min_retirement_height))
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::BlsPublicKey;
+    use dervanta_types::{GroupId, GroupKey};
+
+    use super::*;
+
+    #[test]
+    fn group_certifies_only_its_term_and_only_while_it_is_bonded() {
+        let key = GroupKey { group_id: GroupId(0), public_key: BlsPublicKey([0; _]) };
+        let term =
+            GroupTerm { key, activation_height: Height(5), retirement_height: Some(Height(9)) };
+        let may_certify =
+            |height, min_height| may_certify_height(&term, Height(height), Height(min_height));
+        assert_eq!([4, 5, 9, 10].map(|height| may_certify(height, 9)), [false, true, true, false]);
+        assert!(!may_certify(7, 10));
+    }
+}
