@@ -14,3 +14,11 @@ Several fixes add work to every height: a stored state certificate, more compact
 Latency is unchanged, and CPU time is within the spread of the runs. The extra 0.6 s is probably the later start of a synced node [with short rounds](reads-after-a-restart.md).
 
 The load generator makes no precheck, so these runs do not show that round trip. They have no snapshot, slow disk or wide-area link either.
+
+The same runs were repeated after the later fixes, among them one more fdatasync for each beacon.
+
+| | `d33159a` | `c2845b9` |
+| --- | --- | --- |
+| p50, ms | 352, 349, 363 | 360, 357, 360 |
+| p99, ms | 602, 602, 614 | 608, 609, 611 |
+| Cores of a node, mean | 0.313, 0.314, 0.332 | 0.317, 0.320, 0.315 |
