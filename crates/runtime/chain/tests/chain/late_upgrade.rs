@@ -177,3 +177,15 @@ async fn known_issue_upgraded_index_describes_no_block_that_was_pruned() {
     let status = api.build_get("/v1/blocks/5").send().await.unwrap().status();
     assert_eq!(status, 200, "known issue: earlier releases indexed no header");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no stored header signs the last block below the gap")]
+async fn known_issue_last_block_below_a_gap_stays_withheld() {
+    let Scenario { archive, old_height, .. } =
+        &mut Scenario::with_expired_height(2, 0, Some(Height(0))).await;
+    link_at_current_tip(archive).await;
+    assert!(
+        archive.chain.read_final_block(*old_height).is_some(),
+        "known issue: no stored header signs the last block below the gap"
+    );
+}
