@@ -129,6 +129,10 @@ impl Link {
             self.take_active();
         }
         let mut inbox = self.inbox.lock();
+        // A peer that has returned to an older release would ban the sender of a newer message.
+        if inbox.wire_version > Some(remote.wire_version) {
+            inbox.drop_messages(&self.shared.counters);
+        }
         inbox.queue.restart_partial_messages();
         inbox.wire_version = Some(remote.wire_version);
         drop(inbox);

@@ -68,7 +68,7 @@ impl Network {
     /// the next dial fails, or if `peer` is unknown, banned or this node. If the limit on all queues
     /// is reached, the peers with the oldest messages lose their queues and connections.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
-        self.queue_message(peer, priority, message, None);
+        self.queue_message(peer, priority, message, None, None);
     }
 
     /// Like [`send`](Self::send), but also drops `message` if its transmission has not started
@@ -80,7 +80,19 @@ impl Network {
         message: Bytes,
         lifetime: Duration,
     ) {
-        self.queue_message(peer, priority, message, Instant::now().checked_add(lifetime));
+        self.queue_message(peer, priority, message, Instant::now().checked_add(lifetime), None);
+    }
+
+    /// Like [`send`](Self::send), but drops `message` unless both the newest connection to `peer`
+    /// and the one that transmits it have at least `min_wire_version`.
+    pub fn send_versioned_message(
+        &self,
+        peer: PeerId,
+        priority: Priority,
+        message: Bytes,
+        min_wire_version: u8,
+    ) {
+        self.queue_message(peer, priority, message, None, Some(min_wire_version));
     }
 
     fn queue_message(
@@ -89,6 +101,7 @@ impl Network {
         priority: Priority,
         message: Bytes,
         expiry: Option<Instant>,
+        min_wire_version: Option<u8>,
     ) {
         let push_message = |inbox: &mut Inbox| {
             let budget = match (peer.is_guest(), inbox.is_persistent) {
@@ -98,7 +111,7 @@ impl Network {
             };
             let expired_count = inbox.queue.remove_expired_messages(priority, Instant::now());
             self.shared.counters.dropped_messages.add(expired_count);
-            (!inbox.is_banned())
+            (!inbox.is_banned() && inbox.wire_version >= min_wire_version)
                 .then(|| inbox.queue.push_message(priority, message.clone(), expiry, budget))
         };
         loop {

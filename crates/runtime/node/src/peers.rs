@@ -17,7 +17,7 @@ use crate::json_file::read_json_file;
 use crate::logging::log_ban;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::metrics::Metrics;
-use crate::wire::PeerMessage;
+use crate::wire::{PeerMessage, TIME_WIRE_VERSION};
 
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -102,10 +102,15 @@ impl Peers {
             _ => Duration::MAX,
         };
         for recipient in recipients {
+            let (peer, bytes) = (PeerId(recipient.0), bytes.clone());
             if message.expects_bulk_response() {
-                self.network.expect_bulk_messages(PeerId(recipient.0));
+                self.network.expect_bulk_messages(peer);
             }
-            self.network.send_within(PeerId(recipient.0), priority, bytes.clone(), lifetime);
+            if matches!(*message, PeerMessage::Time(_)) {
+                self.network.send_versioned_message(peer, priority, bytes, TIME_WIRE_VERSION);
+            } else {
+                self.network.send_within(peer, priority, bytes, lifetime);
+            }
         }
     }
 

@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use dervanta_chain::{Chain, TimePoll};
 use dervanta_consensus::Replica;
 use dervanta_crypto::Hash;
-use dervanta_network::PeerId;
-use dervanta_overlay::is_guest;
+use dervanta_overlay::{RequestBudget, UNREGISTERED_ID, is_guest};
 use dervanta_types::ValidatorId;
 
 use crate::peers::Peers;
-use crate::wire::{PeerMessage, TIME_WIRE_VERSION, TimeMessage};
+use crate::wire::{PeerMessage, TimeMessage};
+
+/// A correct peer sends one query in each [`TimePoll::QUERY_INTERVAL`], and one on each connection.
+const QUERY_COST: Duration = Duration::from_millis(500);
 
 pub(crate) struct TimeExchange {
     chain: Arc<Chain>,
@@ -21,6 +23,7 @@ pub(crate) struct TimeExchange {
     connected_peers: BTreeSet<ValidatorId>,
     next_query_time: Duration,
     poll: Option<TimePoll>,
+    query_budget: RequestBudget,
 }
 
 impl TimeExchange {
@@ -32,6 +35,7 @@ impl TimeExchange {
             connected_peers: BTreeSet::new(),
             next_query_time: Duration::ZERO,
             poll: None,
+            query_budget: RequestBudget::new(TimePoll::QUERY_INTERVAL),
         }
     }
 
@@ -45,9 +49,10 @@ impl TimeExchange {
         self.next_query_time = now.monotonic + TimePoll::QUERY_INTERVAL;
         let validators = state.membership.get_validator_set(state.tip.height.get_next());
         let local_id = replica.get_progress().local_id;
+        // A registered node outside `validators` polls too, because a group can need its share.
         // The validators of an expired tip may have no bonds, so their reports prove nothing.
         if clock.read_clock().ignored_step_ms <= 0
-            || !validators.contains(&local_id)
+            || local_id == UNREGISTERED_ID
             || !self.chain.may_follow_chain()
         {
             self.poll = None;
@@ -71,6 +76,7 @@ impl TimeExchange {
             self.send_query(peer);
         } else {
             self.connected_peers.remove(&peer);
+            self.query_budget.remove_peer(peer);
         }
     }
 
@@ -79,6 +85,9 @@ impl TimeExchange {
         match (message, &mut self.poll) {
             _ if is_guest(peer) => {}
             (TimeMessage::Query, _) => {
+                if !self.query_budget.charge_peer(peer, QUERY_COST, self.origin.elapsed()) {
+                    return;
+                }
                 let report = TimeMessage::Report { unix_ms: clock.get_reported_time_ms() };
                 self.peers.send_message(&[peer], &PeerMessage::Time(report));
             }
@@ -90,10 +99,7 @@ impl TimeExchange {
     }
 
     fn send_query(&self, peer: ValidatorId) {
-        if self.poll.is_some()
-            && self.connected_peers.contains(&peer)
-            && self.peers.network.get_wire_version(PeerId(peer.0)) >= Some(TIME_WIRE_VERSION)
-        {
+        if self.poll.is_some() && self.connected_peers.contains(&peer) {
             self.peers.send_message(&[peer], &PeerMessage::Time(TimeMessage::Query));
         }
     }

@@ -40,6 +40,8 @@ pub(super) struct StepFilter {
     /// The maximum of `node_offset_ns`. A node that lags underestimates the chain's time, so it can
     /// follow a backward step that is wrong.
     highest_offset_ns: i128,
+    /// `node_offset_ns` before the backward steps that no later final block has confirmed.
+    reversal_offset_ns: Option<i128>,
     /// The highest lower bound on the true time, from a final block or a poll of the validators.
     chain_offset_ns: Option<i128>,
     /// The offset that the newest final block has implied at its arrival.
@@ -56,6 +58,7 @@ impl StepFilter {
             update_time: system.monotonic,
             node_offset_ns: offset_ns,
             highest_offset_ns: offset_ns,
+            reversal_offset_ns: None,
             chain_offset_ns: None,
             tip_offset_ns: None,
             start_state: StartState::Unchecked,
@@ -80,6 +83,9 @@ impl StepFilter {
         let offset_ns = compute_offset_ns(timestamp_ms, system.monotonic);
         self.tip_offset_ns = Some(offset_ns);
         self.chain_offset_ns = self.chain_offset_ns.max(self.tip_offset_ns);
+        if self.agrees_with_chain() {
+            self.reversal_offset_ns = None;
+        }
         if self.start_state == StartState::Unchecked && !self.is_start_disproved() {
             self.start_state = StartState::Accepted;
         }
@@ -104,10 +110,15 @@ impl StepFilter {
     pub fn read_clock(&mut self, system: Now) -> ClockReading {
         self.advance_time(system);
         let wall_offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
+        let previous_offset_ns = self.node_offset_ns;
         if self.is_behind() && self.is_nearer_to_chain(self.highest_offset_ns) {
             self.node_offset_ns = self.highest_offset_ns;
         }
-        self.node_offset_ns = self.choose_offset_ns(wall_offset_ns);
+        let offset_ns = self.choose_offset_ns(wall_offset_ns);
+        if offset_ns < previous_offset_ns {
+            self.reversal_offset_ns = self.reversal_offset_ns.max(Some(previous_offset_ns));
+        }
+        self.node_offset_ns = offset_ns;
         self.highest_offset_ns = self.highest_offset_ns.max(self.node_offset_ns);
         let step_ns = wall_offset_ns - self.node_offset_ns;
         if self.start_state == StartState::Disputed && step_ns <= MAX_SLEWED_STEP_NS {
@@ -148,11 +159,12 @@ impl StepFilter {
         }
     }
 
-    /// Returns the offset to return to, if the wall clock has undone a step that the node followed.
+    /// Returns the offset to return to, if the wall clock has undone an unconfirmed backward step.
     fn find_reversal(&self, wall_offset_ns: i128) -> Option<i128> {
-        let offset_ns = wall_offset_ns.min(self.highest_offset_ns);
+        let reversal_offset_ns = self.reversal_offset_ns?;
+        let offset_ns = wall_offset_ns.min(reversal_offset_ns);
         let is_reversal = offset_ns > self.node_offset_ns + MAX_SLEWED_STEP_NS
-            && (wall_offset_ns - self.highest_offset_ns).abs() <= MAX_SLEWED_STEP_NS;
+            && (wall_offset_ns - reversal_offset_ns).abs() <= MAX_SLEWED_STEP_NS;
         is_reversal.then_some(offset_ns)
     }
 

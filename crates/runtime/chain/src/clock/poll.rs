@@ -2,6 +2,9 @@
 //!
 //! A third of the validators includes a correct one, whose time is not ahead. A delay only lowers a
 //! report, so the bound holds under any message delay, and a report needs no matching query.
+//!
+//! A validator counts only with a report in each of two consecutive passes. All that count were
+//! then ahead between those passes, so validators that are faulty at different times do not add up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +18,7 @@ const MIN_QUERY_COUNT: usize = 4;
 const MAX_QUERY_COUNT: usize = 32;
 /// A report that is ahead of the node by at most this is within every clock tolerance.
 const MIN_LEAD_MS: u64 = 1000;
-/// Bounds the drift of a report. It exceeds the time to ask 10,000 validators.
+/// Bounds the drift of a report. It exceeds two passes over 10,000 validators.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(1200);
 
 /// The reports that a validator collects while it ignores a forward step of its wall clock.
@@ -23,8 +26,10 @@ pub struct TimePoll {
     sampler: Sampler,
     /// The validators that the current pass has not asked yet, in random order.
     remaining_validators: Vec<ValidatorId>,
-    /// The reported times that were ahead of the node's, each with its monotonic arrival time.
+    /// The current pass's reports that were ahead of the node, with their monotonic arrival times.
     reports: BTreeMap<ValidatorId, Now>,
+    /// `reports` at the end of the previous pass.
+    previous_reports: BTreeMap<ValidatorId, Now>,
 }
 
 impl TimePoll {
@@ -37,6 +42,7 @@ impl TimePoll {
             sampler: Sampler::new(seed),
             remaining_validators: Vec::new(),
             reports: BTreeMap::new(),
+            previous_reports: BTreeMap::new(),
         }
     }
 
@@ -44,10 +50,12 @@ impl TimePoll {
     pub fn choose_recipients(&mut self, validators: &[ValidatorId]) -> Vec<ValidatorId> {
         let remaining = &mut self.remaining_validators;
         if remaining.is_empty() {
+            self.previous_reports = std::mem::take(&mut self.reports);
             let indices = self.sampler.sample_distinct(validators.len() as u64, validators.len());
             remaining.extend(indices.into_iter().map(|index| validators[index as usize]));
         }
-        let query_count = (MIN_QUERY_COUNT + self.reports.len()).min(MAX_QUERY_COUNT);
+        let report_count = self.reports.len().max(self.previous_reports.len());
+        let query_count = (MIN_QUERY_COUNT + report_count).min(MAX_QUERY_COUNT);
         remaining.split_off(remaining.len().saturating_sub(query_count))
     }
 
@@ -67,11 +75,15 @@ impl TimePoll {
         now: Duration,
         validators: &[ValidatorId],
     ) -> Option<u64> {
-        let get_age = |report: &Now| now.saturating_sub(report.monotonic);
-        self.reports.retain(|_, report| get_age(report) <= MAX_REPORT_AGE);
-        let mut times_ms: Vec<_> = (validators.iter().filter_map(|id| self.reports.get(id)))
-            .map(|report| report.unix_ms.saturating_add(get_age(report).as_millis() as u64))
-            .collect();
+        let extrapolate_report = |report: &Now| {
+            let age = now.saturating_sub(report.monotonic);
+            (age <= MAX_REPORT_AGE).then(|| report.unix_ms.saturating_add(age.as_millis() as u64))
+        };
+        let compute_time_ms = |id| {
+            let previous_ms = extrapolate_report(self.previous_reports.get(id)?)?;
+            Some(previous_ms.min(extrapolate_report(self.reports.get(id)?)?))
+        };
+        let mut times_ms: Vec<_> = validators.iter().filter_map(compute_time_ms).collect();
         times_ms.sort_unstable();
         let max_faulty_count = validators.len().checked_sub(compute_quorum(validators.len()))?;
         times_ms.into_iter().nth_back(max_faulty_count)

@@ -71,9 +71,8 @@ impl Machine {
         let validators: Vec<_> = (0..validator_count).map(ValidatorId).collect();
         let mut poll = TimePoll::new(Hash([1; 32]));
         let now = Now { unix_ms: self.read_clock().unix_ms, ..system };
-        for (&validator, &unix_ms) in validators.iter().zip(times_ms) {
-            poll.record_report(now, validator, unix_ms);
-        }
+        let reports: Vec<_> = (0..).zip(times_ms.iter().copied()).collect();
+        (0..2).for_each(|_| run_pass(&mut poll, now, &validators, &reports));
         if let Some(unix_ms) = poll.compute_lower_bound_ms(now.monotonic, &validators) {
             self.filter.record_validator_time(system, unix_ms);
         }
@@ -97,6 +96,17 @@ impl Machine {
 
     fn measure_error_ms(&mut self) -> i64 {
         self.read_clock().unix_ms as i64 - START_TIME_MS - self.uptime_ms
+    }
+}
+
+/// Asks all `validators` once, and records `reports`, which are pairs of an ID and a Unix time.
+fn run_pass(poll: &mut TimePoll, now: Now, validators: &[ValidatorId], reports: &[(u32, u64)]) {
+    let mut query_count = 0;
+    while query_count < validators.len() {
+        query_count += poll.choose_recipients(validators).len();
+    }
+    for &(id, unix_ms) in reports {
+        poll.record_report(now, ValidatorId(id), unix_ms);
     }
 }
 
@@ -179,10 +189,32 @@ fn reverts_a_backward_step_with_the_wall_clock_after_a_start_in_a_pause() {
 #[test]
 fn keeps_a_correction_that_the_chain_confirms() {
     let mut machine = Machine::start_node(4 * HOUR_MS, FINALITY_MS);
-    for wall_error_ms in [0, 4 * HOUR_MS] {
+    for wall_error_ms in [0, 4 * HOUR_MS, 0] {
         machine.wall_error_ms = wall_error_ms;
         assert_eq!(machine.measure_error_ms(), 0);
     }
+    machine.run_rounds(1, FINALITY_MS);
+    machine.wall_error_ms = 4 * HOUR_MS;
+    for pause_ms in [0, 10 * HOUR_MS] {
+        machine.uptime_ms += pause_ms;
+        machine.poll_equal_validators_and_liars();
+        assert_eq!(machine.measure_error_ms(), 0, "pause_ms={pause_ms}");
+    }
+}
+
+/// The inputs equal those of `reverts_a_backward_step_to_the_timestamp_of_a_paused_tip`.
+#[test]
+#[should_panic(expected = "known issue: the node returns to the wrong clock of its start")]
+fn known_issue_wrong_clock_of_a_start_returns_before_the_next_block() {
+    let mut machine = Machine::start_node(HOUR_MS, 0);
+    machine.wall_error_ms = 0;
+    assert_eq!(machine.measure_error_ms(), 0);
+    (machine.uptime_ms, machine.wall_error_ms) = (3000, HOUR_MS);
+    machine.poll_equal_validators_and_liars();
+    assert!(
+        machine.measure_error_ms() == 0,
+        "known issue: the node returns to the wrong clock of its start"
+    );
 }
 
 /// The machine boots with the time of its shutdown, and the chain needs its vote.
@@ -369,6 +401,41 @@ fn known_issue_long_pause_of_all_machines_leaves_the_chain_behind() {
     );
 }
 
+/// Three of seven machines are paused for 40 s, two are down, and two report the true time.
+#[test]
+#[should_panic(expected = "known issue: the running quorum has no common time")]
+fn known_issue_pause_of_a_minority_halts_a_chain_with_stopped_validators() {
+    let mut machine = Machine::start_synced_node();
+    machine.wall_error_ms = 40_000;
+    let true_time_ms = create_now(machine.uptime_ms, 40_000).unix_ms;
+    let times_ms = [&[machine.report_time_ms(); 3][..], &[true_time_ms; 2]].concat();
+    machine.poll_validators(7, &times_ms);
+    assert!(
+        machine.read_clock().unix_ms == true_time_ms,
+        "known issue: the running quorum has no common time"
+    );
+}
+
+/// Three of four machines boot with the time of their shutdown, and are then corrected.
+#[test]
+#[should_panic(expected = "known issue: the chain's time omits the outage")]
+fn known_issue_slow_boot_of_a_quorum_leaves_the_chain_behind() {
+    let mut machine = Machine::start_node(-HOUR_MS, HOUR_MS + FINALITY_MS);
+    (machine.uptime_ms, machine.wall_error_ms) = (3000, 0);
+    let times_ms = [&[machine.report_time_ms(); 3][..], &[create_now(3000, 0).unix_ms]].concat();
+    machine.poll_validators(4, &times_ms);
+    assert!(machine.measure_error_ms() == 0, "known issue: the chain's time omits the outage");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the node ignores the correction")]
+fn known_issue_node_keeps_the_time_of_a_quorum_that_was_ahead() {
+    let mut machine = Machine::start_node(30_000, FINALITY_MS - 30_000);
+    machine.wall_error_ms = 0;
+    machine.run_rounds(1, FINALITY_MS);
+    assert!(machine.measure_error_ms() == 0, "known issue: the node ignores the correction");
+}
+
 #[test]
 fn abstains_after_a_restart_with_a_clock_ahead_until_its_correction() {
     let mut machine = Machine::start_node(0, FINALITY_MS);
@@ -408,11 +475,12 @@ fn poll_needs_recent_reports_from_a_third_of_the_current_validators() {
     for (validator_count, required_count) in [(4, 2), (7, 3), (10, 4), (10_000, 3334)] {
         let validators: Vec<_> = (0..validator_count).map(ValidatorId).collect();
         let mut poll = TimePoll::new(Hash([1; 32]));
-        for id in (1..required_count).chain([1, validator_count]) {
-            poll.record_report(now, ValidatorId(id), u64::MAX);
-        }
+        let mut reports: Vec<_> =
+            (1..required_count).chain([1, validator_count]).map(|id| (id, u64::MAX)).collect();
+        (0..2).for_each(|_| run_pass(&mut poll, now, &validators, &reports));
         assert_eq!(poll.compute_lower_bound_ms(now.monotonic, &validators), None);
-        poll.record_report(now, ValidatorId(0), now.unix_ms + 60_000);
+        reports.push((0, now.unix_ms + 60_000));
+        (0..2).for_each(|_| run_pass(&mut poll, now, &validators, &reports));
         for (age_seconds, expected_ms) in [(2, Some(now.unix_ms + 62_000)), (3600, None)] {
             let time = Duration::from_secs(age_seconds);
             assert_eq!(poll.compute_lower_bound_ms(time, &validators), expected_ms);
@@ -421,11 +489,29 @@ fn poll_needs_recent_reports_from_a_third_of_the_current_validators() {
 }
 
 #[test]
+fn poll_does_not_add_up_validators_that_are_ahead_at_different_times() {
+    let (now, validators) = (create_now(0, 0), [0, 1, 2, 3].map(ValidatorId));
+    let (near_ms, far_ms) = (now.unix_ms + 2000, now.unix_ms + 60_000);
+    let mut poll = TimePoll::new(Hash([1; 32]));
+    for (reports, expected_ms) in [
+        (&[(0, far_ms)][..], None),
+        (&[(0, far_ms), (1, far_ms)], None),
+        (&[(1, far_ms)], None),
+        (&[(1, far_ms), (2, near_ms)], None),
+        (&[(1, far_ms), (2, far_ms)], Some(near_ms)),
+    ] {
+        run_pass(&mut poll, now, &validators, reports);
+        let bound_ms = poll.compute_lower_bound_ms(now.monotonic, &validators);
+        assert_eq!(bound_ms, expected_ms, "reports={reports:?}");
+    }
+}
+
+#[test]
 fn poll_of_10_000_validators_is_fast_only_if_they_are_ahead() {
     let validators: Vec<_> = (0..10_000).map(ValidatorId).collect();
     for (ahead_count, max_query_count) in [(0, 4), (3334, 32)] {
         let mut poll = TimePoll::new(Hash([1; 32]));
-        let is_confirmed = (0..330).any(|second| {
+        let is_confirmed = (0..2 * 330).any(|second| {
             let now = create_now(1000 * second, 0);
             let recipients = poll.choose_recipients(&validators);
             assert!(recipients.len() <= max_query_count);

@@ -4,6 +4,7 @@
 //! correct one.
 
 mod clients;
+mod time_queries;
 
 use std::path::Path;
 use std::time::Duration;
