@@ -340,6 +340,10 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-clock-of-a-needed-validator](slow-clock-of-a-needed-validator.md): A paused chain did not resume after a slow clock was corrected.
 - [small-backward-step-was-reverted](small-backward-step-was-reverted.md): An obsolete bound on the chain's time reverted a backward slew.
 - [time-polls](time-polls.md): A chain that needed a paused machine did not resume, and which steps no node can confirm.
+- [corrected-clock-confirmed-a-wrong-step](corrected-clock-confirmed-a-wrong-step.md): Validators reported the wrong time of their boot long after its correction.
+- [stale-time-report](stale-time-report.md): Why a poll needs two passes.
+- [ban-after-a-release-rollback](ban-after-a-release-rollback.md): A node of the previous release received queued time reports.
+- [time-poll-participants](time-poll-participants.md): The budget of time queries, and polls by exited group members.
 - [paused-virtual-machines](paused-virtual-machines.md): Nodes served stale state after a pause of their virtual machine.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Latency and CPU time before and after, on seven nodes.
 - [purchases-expire-after-mass-restart](purchases-expire-after-mass-restart.md): A restart fence renews its producer's term, so the lanes take the backlog of an outage.

@@ -19,7 +19,7 @@ Only a final block could confirm a forward step, and no such block becomes final
 
 A node that starts with a correct clock is never ahead, because a pause only makes it lose time. Its time is thus a lower bound on the true time, like a final timestamp. A validator that ignores a forward step [asks the others](../docs/spec/protocol.md#time-polls), and takes the time that a third of them have reached as such a bound. A delay only lowers a report, so the poll needs no nonce and no assumption about delays.
 
-Both workarounds are gone, with the rule that undid a confirmed step. The filter has 7 fields instead of 13, and consensus judges timestamps by one clock again.
+Both workarounds are gone, with the rule that undid a confirmed step. The filter has 8 fields instead of 13, and consensus judges timestamps by one clock again.
 
 Working through cases changed the first draft three times:
 
@@ -49,10 +49,10 @@ By reading, paused machines that hold a group's threshold can also notarize a bl
 
 - Wire version 3. Nodes of the previous release get no query, and confirm nothing.
 - A validator with a wrong step sends 4 queries a second, and up to 32 if others lie. Each can need a dial.
-- At 10,000 validators a poll takes 2 to 6 minutes. That is calculated, and was not run on real processes.
-- The workarounds covered two cases that now need a third of the validators: a short pause of so many machines that fewer keep running, and slow clocks at the start of over two thirds.
-- A node that has followed a quorum with clocks up to 120 s ahead needs a restart after their correction, as in the previous release.
+- At 10,000 validators a poll takes [two passes](stale-time-report.md), or 7 to 11 minutes. That is calculated, and was not run on real processes.
+- The workarounds covered two cases that now need a third of the validators: a short pause of so many machines that fewer keep running, and slow clocks at the start of over two thirds. `known_issue_pause_of_a_minority_halts_a_chain_with_stopped_validators` and `known_issue_slow_boot_of_a_quorum_leaves_the_chain_behind` show them.
+- A node that has followed a quorum with clocks up to 120 s ahead needs a restart after their correction, as in the previous release: `known_issue_node_keeps_the_time_of_a_quorum_that_was_ahead`.
 
 ## Tests
 
-`chain_resumes_after_a_long_pause_of_a_needed_machine` and `one_validator_confirms_no_step_of_a_quorum_in_a_pause` run real processes, and both failed before the fix. The filter and the poll have `validators_confirm_the_pause_of_a_needed_machine`, `liars_confirm_no_wrong_step_of_all_validators_in_a_pause`, `keeps_a_confirmed_step_through_a_backward_step_and_a_restart` and `poll_needs_recent_reports_from_a_third_of_the_current_validators`. `keeps_a_correction_that_the_chain_confirms` has its released text again.
+`chain_resumes_after_a_long_pause_of_a_needed_machine` and `one_validator_confirms_no_step_of_a_quorum_in_a_pause` run real processes, and both failed before the fix. The filter and the poll have `validators_confirm_the_pause_of_a_needed_machine`, `liars_confirm_no_wrong_step_of_all_validators_in_a_pause`, `keeps_a_confirmed_step_through_a_backward_step_and_a_restart` and `poll_needs_recent_reports_from_a_third_of_the_current_validators`.
