@@ -43,6 +43,10 @@ Compare two runs. In the first, the machines of a set `X` are paused for an hour
 
 The chain then stays behind if `X` is a quorum, and can otherwise pause. Both end unaided once a third of the validators have the true time. `known_issue_long_pause_of_all_machines_leaves_the_chain_behind` shows it. On real processes, the chain was current 3 s after one of three paused validators had confirmed the step, and 4 s after a stopped validator had joined two paused ones.
 
+A model testing the poll showed that a minority suffices: with two of seven validators down and three paused for 40 s, no block became final. The previous release continued 40 s behind, because it signed backdated blocks.
+
+Since `X` cannot follow the step, a new block must have the time of `X`. The other validators cannot sign a purchase in it, which would be [a late sale](backdated-block-after-pause.md). One attempt let them sign a backdated block without any transaction. With one of four processes stopped and two paused for 40 s, it gave 5 blocks in 75 s, and every node still answered 503. It was undone: such heights would expire accepted transactions, end key setup phases without dealings, and fine exited validators for missing heartbeats.
+
 By reading, paused machines that hold a group's threshold can also notarize a block with their old time, until their system clocks have stepped and their polls have ended.
 
 ## Cost
