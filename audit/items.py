@@ -80,9 +80,7 @@ def set_listing(
     is_repeated = state.version >= 3 and ("item", item_id) in state.ordered_records
     fail_unless(is_repeated or sequence >= min_sequence, "stale_listing")
     state.ordered_records.add(("item", item_id))
-    if state.version >= 3 and price is not None:
-        sequence = max(sequence, item["listing_sequence"])
-    elif state.version >= 3:
+    if state.version >= 3 and price is None:
         operations = [entry["operation"] for entry in transaction.operations]
         names = {name for entry in operations if isinstance(entry, dict) for name in entry}
         sequence = limit if names & HEIGHT_ORDERED_OPERATIONS else sequence + 1

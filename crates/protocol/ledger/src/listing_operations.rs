@@ -82,10 +82,8 @@ impl Ledger {
             {
                 return Err(Failure::StaleListing);
             }
-            row.listing_sequence = if is_strict_listing {
-                // What a cancellation of this transaction has revoked stays revoked.
-                sequence.max(row.listing_sequence)
-            } else if is_strict && body.iter_operations().any(Operation::needs_signing_height) {
+            let is_shared = body.iter_operations().any(Operation::needs_signing_height);
+            row.listing_sequence = if is_strict_cancellation && is_shared {
                 // The number is that of another operation, and so cannot be a cancellation's.
                 limit
             } else {

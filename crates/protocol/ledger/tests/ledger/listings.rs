@@ -177,11 +177,9 @@ fn build_item_transfer(recipient: u32) -> Operation {
 #[test]
 fn cancellation_that_shares_its_number_revokes_every_listing_before_its_block() {
     let limit = get_first_listing_sequence(Height(1));
-    for (signer, operation) in [
-        (1, build_listing(1, 70)),
-        (0, build_listing(0, 70)),
-        (0, Operation::SetRecoveryKey { recovery_key: None }),
-    ] {
+    for (signer, operation) in
+        [(1, build_listing(1, 70)), (0, Operation::SetRecoveryKey { recovery_key: None })]
+    {
         let group = GroupBuilder::new(0, CANCELLATION).add_operation(signer, operation);
         let mut fixture = Fixture::new();
         let block =
@@ -189,6 +187,27 @@ fn cancellation_that_shares_its_number_revokes_every_listing_before_its_block() 
         assert_eq!(fixture.execute_transactions(&block), [APPLIED, STALE]);
         let block = [add_sequence(0, limit + 1, build_listing(0, 9))];
         assert_eq!(fixture.execute_transactions(&block), [APPLIED]);
+    }
+}
+
+#[test]
+fn group_that_cancels_and_lists_an_item_is_ordered_as_its_listing() {
+    let build_group = |sequence, price| {
+        let group = GroupBuilder::new(0, CANCELLATION).add_operation(0, build_listing(0, price));
+        build_ordered_group(sequence, group)
+    };
+    let cancellation_sequence = compute_cancellation_sequence(Height(0));
+    for (transaction, expected_outcome, expected_price) in [
+        (add_sequence(0, 6, build_listing(0, 900)), APPLIED, Some(900)),
+        (build_group(6, 900), APPLIED, Some(900)),
+        (add_sequence(0, cancellation_sequence, CANCELLATION), APPLIED, None),
+        (add_sequence(0, 4, build_listing(0, 900)), STALE, Some(70)),
+        (build_group(4, 900), STALE, Some(70)),
+    ] {
+        let mut fixture = Fixture::new();
+        let outcomes = fixture.execute_transactions(&[build_group(5, 70), transaction]);
+        assert_eq!(outcomes, [APPLIED, expected_outcome]);
+        assert_eq!(fixture.get_item(0).price, expected_price.map(Amount));
     }
 }
 

@@ -209,7 +209,6 @@ impl Model {
             let previous_sequence = (item.owner.get_account())
                 .and_then(|owner| self.previous_sequences.get(&(id, owner)));
             require(previous_sequence.is_none_or(|&previous| sequence >= previous), StaleListing)?;
-            sequence = sequence.max(item.listing_sequence);
         } else if self.version >= 3 {
             if item.price.is_some() && sequence >= 1 << 52 {
                 require(sequence - (1 << 52) >= item.listing_sequence, StaleListing)?;
