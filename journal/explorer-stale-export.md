@@ -6,4 +6,6 @@ An export, and every read that finds another key than the active one, now waits 
 
 An export can wait for a block, and fails if no node has that state.
 
+A model testing the explorer then found that an export in the first seconds of a pause failed: nodes refused its read before the explorer had detected the stall. The read is now repeated, so that export ends once the pause is shown. `an export that starts in the first seconds of a pause succeeds` tests it.
+
 The test is `a tab whose node lags behind a key change exports the new key` in `web/explorer/test/storage.test.ts`.

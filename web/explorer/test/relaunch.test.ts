@@ -100,6 +100,10 @@ test.each(['pending', 'proposed'])(
     await visitor.expectSection('Send coins', 'You already sent this');
     await visitor.clickButton('Dismiss');
     await expectText(getActivity(visitor), /^$/);
+    await visitor.page.reload();
+    await visitor.submitForm('Send', { 'Recipient address': getAddress(site, 2), Amount: 7 });
+    await visitor.expectSection('Send coins', 'You already sent this');
+    await expectText(getActivity(visitor), /^$/);
   },
 );
 

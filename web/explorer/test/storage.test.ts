@@ -211,6 +211,28 @@ test('a stored height is replaced after the chain has resumed from an earlier co
   await visitor.expectContent('Item type 1');
 });
 
+test('an export that starts in the first seconds of a pause succeeds', async () => {
+  const player = await createPlayer(site);
+  const { page, account } = player;
+  player.allowsFailedRequests = true;
+  await page.goto('/keys');
+  await expectText(page.getByRole('main'), 'You have none');
+  for (const label of ['New password', 'Repeat the password'])
+    await page.getByLabel(label, { exact: true }).first().fill('secret');
+  await page.route(/\/v1\/(state|events|diagnosis)/, (route) => route.abort());
+  await page.route(`**/v1/accounts/${account}?*`, (route) =>
+    route.request().url().includes('allow_stale=true') ? route.continue() : route.abort(),
+  );
+  // This ends the open event stream.
+  await page.evaluate(() => window.stop());
+  const [download] = await Promise.all([
+    page.waitForEvent('download'),
+    page.getByRole('button', { name: 'Download the wallet file' }).click(),
+  ]);
+  const wallet = await Wallet.importFile(await readFile(await download.path(), 'utf8'), 'secret');
+  expect(wallet.account).toBe(account);
+});
+
 test('a tab whose node lags behind a key change exports the new key', async () => {
   const [player, client] = await Promise.all([createPlayer(site), connectClient(site.devnet)]);
   const path = `/v1/accounts/${player.account}`;

@@ -40,7 +40,7 @@ export function Activity({ outbox }: { outbox: Outbox }) {
             <Notice
               tone="warning"
               title="Outcome unknown"
-              action={<DismissButton onDismiss={() => outbox.deleteOrphanedSubmission(id)} />}
+              action={<DismissButton onDismiss={() => outbox.dismissOrphanedSubmission(id)} />}
             >
               <p>
                 <BodySummary body={body} />

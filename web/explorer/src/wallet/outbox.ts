@@ -162,14 +162,12 @@ export class Outbox {
 
   /** Hides `submission`, which can no longer execute, and stops asking for its outcome. */
   async dismissSubmission({ id }: Submission): Promise<void> {
-    await this.store.updateSubmission(id, (submission) =>
-      isUnresolved(submission) ? undefined : { ...submission, isDismissed: true },
-    );
+    await this.store.updateSubmission(id, markDismissed);
   }
 
-  async deleteOrphanedSubmission(id: Hex): Promise<void> {
-    for (const store of this.previousStores.peek())
-      await store.updateSubmission(id, () => undefined);
+  /** Hides the orphaned submission `id`. */
+  async dismissOrphanedSubmission(id: Hex): Promise<void> {
+    for (const store of this.previousStores.peek()) await store.updateSubmission(id, markDismissed);
   }
 
   async dismissAppliedSubmissions(): Promise<void> {
@@ -219,6 +217,14 @@ export class Outbox {
       if (!this.#trackedIds.has(submission.id)) void this.sendSubmission(submission);
     }
   }
+}
+
+/** A submission without an outcome may have executed, so its repeat still needs confirmation. */
+function markDismissed(submission: Submission): Submission {
+  const outcome = isOutstanding(submission)
+    ? { status: 'presumed_applied' as const }
+    : submission.outcome;
+  return { ...submission, outcome, isDismissed: true };
 }
 
 /** A send that starts after the expiry meets no refusal, so the cause comes from an earlier one. */

@@ -1,4 +1,11 @@
-import { type Account, type Hex, type Transaction, Wallet, WalletError } from '@dervanta/sdk';
+import {
+  type Account,
+  ClientError,
+  type Hex,
+  type Transaction,
+  Wallet,
+  WalletError,
+} from '@dervanta/sdk';
 import { computed, signal } from '@preact/signals';
 
 import { classifyFailure } from '../chain/failure.js';
@@ -188,8 +195,13 @@ export class Player {
       });
     const deadlineMs = performance.now() + VERIFICATION_TIMEOUT_MS;
     while (performance.now() < deadlineMs) {
-      const { height, value } = await readAccount();
-      if (height >= minHeight) return value;
+      // In a pause, nodes refuse a read of current state before the monitor has detected the stall.
+      const isRunning = this.monitor.healthType.peek() === 'running';
+      const account = await readAccount().catch((error: unknown) => {
+        if (!isRunning || !(error instanceof ClientError) || error.code === 'not_found')
+          throw error;
+      });
+      if (account && account.height >= minHeight) return account.value;
       await waitForDelay(HEIGHT_POLL_INTERVAL_MS);
     }
     throw new Error(`no node has proven the account’s key at height ${minHeight} or above`);

@@ -9,7 +9,8 @@ const MAX_RETAINED_COUNT = 100;
 /**
  * A signed transaction. It is `unknown` once an attempt has timed out, and is then sent again. It is
  * `proposed` if another party must sign and send it. After its expiry, a proposal is
- * `presumed_applied` unless a node has proven that it failed or expired.
+ * `presumed_applied` unless a node has proven that it failed or expired. So is a submission that
+ * was dismissed without an outcome.
  */
 export interface Submission {
   id: Hex;
