@@ -184,6 +184,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [explorer-request-status](explorer-request-status.md): `/sign` called an executed swap expired, and lacked the repeat warning.
 - [explorer-relaunched-links](explorer-relaunched-links.md): `/sign` called a request of the previous chain expired.
 - [explorer-relaunched-outbox](explorer-relaunched-outbox.md): A relaunch hid pending payments, and their repeats had no warning.
+- [explorer-dismissed-repeats](explorer-dismissed-repeats.md): Dismissing a payment without an outcome deleted its repeat warning.
 - [explorer-relaunched-tickets](explorer-relaunched-tickets.md): Tickets that a relaunch carried over were not counted.
 - [explorer-repeat-retention](explorer-repeat-retention.md): The outbox keeps the last 100 applied transactions to detect repeats.
 - [explorer-stale-export](explorer-stale-export.md): A tab with a lagging node exported the replaced key.
@@ -219,6 +220,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [delayed-key-operations](delayed-key-operations.md): Version 3 orders recoveries by a signing height, and a replaced key cannot return for a day.
 - [listing-from-a-lagging-node](listing-from-a-lagging-node.md): A listing waits for a state with every final block.
 - [cancellation-beside-a-listing](cancellation-beside-a-listing.md): A cancellation that shares its number stores its block's limit.
+- [waiting-listing-outranked-later-calls](waiting-listing-outranked-later-calls.md): A listing's number states the start of its call.
+- [group-outranked-later-calls](group-outranked-later-calls.md): A group that cancels and lists one item is ordered as its listing.
 - [sale-that-reset-its-order](sale-that-reset-its-order.md): An item that returns within a group regains its sequence number.
 - [listing-ties](listing-ties.md): A cancellation wins a tie, and a listing from the future fails.
 - [disguised-sales](disguised-sales.md): One group can no longer hide a sale behind another item or a ticket; why the rest cannot be closed.

@@ -4,9 +4,9 @@ A model testing the clients prepared a group that cancels one item and lists ano
 
 **Cause.** A transaction has one sequence number. Beside a listing or a recovery step, that is the number of its creation, and the cancellation stored only that plus 1.
 
-**Fix.** From version 3, such a cancellation stores its block's limit, and a later listing in the group does not lower that. For version 2, the command line stores the number of each item's last listing beside the wallet, and `sign` refuses a step with a lower one.
+**Fix.** From version 3, such a cancellation stores its block's limit. A later listing of that item in the group [stores its own number](group-outranked-later-calls.md). For version 2, the command line stores the number of each item's last listing beside the wallet, and `sign` refuses a step with a lower one.
 
-**Cost.** A listing that is signed before the group's block fails, as after any cancellation. If the group lists the same item, so does a cancellation from about three rounds before that block. The command line keeps one small file for each item that it has listed.
+**Cost.** A listing that is signed before the group's block fails, as after any cancellation. The command line keeps one small file for each item that it has listed.
 
 **Open.** A prepared *listing* is still ordered by its creation. A signature has no time, so the ledger gets the same bytes in both orders of signing, and [revoking all earlier listings](listing-from-a-lagging-node.md) would invert the usual order. The SDKs' signers keep no state, so only the command line refuses. `known_issue_prepared_listing_is_ordered_by_its_creation` records it.
 

@@ -4,10 +4,12 @@ A model testing the clients signed a listing at 5 with the command line. TypeScr
 
 **Cause.** A listing's number follows the height that its signer has read. Each tool stores its own last number, so nothing ordered the two.
 
-**Fix.** Both SDKs and the command line sign a listing only from a state whose successor cannot have been final at the start of the call. Timestamps prove that, so it needs no shared file, and holds under version 2 and between machines.
+**Fix.** Both SDKs and the command line sign a listing only from a state whose successor cannot have been final at the start of the call. Timestamps prove that, so it needs no shared file, and holds under version 2 and between machines. The number [states the start of the call](waiting-listing-outranked-later-calls.md).
 
 **Rejected.** An applied listing could revoke all that were signed before its block, as a cancellation does. But of two prices that are pending at once, the earlier one would then often win, without any fault.
 
-**Cost.** A listing waits for the next state if the newest is older than `R - 2D`, which can cost it a round. None is signed from the start of a pause, unless the client allows stale states. A slow local clock still conceals a lag up to its error.
+**Cost.** A listing waits for the next state if the newest is older than a round interval. None is signed from the start of a pause, unless the client allows stale states.
+
+**Wrong clocks.** A model testing the order of listings found that a clock 40 s ahead blocked every listing. A node that has advanced by the timeout now serves (`fast_clock_does_not_block_a_listing`), at the risk that it really lags that far. The delay remains, because a shorter wait would accept a node that is catching up. A slow clock conceals a lag up to its error: the client gets the same answers at the same local time as from a current node. `known_issue_slow_clock_conceals_a_lagging_node` records that.
 
 **Tests.** `signs_no_listing_from_a_lagging_state` and `a listing waits until its lagging node has every final block`. On real nodes, the delayed listing now fails with `stale_listing`.

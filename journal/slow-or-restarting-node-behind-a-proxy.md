@@ -9,3 +9,5 @@ So it takes one answer that used a quarter of the time. With round trips above 6
 **A restart.** While the only indexed node restarted, the others answered 501, and TypeScript ended a stream of balances. It now waits if that proxy has served the stream before. Rust's subscription returns an error and may be called again, as documented.
 
 **Tests.** `does_not_take_one_slow_node_for_all_nodes_of_a_proxy` and the last two of `load-balancer.test.ts`. The finder's scripts had 0 failures in 40, and both deposits.
+
+**Open.** A model testing the proxy started streams while the only archive was down, and they threw `exhausted`. The proxy then answers exactly as one without any archive, for which a stream must throw, since it would otherwise wait forever. `known_issue_stream_does_not_wait_for_the_archive_behind_a_proxy` records it.

@@ -93,6 +93,47 @@ test('a listing waits until its lagging node has every final block', async () =>
   expect(getSequence(listing)).toBeGreaterThanOrEqual(getFirstSequence(height));
 });
 
+test.each([0, 3000])(
+  'a waiting listing outranks no later call of any client, with a clock %i ms ahead',
+  async (clockOffsetMs) => {
+    const mintItem = () => createRecord(seller, { type: 'mint_item', name: 'Lance' });
+    const [cancelledItem, item] = await Promise.all([mintItem(), mintItem()]);
+    let oldState: string | undefined = await (await fetch(`${nodeUrl}/v1/state`)).text();
+    await connectIdleClient();
+    const proxyUrl = await startProxy(nodeUrl, /\/state(\?|$)/, ({ forward }) =>
+      oldState ? new Response(oldState) : forward(),
+    );
+    const laggingClient = await connectClient({
+      endpoints: [proxyUrl],
+      maxStateAgeMs: 3_600_000,
+      readTimeoutMs: 120_000,
+    });
+    const getTimeMs = Date.now;
+    const clockMock = vi.spyOn(Date, 'now').mockImplementation(() => getTimeMs() + clockOffsetMs);
+    onTestFinished(() => clockMock.mockRestore());
+    const signListing = (signingClient: typeof client, item: number) =>
+      signingClient.signOperation(
+        seller,
+        { type: 'list_item', item, price: 5n },
+        { validForMs: 3_600_000 },
+      );
+    const pendingListings = Promise.all([
+      signListing(laggingClient, cancelledItem),
+      signListing(laggingClient, item),
+      signListing(laggingClient, item),
+    ]);
+    await applyOperation(seller, { type: 'cancel_listing', item: cancelledItem });
+    const lastListing = await signListing(client, item);
+    oldState = undefined;
+    const [revokedListing, firstListing, secondListing] = await pendingListings;
+    expect(await client.sendTransaction(revokedListing)).toMatchObject({
+      failure: 'stale_listing',
+    });
+    expect(getSequence(firstListing)).toBeLessThan(getSequence(secondListing));
+    expect(getSequence(secondListing)).toBeLessThan(getSequence(lastListing));
+  },
+);
+
 test('an item that leaves its seller and returns does not escape a cancellation', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Axe' });
   const proposal = await client.signGroup(

@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, test } from 'vitest';
-import { describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+import { collectElements, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
 import {
   answerWithError,
   changeEvents,
@@ -100,4 +100,17 @@ test('continues a stream after the indexed node behind a proxy has restarted', a
   const events = other.streamEvents({ topics: ['beacon', 'balance'], accounts: [seller.account] });
   for await (const { type } of events) if (type === 'beacon' && requestCount > 1) break;
   expect(requestCount).toBeGreaterThan(40);
+});
+
+test('known_issue_stream_does_not_wait_for_the_archive_behind_a_proxy', async () => {
+  let requestCount = 0;
+  const other = await connectThroughProxy(2, (request) =>
+    !request.url.includes('events') || ++requestCount > 40
+      ? request.forward()
+      : answerWithError(410, 'pruned')(request),
+  );
+  await expect(
+    collectElements(other.streamEvents({ after: 1 }), 1),
+    'known issue: the stream takes a restarting archive for none',
+  ).rejects.toMatchObject({ code: 'exhausted', cause: { code: 'pruned' } });
 });

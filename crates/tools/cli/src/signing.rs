@@ -18,7 +18,9 @@ use crate::options::GlobalOptions;
 use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
-use crate::wallet_state::{advance_listing_sequence, store_item_sequences_or_warn};
+use crate::wallet_state::{
+    advance_listing_sequence, load_listing_sequence, store_item_sequences_or_warn,
+};
 
 #[derive(clap::Args)]
 pub struct TransactionOptions {
@@ -209,8 +211,9 @@ impl TransactionOptions {
         if let Some(validity) = self.valid_for {
             builder = builder.with_validity(validity);
         }
-        let quote = client.select_builder_quote(&builder).await?;
-        let mut transaction = match builder.build_transaction(&quote) {
+        // A command that starts while this one waits for a state must keep the higher number.
+        let last_sequence = load_listing_sequence(&options.wallet, &client.get_chain_id());
+        let (mut transaction, quote) = match client.prepare_quoted_transaction(builder).await {
             Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
                 bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")
             }
@@ -221,6 +224,7 @@ impl TransactionOptions {
                 &options.wallet,
                 &client.get_chain_id(),
                 &quote,
+                last_sequence,
                 &mut transaction.body,
             )
         {

@@ -8,6 +8,8 @@ use anyhow::ensure;
 use dervanta_client::{Quote, is_listing, iter_steps, lock_file, write_public_file};
 use dervanta_types::*;
 
+const SEQUENCE_FILE_NAME: &str = "listing-sequence";
+
 /// Returns the directory for the wallet at `wallet_path` on the chain `chain_id`. It is beside the
 /// target of a symbolic link, so that all paths of one wallet share it.
 pub fn get_state_directory(wallet_path: &Path, chain_id: &ChainId) -> PathBuf {
@@ -30,12 +32,22 @@ pub fn create_state_directory(wallet_path: &Path, chain_id: &ChainId) -> io::Res
     Ok(directory)
 }
 
-/// Raises the sequence number of a listing in the unsigned `body` above that of the wallet's last
-/// one, and stores it. A lagging node or a slow clock would otherwise give it a lower or equal one.
+/// Returns the highest sequence number of the wallet's listings.
+pub fn load_listing_sequence(wallet_path: &Path, chain_id: &ChainId) -> Option<u64> {
+    read_sequence(&get_state_directory(wallet_path, chain_id).join(SEQUENCE_FILE_NAME))
+}
+
+fn read_sequence(path: &Path) -> Option<u64> {
+    fs::read_to_string(path).ok()?.trim().parse().ok()
+}
+
+/// Raises the sequence number of a listing in the unsigned `body` above `last_sequence`, and stores
+/// it unless a higher one is stored. A slow clock would otherwise give it a lower or equal one.
 pub fn advance_listing_sequence(
     wallet_path: &Path,
     chain_id: &ChainId,
     quote: &Quote,
+    last_sequence: Option<u64>,
     body: &mut TransactionBody,
 ) -> io::Result<()> {
     let has_listing = body.iter_operations().any(is_listing);
@@ -44,18 +56,19 @@ pub fn advance_listing_sequence(
     else {
         return Ok(());
     };
-    let path = create_state_directory(wallet_path, chain_id)?.join("listing-sequence");
+    let path = create_state_directory(wallet_path, chain_id)?.join(SEQUENCE_FILE_NAME);
     let (mut file, mut text) =
         (lock_file(&path, File::options().read(true).append(true).create(true))?, String::new());
     file.read_to_string(&mut text)?;
     // No current state lags further. A higher number is that of a test chain that was started anew.
     let max_lag = quote.parameters.count_rounds(2 * quote.parameters.get_max_tip_age_ms());
     let max_sequence = get_first_listing_sequence(Height(quote.height.0 + max_lag));
-    if let Some(last_sequence) = text.trim().parse::<u64>().ok().filter(|&last| last < max_sequence)
-    {
+    if let Some(last_sequence) = last_sequence.filter(|&last| last < max_sequence) {
         *sequence = (*sequence).max(last_sequence + 1);
     }
-    write_public_file(&path, format!("{sequence}\n").as_bytes(), true)
+    let stored_sequence = text.trim().parse::<u64>().ok().filter(|&stored| stored < max_sequence);
+    let highest_sequence = stored_sequence.unwrap_or(0).max(*sequence);
+    write_public_file(&path, format!("{highest_sequence}\n").as_bytes(), true)
 }
 
 /// Returns the file for the number of the wallet's last listing of the existing item that `step`
@@ -109,7 +122,7 @@ pub fn check_item_sequences(
     for (index, step) in iter_steps(body).enumerate() {
         let stored_sequence = get_item_sequence_path(wallet_path, chain_id, &step)
             .filter(|_| body.get_signer(step.signer_index) == Some(signer))
-            .and_then(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok());
+            .and_then(|path| read_sequence(&path));
         ensure!(
             stored_sequence.is_none_or(|sequence| !later_sequences.contains(&sequence)),
             "the wallet has signed a listing that was created later than step {index}, for the same \

@@ -103,7 +103,18 @@ impl TransactionBuilder {
         Ok(Transaction::new(body, MISSING_SIGNATURE))
     }
 
-    pub(crate) fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
+    /// Returns the existing items that the transaction lists, or `None` if it has no listing.
+    pub(crate) fn get_listed_items(&self) -> Option<Vec<ItemId>> {
+        let entries = self.group.operations.iter().filter(|entry| entry.reference_mask == 0);
+        let operations = entries.map(|entry| &entry.operation).chain([&self.operation]);
+        let items = operations.filter_map(|operation| match *operation {
+            Operation::ListItem { item, .. } => Some(item),
+            _ => None,
+        });
+        self.iter_operations().any(crate::is_listing).then(|| items.collect())
+    }
+
+    fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
         let operations = self.group.operations.iter().map(|entry| &entry.operation);
         std::iter::once(&self.operation).chain(operations)
     }

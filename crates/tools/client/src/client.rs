@@ -8,7 +8,6 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
 
 use crate::endpoints::Endpoints;
 use crate::height_store::HeightStore;
@@ -22,7 +21,6 @@ use crate::{
 const CLOCK_SKEW: Duration = Duration::from_secs(10);
 /// A transaction is built on a known state only if its validity is this multiple of the state's age.
 const MIN_VALIDITY_TO_AGE_RATIO: u32 = 4;
-const STATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A value that is proven against the state at `height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -45,6 +43,8 @@ pub struct Client {
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
+    /// One more than the sequence number of the client's last listing.
+    pub(crate) min_listing_sequence: Arc<tokio::sync::Mutex<u64>>,
     height_store: Option<Arc<HeightStore>>,
     /// The height that earlier clients had verified when this one connected.
     stored_height: Height,
@@ -80,6 +80,7 @@ impl Client {
                 checkpoint_store,
                 pacing,
                 highest_state: Arc::default(),
+                min_listing_sequence: Arc::default(),
                 height_store,
                 stored_height: Height(0),
             }),
@@ -136,9 +137,6 @@ impl Client {
         &self,
         builder: &TransactionBuilder,
     ) -> Result<Quote, ClientError> {
-        if builder.iter_operations().any(is_listing) {
-            return self.get_listing_quote().await;
-        }
         if builder.needs_signing_height() {
             return self.select_quote(true).await;
         }
@@ -165,33 +163,12 @@ impl Client {
     }
 
     /// Performs [`Self::get_quote`], but reads the state in any case if `needs_signing_height`: the
-    /// height of a quote orders its cancellations and recoveries among those of other processes.
+    /// height of a quote orders its listings, cancellations and recoveries among those of other processes.
     pub async fn select_quote(&self, needs_signing_height: bool) -> Result<Quote, ClientError> {
         if needs_signing_height {
             return Ok(self.create_quote(&self.get_state().await?.value));
         }
         self.get_quote().await
-    }
-
-    /// Returns a quote that includes every block that was final at the start of the call, so that its
-    /// listings follow all earlier ones. Fails with [`ClientError::Timeout`] if no endpoint has such a
-    /// state within the read timeout. With `allow_stale`, any state serves.
-    pub async fn get_listing_quote(&self) -> Result<Quote, ClientError> {
-        // Block timestamps are at least a round interval apart, and at most `2D` in the future.
-        let Parameters { round_interval_ms, network_delay_ms, .. } = self.get_genesis().parameters;
-        let min_timestamp_ms =
-            (get_unix_time_ms() + 2 * network_delay_ms).saturating_sub(round_interval_ms);
-        let start_time = Instant::now();
-        loop {
-            let quote = self.select_quote(true).await?;
-            if quote.timestamp_ms > min_timestamp_ms || self.config.allow_stale {
-                return Ok(quote);
-            }
-            if start_time.elapsed() >= self.config.read_timeout {
-                return Err(ClientError::Timeout(self.config.read_timeout));
-            }
-            sleep(STATE_POLL_INTERVAL).await;
-        }
     }
 
     /// Returns the prices in the highest verified state, whatever its age. It makes no request.
@@ -220,11 +197,12 @@ impl Client {
         operation: Operation,
     ) -> Result<Transaction, ClientError> {
         operation.check_form()?;
-        let quote = if is_listing(&operation) {
-            self.get_listing_quote().await?
-        } else {
-            self.select_quote(operation.needs_sequence()).await?
-        };
+        if is_listing(&operation) {
+            let builder = TransactionBuilder::new(signer.get_account(), operation);
+            let body = self.prepare_transaction(builder).await?.body;
+            return Ok(signer.sign_body(&self.config.chain_id, body));
+        }
+        let quote = self.select_quote(operation.needs_sequence()).await?;
         let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
         Ok(signer.sign_body(&self.config.chain_id, body))
     }

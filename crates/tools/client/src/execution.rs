@@ -5,7 +5,7 @@ use dervanta_types::*;
 
 use crate::client::Client;
 use crate::precheck::needs_simulation;
-use crate::{ClientError, SendOptions, SendOutcome, Signer, TransactionBuilder};
+use crate::{ClientError, Quote, SendOptions, SendOutcome, Signer, TransactionBuilder};
 
 /// The result of [`Client::execute_operation`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,8 +46,26 @@ impl Client {
         &self,
         builder: TransactionBuilder,
     ) -> Result<Transaction, ClientError> {
-        let quote = self.select_builder_quote(&builder).await?;
-        builder.build_transaction(&quote)
+        Ok(self.prepare_quoted_transaction(builder).await?.0)
+    }
+
+    /// Performs [`Self::prepare_transaction`], and also returns the quote.
+    ///
+    /// A listing is ordered by the start of the call. That needs a state with every block up to that
+    /// time, so it fails with [`ClientError::Timeout`] if no endpoint has one within the read timeout.
+    pub async fn prepare_quoted_transaction(
+        &self,
+        builder: TransactionBuilder,
+    ) -> Result<(Transaction, Quote), ClientError> {
+        let Some(items) = builder.get_listed_items() else {
+            let quote = self.select_builder_quote(&builder).await?;
+            return Ok((builder.build_transaction(&quote)?, quote));
+        };
+        let sequence = self.select_listing_sequence(&items).await?;
+        let quote = self.get_known_quote().expect("select_listing_sequence has verified a state");
+        let mut transaction = builder.build_transaction(&quote)?;
+        transaction.body.extensions[0] = TransactionExtension::ListingSequence(sequence);
+        Ok((transaction, quote))
     }
 
     /// Sends a new `transaction` and waits for its outcome. An error means that nothing was sent.

@@ -35,6 +35,7 @@ mod files;
 mod height_store;
 mod history;
 mod keys;
+mod listing_order;
 mod marketplace;
 mod node;
 mod pacing;

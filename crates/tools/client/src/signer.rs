@@ -22,6 +22,9 @@ const PURCHASE_MARGINS: RangeInclusive<u64> = 3..=6;
 /// revokes every listing signed before its block.
 const CANCELLATION_SEQUENCE: u64 = (1 << SALT_BIT_COUNT) - 1;
 
+/// The sequence number that a [`Quote`] of this process generated last.
+pub(crate) static LAST_SEQUENCE: Mutex<u64> = Mutex::new(0);
+
 /// Stands for the signature of a party that has yet to sign.
 pub(crate) const MISSING_SIGNATURE: Ed25519Signature = Ed25519Signature([0; 64]);
 
@@ -182,20 +185,22 @@ impl Quote {
         })
     }
 
-    /// The height orders listings without a clock. Within one height, the time since the block
-    /// orders those of different processes, and a counter those of this one.
     fn generate_sequence(&self) -> u64 {
-        static LAST_SEQUENCE: Mutex<u64> = Mutex::new(0);
-        let first_sequence = get_first_listing_sequence(self.height);
         let elapsed_ms = get_unix_time_ms().saturating_sub(self.timestamp_ms);
         let mut last_sequence = LAST_SEQUENCE.lock();
-        let next_offset = last_sequence.saturating_add(1).saturating_sub(first_sequence);
-        // A larger offset belongs to a later height or to another chain.
-        let min_offset = if next_offset < SEQUENCES_PER_HEIGHT { next_offset } else { 0 };
-        let offset = elapsed_ms.min(SEQUENCES_PER_HEIGHT / 2).max(min_offset);
-        *last_sequence = first_sequence.saturating_add(offset);
+        *last_sequence = compute_sequence(self.height, elapsed_ms, *last_sequence);
         *last_sequence
     }
+}
+
+/// The height orders listings without a clock. Within one height, the time since the block
+/// orders those of different processes, and `last_sequence` those of this one.
+pub(crate) fn compute_sequence(height: Height, elapsed_ms: u64, last_sequence: u64) -> u64 {
+    let first_sequence = get_first_listing_sequence(height);
+    let next_offset = last_sequence.saturating_add(1).saturating_sub(first_sequence);
+    // A larger offset belongs to a later height or to another chain.
+    let min_offset = if next_offset < SEQUENCES_PER_HEIGHT { next_offset } else { 0 };
+    first_sequence.saturating_add(elapsed_ms.min(SEQUENCES_PER_HEIGHT / 2).max(min_offset))
 }
 
 /// Signs for one account.

@@ -5,7 +5,7 @@ import { ClientError, type DervantaError, VerificationError } from '../errors.js
 import type { Endpoints, ReadOptions } from '../network/endpoints.js';
 import type { Attempt } from '../reads/attempt.js';
 import { fetchRecord, type RecordLookup } from '../reads/records.js';
-import type { CertifiedState } from '../schema/chain.js';
+import type { CertifiedState, StateStatement } from '../schema/chain.js';
 import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import type { Table } from '../schema/proofs.js';
@@ -136,17 +136,37 @@ export class Reader {
           `${table.kind} ${id} does not exist at height ${state.certificate.statement.height}`,
         );
       }
-      await this.#waitForRetry(state, startTimeMs, `${table.kind} ${id}`, options);
+      await this.#waitForRetry(
+        state.certificate.statement,
+        startTimeMs,
+        `${table.kind} ${id}`,
+        options,
+      );
     }
   }
 
-  /** Reads the state until it includes every block that was final at `startTimeMs` of `performance.now()`. */
-  async waitForCurrentState(startTimeMs: number, options: CallOptions): Promise<CertifiedState> {
-    for (;;) {
-      const state = await this.getState(options);
-      if (this.#isCurrent(state, startTimeMs)) return state;
-      await this.#waitForRetry(state, startTimeMs, 'the final height', options);
+  /**
+   * Returns a final block whose successor's timestamp is after `timeMs`. The timeout counts from
+   * `startTimeMs` of `performance.now()`. After it, any block above `firstHeight` serves: a node that
+   * advances and still seems to lag indicates a fast local clock.
+   */
+  async waitForBlocksUntil(
+    timeMs: number,
+    firstHeight: number,
+    startTimeMs: number,
+    options: CallOptions,
+  ) {
+    const readBlock = async () => (await this.getState(options)).certificate.statement;
+    let block = this.view.highestStatement ?? (await readBlock());
+    while (
+      block.timestampMs + this.roundIntervalMs <= timeMs &&
+      !this.view.getReadQuery().allow_stale
+    ) {
+      if (block.height > firstHeight && this.#hasTimedOut(startTimeMs)) break;
+      await this.#waitForRetry(block, startTimeMs, 'the final height', options);
+      block = await readBlock();
     }
+    return block;
   }
 
   #isCurrent({ certificate }: CertifiedState, startTimeMs: number): boolean {
@@ -161,14 +181,18 @@ export class Reader {
     );
   }
 
+  #hasTimedOut(startTimeMs: number): boolean {
+    return performance.now() - startTimeMs > this.endpoints.readTimeoutMs + this.roundIntervalMs;
+  }
+
   async #waitForRetry(
-    { certificate }: CertifiedState,
+    { height }: StateStatement,
     startTimeMs: number,
     subject: string,
     { signal }: CallOptions,
   ): Promise<void> {
-    if (performance.now() - startTimeMs > this.endpoints.readTimeoutMs + this.roundIntervalMs) {
-      const message = `no endpoint has a block after height ${certificate.statement.height}, so ${subject} may have changed`;
+    if (this.#hasTimedOut(startTimeMs)) {
+      const message = `no endpoint has a block after height ${height}, so ${subject} may have changed`;
       throw new ClientError('timeout', message);
     }
     await waitUntil(performance.now() + RETRY_INTERVAL_MS, signal);

@@ -19,8 +19,8 @@ import {
   signAsParties,
 } from '../transaction/parties.js';
 import {
+  createSequenceGenerator,
   deriveRepeatableSequence,
-  generateListingSequence,
   getFirstSequence,
   hasOperation,
   needsSigningHeight,
@@ -29,6 +29,7 @@ import {
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { checkOptions } from '../unknown-keys.js';
+import { ListingSequencer } from './listing-sequencer.js';
 import {
   needsSimulation,
   type PrecheckScope,
@@ -70,6 +71,7 @@ const MIN_VALIDITY_TO_AGE_RATIO = 4;
 export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #pacing: Pacing;
+  readonly #sequencer: ListingSequencer;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
   readonly #refusedSenders = new Set<number>();
 
@@ -79,6 +81,7 @@ export class Sender {
     private readonly isSequenceStored: boolean,
   ) {
     this.#pacing = new Pacing(reader.view.keys.genesis.parameters);
+    this.#sequencer = new ListingSequencer(reader, this.#precheckPermits, isSequenceStored);
   }
 
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
@@ -167,15 +170,13 @@ export class Sender {
         'an explicit salt needs the option expiry; with the default, a repeated call would execute again',
       );
     }
-    // A cached state could order this transaction before one that another client signed earlier.
-    // A lagging one could do that to a listing.
-    if (isOrdered) {
-      const startTimeMs = performance.now();
+    let listingSequence: number | undefined;
+    if (hasOperation(plan, 'list_item')) {
+      listingSequence = await this.#sequencer.selectSequence(plan, options);
+    } else if (isOrdered) {
+      // A cached state could order this transaction before one that another client signed earlier.
       const releasePermit = await this.#precheckPermits.acquirePermit(options.signal);
-      const stateRead = hasOperation(plan, 'list_item')
-        ? this.reader.waitForCurrentState(startTimeMs, options)
-        : this.reader.getState(options);
-      await stateRead.finally(releasePermit);
+      await this.reader.getState(options).finally(releasePermit);
     }
     // The expiry counts from the state's height, so the age of that state shortens the validity.
     const { roundIntervalMs } = this.reader;
@@ -188,11 +189,11 @@ export class Sender {
       options.salt === undefined
         ? {
             listingSequence: needsSigningHeight(plan)
-              ? generateListingSequence(
+              ? (listingSequence ??
+                createSequenceGenerator(
                   this.reader.view.keys.chainId,
-                  context,
                   this.isSequenceStored,
-                )
+                )(context))
               : undefined,
             cancellationSequence: selectCancellationSequence(context),
           }

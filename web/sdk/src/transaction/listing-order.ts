@@ -69,24 +69,34 @@ export function getFirstSequence(height: number): number {
 }
 
 /**
- * Returns a number above those of all listings up to `height`, and of those that this process has
- * signed. With `isStored`, that includes the other processes of this user or origin.
+ * Returns a function that gives the number of a call that starts now. That is at least `minSequence`,
+ * and above those of all listings up to `height` and of those that this process has signed until now.
+ * With `isStored`, that includes the other processes of this user or origin.
  */
-export function generateListingSequence(
-  chainId: Hex,
-  { height, timestampMs, roundIntervalMs }: Omit<ChainPosition, 'nowMs'>,
-  isStored: boolean,
-): number {
-  const limit = getFirstSequence(height + 1 + Math.ceil(MAX_LAG_MS / roundIntervalMs));
-  const earlierSequences = [lastSequences.get(chainId) ?? 0, isStored ? loadSequence(chainId) : 0];
-  const elapsedMs = Math.min(Math.max(Date.now() - timestampMs, 0), SEQUENCES_PER_HEIGHT / 2);
-  const sequence = Math.max(
-    getFirstSequence(height) + elapsedMs,
-    ...earlierSequences.filter((earlier) => earlier < limit).map((earlier) => earlier + 1),
-  );
-  lastSequences.set(chainId, sequence);
-  if (isStored) storeSequence(chainId, sequence);
-  return sequence;
+export function createSequenceGenerator(chainId: Hex, isStored: boolean) {
+  const listLastSequences = () => [
+    lastSequences.get(chainId) ?? 0,
+    isStored ? loadSequence(chainId) : 0,
+  ];
+  const [startTimeMs, earlierSequences] = [Date.now(), listLastSequences()];
+  return (
+    { height, timestampMs, roundIntervalMs }: Omit<ChainPosition, 'nowMs'>,
+    minSequence = 0,
+  ): number => {
+    const limit = getFirstSequence(height + 1 + Math.ceil(MAX_LAG_MS / roundIntervalMs));
+    const findMaximum = (sequences: number[]) =>
+      Math.max(...sequences.filter((sequence) => sequence < limit));
+    const elapsedMs = Math.min(Math.max(startTimeMs - timestampMs, 0), SEQUENCES_PER_HEIGHT / 2);
+    const sequence = Math.max(
+      getFirstSequence(height) + elapsedMs,
+      findMaximum(earlierSequences) + 1,
+      minSequence,
+    );
+    const highestSequence = Math.max(sequence, findMaximum(listLastSequences()));
+    lastSequences.set(chainId, highestSequence);
+    if (isStored) storeSequence(chainId, highestSequence);
+    return sequence;
+  };
 }
 
 /**
@@ -146,7 +156,7 @@ export function deriveRepeatableSequence(
 export function generateOfflineSequence(chainId: Hex, expiry: number): number | undefined {
   const position = positionSources.get(chainId)?.getPosition();
   if (!position || position.height >= expiry) return undefined;
-  const sequence = generateListingSequence(chainId, position, false);
+  const sequence = createSequenceGenerator(chainId, false)(position);
   return sequence > expiry * SEQUENCES_PER_HEIGHT ? sequence : undefined;
 }
 

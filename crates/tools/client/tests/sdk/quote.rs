@@ -254,6 +254,94 @@ async fn signs_no_listing_from_a_lagging_state() {
     assert_eq!(get_signing_height(body.get_listing_sequence()), chain.lock().get_height());
 }
 
+/// Starts a listing of item 0, and returns its task once that has read a lagging state.
+async fn start_waiting_listing(
+    chain: &SharedChain,
+    timeout_seconds: u64,
+) -> tokio::task::JoinHandle<Transaction> {
+    let max_state_age = Some(Duration::from_secs(3600));
+    let config = create_config(chain, &[Fault::Honest]).await;
+    let config = ClientConfig {
+        read_timeout: Duration::from_secs(timeout_seconds),
+        max_state_age,
+        ..config
+    };
+    let (client, signer) = (Client::connect(config).await.unwrap(), create_signer(1));
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    chain.lock().clock_lag = Duration::from_secs(700);
+    chain.lock().produce_block(&[mint.unwrap()]);
+    chain.lock().clock_lag = Duration::from_secs(100);
+    let (task_client, listing) =
+        (client.clone(), Operation::ListItem { item: ItemId(0), price: Amount(5) });
+    let task =
+        tokio::spawn(async move { task_client.sign_operation(&signer, listing).await.unwrap() });
+    while client.get_highest_height() < Height(2) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    task
+}
+
+#[tokio::test]
+async fn waiting_listing_does_not_replace_a_later_call() {
+    let item = ItemId(0);
+    for (operation, expected_price) in [
+        (Operation::CancelListing { item }, None),
+        (Operation::ListItem { item, price: Amount(900) }, Some(Amount(900))),
+    ] {
+        let chain = create_chain(600_000);
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        let (task, signer) = (start_waiting_listing(&chain, 60).await, create_signer(1));
+        let later = if expected_price.is_some() {
+            chain.lock().produce_block(&[]);
+            chain.lock().clock_lag = Duration::ZERO;
+            client.sign_operation(&signer, operation).await.unwrap()
+        } else {
+            // Its block's timestamp precedes the listing's call, as it does for a fast local clock.
+            signer.sign_operation(&client.get_chain_id(), Height(9), operation)
+        };
+        chain.lock().produce_block(&[later]);
+        let listing = task.await.unwrap();
+        chain.lock().produce_block(&[listing]);
+        assert_eq!(client.get_item(item).await.unwrap().value.price, expected_price);
+    }
+}
+
+#[tokio::test]
+async fn waiting_listing_states_the_last_height_before_its_call() {
+    let chain = create_chain(600_000);
+    let task = start_waiting_listing(&chain, 60).await;
+    chain.lock().produce_block(&[]);
+    chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 1);
+    (0..2).for_each(|_| chain.lock().produce_block(&[]));
+    assert_eq!(get_signing_height(task.await.unwrap().body.get_listing_sequence()), Height(3));
+}
+
+#[tokio::test]
+async fn fast_clock_does_not_block_a_listing() {
+    let chain = create_chain(600_000);
+    let task = start_waiting_listing(&chain, 5).await;
+    chain.lock().clock_lag = Duration::from_secs(650);
+    chain.lock().produce_block(&[]);
+    assert_eq!(get_signing_height(task.await.unwrap().body.get_listing_sequence()), Height(3));
+}
+
+/// The lagging node's block seems new, as it does for a slow local clock.
+#[tokio::test]
+#[should_panic(expected = "known issue: a slow clock conceals a lagging node")]
+async fn known_issue_slow_clock_conceals_a_lagging_node() {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let lagging_client = connect_client(&chain, &[Fault::StaleReplay]).await;
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    chain.lock().produce_block(&[mint.unwrap()]);
+    let build_listing = |price| Operation::ListItem { item, price: Amount(price) };
+    let delayed = client.sign_operation(&signer, build_listing(5)).await.unwrap();
+    let later = lagging_client.sign_operation(&signer, build_listing(900)).await.unwrap();
+    chain.lock().produce_block(&[later, delayed]);
+    let price = client.get_item(item).await.unwrap().value.price.unwrap();
+    assert_eq!(price, Amount(900), "known issue: a slow clock conceals a lagging node");
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: a prepared listing is ordered by its creation")]
 async fn known_issue_prepared_listing_is_ordered_by_its_creation() {

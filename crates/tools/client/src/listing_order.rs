@@ -1,0 +1,95 @@
+//! The sequence number of a listing, which states the start of the call that creates it.
+//!
+//! The call may wait for a lagging node. A number from the end of that wait would outrank the
+//! listings and cancellations of calls that started during it.
+
+use std::time::Duration;
+
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::*;
+use tokio::time::{Instant, sleep};
+
+use crate::signer::{LAST_SEQUENCE, compute_sequence};
+use crate::{Client, ClientError};
+
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Returns the number of a transaction that lists the existing `items`.
+    pub(crate) async fn select_listing_sequence(
+        &self,
+        items: &[ItemId],
+    ) -> Result<u64, ClientError> {
+        let (start_time_ms, last_sequence) = (get_unix_time_ms(), *LAST_SEQUENCE.lock());
+        let deadline = Instant::now() + self.config.read_timeout;
+        // The mutex is fair, so concurrent calls get their numbers in the order of their starts.
+        let (mut min_sequence, state) =
+            tokio::join!(self.min_listing_sequence.lock(), self.get_state());
+        let first_block = *state?.value.get_statement();
+        let (height, timestamp_ms) =
+            self.find_block_at_time(&first_block, start_time_ms, deadline).await?;
+        let elapsed_ms = start_time_ms.saturating_sub(timestamp_ms);
+        let sequence = compute_sequence(height, elapsed_ms, last_sequence).max(*min_sequence);
+        *min_sequence = sequence + 1;
+        drop(min_sequence);
+
+        // With a fast local clock, a block above `first_block` can hold a later call's cancellation.
+        let is_revoked = get_signing_height(sequence) > first_block.height
+            && self.has_cancellation_above(items, first_block.height).await?;
+        Ok(if is_revoked { get_first_listing_sequence(first_block.height) } else { sequence })
+    }
+
+    /// Returns the height and timestamp of the last block with a timestamp of at most `time_ms`, or of
+    /// `first_block` if that is higher. With `allow_stale`, it does not wait for a lagging node.
+    async fn find_block_at_time(
+        &self,
+        first_block: &StateStatement,
+        time_ms: u64,
+        deadline: Instant,
+    ) -> Result<(Height, u64), ClientError> {
+        let round_interval_ms = self.get_genesis().parameters.round_interval_ms;
+        let mut block = self.get_highest_statement().unwrap_or(*first_block);
+        // Block timestamps are at least a round interval apart.
+        while block.timestamp_ms + round_interval_ms <= time_ms && !self.config.allow_stale {
+            if Instant::now() >= deadline {
+                // A node that advances and still seems to lag indicates a fast local clock.
+                if block.height > first_block.height {
+                    break;
+                }
+                return Err(ClientError::Timeout(self.config.read_timeout));
+            }
+            sleep(STATE_POLL_INTERVAL).await;
+            block = *self.get_state().await?.value.get_statement();
+        }
+        let (mut height, mut timestamp_ms) = (block.height, block.timestamp_ms);
+        while timestamp_ms > time_ms {
+            if height <= first_block.height.get_next() {
+                return Ok((first_block.height, first_block.timestamp_ms));
+            }
+            height = Height(height.0 - 1);
+            let entry = self.get_history_entry(height).await?.value;
+            if let HistoryBlock::Recorded(record) = entry.block {
+                timestamp_ms = record.timestamp_ms;
+            }
+        }
+        Ok((height, timestamp_ms))
+    }
+
+    /// Returns whether one of `items` is unlisted after a cancellation in a block above `height`.
+    async fn has_cancellation_above(
+        &self,
+        items: &[ItemId],
+        height: Height,
+    ) -> Result<bool, ClientError> {
+        for &id in items {
+            let item = match self.get_item(id).await {
+                Err(ClientError::NotFound { .. }) => continue,
+                result => result?.value,
+            };
+            if item.price.is_none() && get_signing_height(item.listing_sequence) > height {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,99 @@
+/**
+ * The sequence number of a listing, which states the start of the call that creates it.
+ *
+ * The call may wait for a lagging node. A number from the end of that wait would outrank the
+ * listings and cancellations of calls that started during it.
+ */
+
+import { fetchHistoryEntry } from '../reads/history.js';
+import type { StateStatement } from '../schema/chain.js';
+import { ITEM_TABLE } from '../schema/proofs.js';
+import { Semaphore } from '../semaphore.js';
+import type { CallOptions } from '../timing.js';
+import type { Plan } from '../transaction/group.js';
+import { createSequenceGenerator, getFirstSequence } from '../transaction/listing-order.js';
+import type { Reader } from './reader.js';
+
+export class ListingSequencer {
+  /** Concurrent calls get their numbers in the order of their starts. */
+  readonly #mutex = new Semaphore(1);
+  #minSequence = 0;
+
+  /** With `isStored`, the last number is kept between runs. */
+  constructor(
+    private readonly reader: Reader,
+    private readonly readPermits: Semaphore,
+    private readonly isStored: boolean,
+  ) {}
+
+  /** Returns the number of `plan`, which has a listing. */
+  async selectSequence(plan: Plan, options: CallOptions): Promise<number> {
+    const { view, roundIntervalMs } = this.reader;
+    const [chainTimeMs, startTimeMs] = [view.nowMs, performance.now()];
+    const generateSequence = createSequenceGenerator(view.keys.chainId, this.isStored);
+    const mutexPermit = this.#mutex.acquirePermit(options.signal);
+    const stateRead = this.#limitRead(() => this.reader.getState(options), options);
+    let firstBlock: StateStatement, sequence: number;
+    try {
+      firstBlock = (await Promise.all([stateRead, mutexPermit]))[0].certificate.statement;
+      const lastBlock = await this.reader.waitForBlocksUntil(
+        chainTimeMs,
+        firstBlock.height,
+        startTimeMs,
+        options,
+      );
+      const block = await this.#findBlockAtTime(firstBlock, lastBlock, chainTimeMs, options);
+      sequence = generateSequence({ ...block, roundIntervalMs }, this.#minSequence);
+      this.#minSequence = sequence + 1;
+    } finally {
+      void mutexPermit.then(
+        (releasePermit) => releasePermit(),
+        () => undefined,
+      );
+    }
+    // With a fast local clock, a block above `firstBlock` can hold a later call's cancellation.
+    const isRevoked =
+      sequence >= getFirstSequence(firstBlock.height + 1) &&
+      (await this.#hasCancellationAbove(plan, firstBlock.height, options));
+    return isRevoked ? getFirstSequence(firstBlock.height) : sequence;
+  }
+
+  /** Returns the last block up to `lastBlock` with a timestamp of at most `timeMs`, or else `firstBlock`. */
+  async #findBlockAtTime(
+    firstBlock: StateStatement,
+    lastBlock: StateStatement,
+    timeMs: number,
+    options: CallOptions,
+  ) {
+    let { height, timestampMs } = lastBlock;
+    while (timestampMs > timeMs) {
+      if (--height <= firstBlock.height) return firstBlock;
+      const { block } = await this.reader.readWithFailover(
+        (attempt) => fetchHistoryEntry(attempt, height),
+        { signal: options.signal },
+      );
+      if (block.type === 'recorded') timestampMs = block.timestampMs;
+    }
+    return { height, timestampMs };
+  }
+
+  /** Returns whether an item that `plan` lists is unlisted after a cancellation above `height`. */
+  async #hasCancellationAbove({ steps }: Plan, height: number, options: CallOptions) {
+    for (const { operation } of steps) {
+      if (operation.type !== 'list_item' || typeof operation.item !== 'number') continue;
+      const id = operation.item;
+      const { record } = await this.#limitRead(
+        () => this.reader.findRecord(ITEM_TABLE, id, options),
+        options,
+      );
+      if (record?.price === null && record.listingSequence >= getFirstSequence(height + 1))
+        return true;
+    }
+    return false;
+  }
+
+  async #limitRead<T>(read: () => Promise<T>, { signal }: CallOptions): Promise<T> {
+    const releasePermit = await this.readPermits.acquirePermit(signal);
+    return read().finally(releasePermit);
+  }
+}
