@@ -239,7 +239,7 @@ impl Fetcher {
         if let Some(survey) =
             self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
         {
-            self.conclude_survey(survey)?;
+            self.conclude_survey(verifier, survey)?;
         }
         let was_downloading = self.download.is_some();
         self.advance_download();
@@ -282,7 +282,11 @@ impl Fetcher {
     }
 
     /// Starts a download, gives the current one more sources, or replaces it.
-    fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
+    fn conclude_survey(
+        &mut self,
+        verifier: &mut impl FinalityVerifier,
+        mut survey: Survey,
+    ) -> Result<(), CheckpointError> {
         let now = self.env.now;
         self.late_peers.clear();
         if !survey.has_enough_answers() {
@@ -298,7 +302,10 @@ impl Fetcher {
         if survey.has_more_keys {
             (self.has_claim, self.next_survey_time) = (true, self.env.now);
         }
-        if let Some((block, block_id)) = survey.pinned_block.zip(survey.pinned_block_id) {
+        let unproven_block = self.unconfirmed_block.filter(|_| survey.pinned_block_id.is_none());
+        let ancestor_id = verifier.search_pinned_block(unproven_block.map(|block| block.height));
+        let proven_id = survey.pinned_block_id.or(ancestor_id);
+        if let Some((block, block_id)) = survey.pinned_block.zip(proven_id) {
             block.check_block(block.height, block_id)?;
             self.unconfirmed_block = None;
         }
@@ -309,6 +316,15 @@ impl Fetcher {
         // A jump over an unconfirmed pinned block would leave it unchecked.
         let max_height =
             self.unconfirmed_block.map_or(Height(u64::MAX), |pinned_block| pinned_block.height);
+        let min_offer_height =
+            survey.candidates.iter().map(|candidate| candidate.offer.height).min();
+        if min_offer_height >= Some(max_height) {
+            tracing::info!(
+                event = "pinned_block_unproven",
+                height = max_height.0,
+                "ignoring the snapshots above the pinned block of --checkpoint until a peer proves it"
+            );
+        }
         survey.candidates.retain(|candidate| {
             self.height < candidate.offer.height && candidate.offer.height < max_height
         });

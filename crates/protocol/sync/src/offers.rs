@@ -28,12 +28,12 @@ impl OfferCache {
         let mut certification = chain.certify_state(trusted_height).map(Box::new);
         let certified_height = certification.as_ref().map(|proof| proof.state.get_height());
         let proven_height = certified_height.unwrap_or_default().max(trusted_height);
-        let heights = select_heights(chain.list_snapshot_heights(), proven_height);
+        let version2_height = chain.read_state().membership.get_version_2_height();
+        let heights = select_heights(chain.list_snapshot_heights(), proven_height, version2_height);
         let load_offer =
             |height| self.offers.get(&height).cloned().or_else(|| read_offer(chain, height));
         let mut snapshots: Vec<_> = heights.into_iter().filter_map(load_offer).collect();
         self.offers = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
-        let version2_height = chain.read_state().membership.get_version_2_height();
 
         let prove_block = |height| {
             // A checkpoint of version 1 has no history root.
@@ -69,10 +69,22 @@ impl OfferCache {
 }
 
 /// Returns the newest of the ascending `heights`, in descending order. They include one whose anchor
-/// is at or below `proven_height`, if there is any.
-fn select_heights(heights: Vec<Height>, proven_height: Height) -> Vec<Height> {
+/// is at or below `proven_height`, if there is any. Below `version2_height` no history root exists, so
+/// they include the older of the last two of version 1, whose anchor has more signed descendants.
+fn select_heights(
+    heights: Vec<Height>,
+    proven_height: Height,
+    version2_height: Height,
+) -> Vec<Height> {
+    let iter_heights_below =
+        |end_height| heights.iter().rev().filter(move |&&height| height < end_height);
+    let provable_height = if proven_height < version2_height {
+        iter_heights_below(version2_height).take(2).last()
+    } else {
+        iter_heights_below(proven_height).next()
+    };
     let mut selected_heights = Vec::from_iter(heights.iter().copied().rev().take(MAX_OFFER_COUNT));
-    if let Some(&provable_height) = heights.iter().rfind(|&&height| height < proven_height)
+    if let Some(&provable_height) = provable_height
         && let Some(oldest_height) = selected_heights.last_mut()
     {
         *oldest_height = provable_height.min(*oldest_height);

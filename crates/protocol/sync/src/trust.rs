@@ -37,7 +37,14 @@ pub trait FinalityVerifier {
         false
     }
 
-    /// Returns the heights of the next headers between a certified block and an anchor of version 1.
+    /// Sets or clears the `height` of a pinned block without a history proof, as under version 1.
+    /// Returns the ID of that height once [`Self::list_missing_heights`] has led to it.
+    fn search_pinned_block(&mut self, _height: Option<Height>) -> Option<BlockId> {
+        None
+    }
+
+    /// Returns the heights of the next headers between a certified block and an anchor or a pinned
+    /// block of version 1.
     fn list_missing_heights(&self) -> Vec<Height> {
         Vec::new()
     }
@@ -253,6 +260,11 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
 
     fn is_block_certified(&self, block_id: BlockId) -> bool {
         self.ancestor_search.is_block_proven(block_id)
+    }
+
+    fn search_pinned_block(&mut self, height: Option<Height>) -> Option<BlockId> {
+        let has_version1_tip = self.chain.read_state().tip.version == 1;
+        self.ancestor_search.search_pinned_block(height.filter(|_| has_version1_tip))
     }
 
     fn list_missing_heights(&self) -> Vec<Height> {

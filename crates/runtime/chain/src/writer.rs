@@ -190,10 +190,13 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
         chain.certificate_file.lock().get_states().logged.map(|state| state.get_height().0);
     let provable_height = (store.snapshots.list_heights().into_iter())
         .rfind(|&snapshot_height| Some(snapshot_height) < certified_height);
+    // Until such a state exists, only the state signatures in the headers of version 1 prove any.
+    let version2_height = chain.read_state().membership.get_version_2_height();
     let replay_bases = chain.list_replay_bases();
     let is_needed = |height| {
         height == index_base
             || Some(height) == provable_height
+            || (provable_height.is_none() && height < version2_height.0)
             || replay_bases.contains(&Height(height))
     };
     let old_heights =

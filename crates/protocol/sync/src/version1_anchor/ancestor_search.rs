@@ -1,4 +1,4 @@
-//! Follows parent IDs from a certified block down to an offered anchor.
+//! Follows parent IDs from a certified block down to an offered anchor or to the pinned block.
 //!
 //! The headers come from ordinary block requests, so the search needs no message of its own.
 
@@ -18,6 +18,8 @@ pub(crate) struct AncestorSearch {
     anchor_heights: BTreeSet<Height>,
     /// Those of the survey before it, so that the search continues until the answers arrive.
     previous_anchor_heights: BTreeSet<Height>,
+    /// The height of the unproven pinned block. The operator selects it, so it has no maximum distance.
+    pinned_height: Option<Height>,
 }
 
 impl AncestorSearch {
@@ -27,6 +29,12 @@ impl AncestorSearch {
 
     pub fn add_anchor_height(&mut self, height: Height) {
         self.anchor_heights.insert(height);
+    }
+
+    /// Sets or clears the pinned `height`, and returns its proven ID.
+    pub fn search_pinned_block(&mut self, height: Option<Height>) -> Option<BlockId> {
+        self.pinned_height = height;
+        self.proven_ids.get(&height?).copied()
     }
 
     /// The caller has verified a bonded group's signature on `statement`.
@@ -51,14 +59,15 @@ impl AncestorSearch {
         }
     }
 
-    /// Returns the heights of the next headers towards each unproven anchor above `tip_height`.
+    /// Returns the heights of the next headers towards each unproven block above `tip_height`.
     pub fn list_missing_heights(&self, tip_height: Height) -> Vec<Height> {
         (self.anchor_heights.union(&self.previous_anchor_heights))
-            .filter(|&&anchor_height| anchor_height > tip_height)
-            .filter_map(|anchor_height| {
-                let (proven_height, _) = self.proven_ids.range(anchor_height..).next()?;
-                (proven_height.0 - anchor_height.0 <= MAX_SEARCH_DISTANCE)
-                    .then_some(anchor_height.0..proven_height.0)
+            .map(|&height| (height, MAX_SEARCH_DISTANCE))
+            .chain(self.pinned_height.map(|height| (height, u64::MAX)))
+            .filter(|&(height, _)| height > tip_height)
+            .filter_map(|(height, max_distance)| {
+                let (proven_height, _) = self.proven_ids.range(height..).next()?;
+                (proven_height.0 - height.0 <= max_distance).then_some(height.0..proven_height.0)
             })
             .flat_map(|parent_heights| parent_heights.rev().take(MAX_HEIGHT_COUNT))
             .map(|parent_height| Height(parent_height).get_next())

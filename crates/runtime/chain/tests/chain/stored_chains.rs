@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
 use dervanta_crypto::Hash;
+use dervanta_crypto::threshold::recover_signature;
+use dervanta_membership::Identity;
 use dervanta_state::{SnapshotError, State};
 use dervanta_sync::*;
 use dervanta_transfer::answer_from_block;
@@ -174,6 +176,19 @@ fn run_survey_from_checkpoint(
     edit_offers: impl Fn(&mut Offers),
     load_block: impl Fn(Height) -> Option<FinalBlock>,
 ) -> Option<Offer> {
+    run_fetcher(server, node, tip_age_ms, checkpoint, None, edit_offers, load_block).unwrap()
+}
+
+/// Performs [`run_survey_from_checkpoint`] with a `pinned_block`.
+fn run_fetcher(
+    server: &impl LocalChain,
+    node: &Node,
+    tip_age_ms: u64,
+    checkpoint: Option<Checkpoint>,
+    pinned_block: Option<PinnedBlock>,
+    edit_offers: impl Fn(&mut Offers),
+    load_block: impl Fn(Height) -> Option<FinalBlock>,
+) -> Result<Option<Offer>, dervanta_sync::CheckpointError> {
     let (height, peer) = (node.chain.get_height(), ValidatorId(0));
     let chain = Arc::new(ChainAtTime {
         chain: node.chain.clone(),
@@ -187,7 +202,7 @@ fn run_survey_from_checkpoint(
         is_archive: false,
         has_index: false,
         round_interval: Duration::from_secs(1),
-        pinned_block: None,
+        pinned_block,
         is_pinned_block_confirmed: false,
         identity_key: dervanta_crypto::Ed25519PublicKey([0; 32]),
         seed: Hash::ZERO,
@@ -205,12 +220,19 @@ fn run_survey_from_checkpoint(
     for now in [0, 5].into_iter().flat_map(|seconds| vec![Duration::from_secs(seconds); poll_count])
     {
         fetcher.record_claim();
-        for effect in fetcher.poll_effects(now, &mut trust_root, create_state()).unwrap() {
+        for effect in fetcher.poll_effects(now, &mut trust_root, create_state())? {
             match effect {
-                Effect::StartDownload(offer) => return Some(offer),
-                Effect::SendRequest(_, SyncRequest::Offers { trusted_height, .. }) => {
-                    let mut offers =
-                        OfferCache::default().list_offers(server, height, trusted_height, None);
+                Effect::StartDownload(offer) => return Ok(Some(offer)),
+                Effect::SendRequest(
+                    _,
+                    SyncRequest::Offers { trusted_height, pinned_height, .. },
+                ) => {
+                    let mut offers = OfferCache::default().list_offers(
+                        server,
+                        height,
+                        trusted_height,
+                        pinned_height,
+                    );
                     offers.oldest_height = server.read_state().tip.height;
                     edit_offers(&mut offers);
                     fetcher.handle_response(
@@ -232,7 +254,7 @@ fn run_survey_from_checkpoint(
             }
         }
     }
-    None
+    Ok(None)
 }
 
 #[tokio::test]
@@ -357,22 +379,95 @@ async fn checkpoint_above_an_anchor_of_version_1_proves_its_snapshot() {
     }
 }
 
+/// Publishes a valid certificate of the tip, signed with the keys of the devnet in `directory`.
+fn sign_tip_state(server: &Node, directory: &TempDir) {
+    let state = server.chain.read_state();
+    let (statement, group) = (state.get_statement(), &state.tip.group);
+    let message = statement.compute_message(&state.chain_id);
+    let shares = Vec::from_iter((0..4).filter_map(|node_index| {
+        let path = directory.path().join(format!("devnet/nodes/{node_index}/keys/identity.key"));
+        let key_file: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let seed: Hash = key_file["seed"].as_str().unwrap().parse().unwrap();
+        let identity = Identity::from_seed(&seed.0);
+        let validator = state.membership.find_validator(&identity.signing_key.get_public_key())?;
+        let member_index = group.members.binary_search(&validator).ok()? as u16;
+        Some((member_index, group.recover_share(member_index, &identity).sign(&message.0)))
+    }));
+    let signature = recover_signature(&shares, group.get_threshold()).unwrap();
+    let certificate = StateCertificate { statement, group_id: group.id, signature };
+    server.chain.publish_state_certificate(certificate).unwrap();
+}
+
+fn apply_uncertified_block(server: &mut Node) {
+    server.apply_block(&server.build_block(&[], server.get_statement().timestamp_ms + 1));
+}
+
+/// Starts a pruning server whose version 1 ends at its snapshot of height 48, and whose tip is the
+/// uncertified block 49. Also starts a node at genesis.
+async fn start_nodes_at_the_upgrade(fixture: &mut Fixture) -> (Node, Node) {
+    let source_directory = fixture.get_data_path("snapshots");
+    start_version1_nodes(fixture, 48).await.1.stop_node().await;
+    for name in [32, 48].map(|height| format!("{height:020}.snapshot")) {
+        std::fs::copy(source_directory.join(&name), fixture.get_data_path("snapshots").join(name))
+            .unwrap();
+    }
+    let mut server = fixture.start_node().await;
+    apply_uncertified_block(&mut server);
+    fixture.options.data_directory.set_file_name("new-data");
+    (server, fixture.start_node().await)
+}
+
+#[tokio::test]
+async fn lagging_node_reaches_an_uncertified_first_block_of_version_2() {
+    let (mut fixture, _directory) = unpack_devnet(1);
+    let (mut server, mut node) = start_nodes_at_the_upgrade(&mut fixture).await;
+    let offer = run_survey(&server, &node, 0, |_| {}).expect("the survey starts a download");
+    let payload = server.chain.read_snapshot_chunk(offer.height, 0).unwrap();
+    install_snapshot(&mut node, &payload, &offer.anchor);
+    copy_blocks(&server, &mut node, Height(49));
+    assert_eq!(node.get_statement(), server.get_statement());
+
+    server.commit_empty_blocks(11);
+    assert_eq!(server.chain.list_snapshot_heights(), [50, 60].map(Height));
+}
+
+/// The history entry of that block has no ID, and every offered snapshot is above it.
+#[tokio::test]
+async fn descendants_confirm_or_contradict_a_pinned_block_of_version_1() {
+    let (mut fixture, directory) = unpack_devnet(1);
+    let (mut server, node) = start_version1_nodes(&mut fixture, 0).await;
+    let height = Height(25);
+    let true_id = server.chain.load_final_block(height).unwrap().block.header.compute_id();
+    for expected_version in [1, 2] {
+        if expected_version == 2 {
+            (0..2).for_each(|_| apply_uncertified_block(&mut server));
+            sign_tip_state(&server, &directory);
+        }
+        let find_offer = |block_id| {
+            let load_block = |height| server.chain.load_final_block(height);
+            let pinned_block = Some(PinnedBlock { height, block_id });
+            run_fetcher(&*server.chain, &node, 0, None, pinned_block, |_| {}, load_block)
+        };
+        let offer = find_offer(true_id).unwrap().expect("the survey starts a download");
+        assert_eq!(offer.anchor.version, expected_version);
+        let expected = BlockId([1; 32]);
+        assert_eq!(
+            find_offer(expected),
+            Err(dervanta_sync::CheckpointError::Contradicted { height, actual: true_id, expected })
+        );
+    }
+}
+
 /// The snapshot has the format of version 1, and its anchor has version 2.
 #[tokio::test]
 async fn lagging_node_installs_a_snapshot_of_the_last_height_of_version_1() {
-    let (mut fixture, _directory) = unpack_devnet(1);
-    let (source, mut server) = start_version1_nodes(&mut fixture, 0).await;
-    let payload = source.chain.read_snapshot_chunk(Height(48), 0).unwrap();
-    let anchor = source.chain.load_final_block(Height(49)).unwrap().block.header;
-    install_snapshot(&mut server, &payload, &anchor);
-    server.commit_empty_blocks(1);
-    fixture.options.data_directory.set_file_name("new-data");
-    let mut node = fixture.start_node().await;
-
-    let (chain, checkpoint) = (&*server.chain, server.chain.read_state().create_checkpoint());
-    let load_block = |height| chain.load_final_block(height);
-    let offer = run_survey_from_checkpoint(chain, &node, 0, Some(checkpoint), |_| {}, load_block)
-        .expect("the survey starts a download");
+    let (mut fixture, directory) = unpack_devnet(1);
+    let (server, mut node) = start_nodes_at_the_upgrade(&mut fixture).await;
+    sign_tip_state(&server, &directory);
+    let chain = &*server.chain;
+    let payload = chain.read_snapshot_chunk(Height(48), 0).unwrap();
+    let offer = run_survey(&server, &node, 0, |_| {}).expect("the survey starts a download");
     assert_eq!((offer.height, offer.anchor.version), (Height(48), 2));
     install_snapshot(&mut node, &payload, &offer.anchor);
     copy_blocks(&server, &mut node, Height(49));
