@@ -111,6 +111,36 @@ test('refuses a false closing time online', async () => {
   await expect(client.verifyDrawProof(falseText)).rejects.toMatchObject({ code: 'invalid_path' });
 });
 
+test('refuses a false leaf count of the history root online', async () => {
+  // Every tree of `subtreeSize + 1` to `2 * subtreeSize` leaves gives the file's paths one shape.
+  const subtreeSize = 2 ** Math.ceil(Math.log2(beacon.height));
+  const rootHeight = subtreeSize + 2;
+  while (client.highestHeight <= rootHeight) await applyOperation(seller, TRANSFER);
+  const fetchProof = async (path: string) => {
+    const response = await fetch(`${nodeUrl}/v1/history/${path}?root_height=${rootHeight}`);
+    return (await response.json()) as { root: object; proof: unknown };
+  };
+  const { root, proof: draw } = await fetchProof(`draws/${drawId}`);
+  const { proof: history } = await fetchProof(`blocks/${beacon.height - 1}`);
+  const text = await client.exportPlayerProof(drawId, loser);
+  // `JSON.parse` rounds this field, which exceeds 2^53.
+  const closeTimePattern = /"close_time_ms":\d+/;
+  const closeTimeField = closeTimePattern.exec(text)?.[0] ?? '';
+  const verifyWithCount = (leafCount: number) => {
+    const anchor = {
+      history_root: { ...root, leaf_count: leafCount },
+      draw,
+      beacon: { history, headers: [] },
+      certification: null,
+    };
+    const editedText = JSON.stringify({ ...(JSON.parse(text) as object), anchor });
+    return client.verifyPlayerProof(editedText.replace(closeTimePattern, closeTimeField));
+  };
+  await verifyWithCount(rootHeight);
+  for (const leafCount of [rootHeight - 1, rootHeight + 1])
+    await expect(verifyWithCount(leafCount)).rejects.toMatchObject({ code: 'invalid_path' });
+});
+
 test('a state below the settlement does not refute a proof', async () => {
   const text = await runCli('draw', 'export', String(drawId));
   let requestCount = 0;
@@ -135,6 +165,7 @@ test.each([
   ['pending', 'not_included', 'no_receipt'],
   ['unknown', 'not_included', 'no_receipt'],
   ['unknown', 'unavailable', 'pruned'],
+  ['unknown', undefined, 'pruned'],
 ])('a receipt with the status %s and the cause %s fails with %s', async (status, cause, code) => {
   const id = '11'.repeat(32);
   const other = await connectProxy(

@@ -1,7 +1,7 @@
 /** Each proof of the shared vectors, and each modified copy, gets the Rust verifier's verdict. */
 
 import { readFileSync } from 'node:fs';
-import { afterEach, beforeEach, describe, expect, test, vi } from 'vitest';
+import { afterEach, assert, beforeEach, describe, expect, test, vi } from 'vitest';
 import {
   DervantaError,
   type DrawProgress,
@@ -18,6 +18,7 @@ import { ACCOUNT_TABLE, defineLeafProof, ITEM_TABLE, type Table } from '../src/s
 import { CHECKPOINT, createGenesisCheckpoint } from '../src/trust/checkpoint.js';
 import { TrustedKeys } from '../src/trust/trusted-keys.js';
 import { verifyBeaconProof } from '../src/verify/beacon.js';
+import { checkFacts, openAnchor, openDrawProof } from '../src/verify/draw-proof.js';
 import { computeChainId } from '../src/verify/genesis.js';
 import { checkHeight, verifyExpiry, verifyReceipt, verifyRecord } from '../src/verify/proofs.js';
 import { modifyJson, mutateScalar } from './support/json.js';
@@ -118,6 +119,21 @@ describe('verifyDrawProof', () => {
   const { chain_id, now_ms, proof } = VECTORS.proofs.draw.input;
   beforeEach(() => void vi.setSystemTime(U53.parse(now_ms)));
   const [chainId, text] = [HASH.parse(chain_id), JSON.stringify(proof, null, 2)];
+
+  test('compares the group of a beacon of the previous chain in a file without an anchor', () => {
+    const file = VECTORS.proofs.draw.variants['decided before a relaunch']?.patch['/proof'] as {
+      chain_id: string;
+    };
+    const stated = openDrawProof(HASH.parse(file.chain_id), JSON.stringify(file));
+    assert(stated.anchor);
+    const facts = openAnchor(stated, stated.anchor);
+    stated.anchor = null;
+    checkFacts(stated, facts);
+    stated.beacon.groupId++;
+    expect(() => {
+      checkFacts(stated, facts);
+    }).toThrow("the proof's beacon is not that of height");
+  });
 
   test('reads a file with a byte order mark and CRLF, and reports each stage', async () => {
     const stages: DrawProgress[] = [];

@@ -43,6 +43,8 @@ pub enum Fault {
     UnreadableAccounts,
     /// Has pruned every beacon.
     PrunedBeacons,
+    /// Has pruned every draw.
+    PrunedDraws,
     OversizedResponse,
     /// Signs states with a key that is not a group's.
     ForgedCertificate,
@@ -169,6 +171,9 @@ async fn inject_transport_fault(
         Fault::NotSynced => create_error(503, ErrorCode::NotSynced).into_response(),
         Fault::UnreadableAccounts if request.uri().path().starts_with("/v1/accounts") => {
             create_error(503, ErrorCode::NotSynced).into_response()
+        }
+        Fault::PrunedDraws if request.uri().path().starts_with("/v1/draws") => {
+            create_error(410, ErrorCode::Pruned).into_response()
         }
         Fault::NotIndexed => create_error(501, ErrorCode::NotIndexed).into_response(),
         Fault::OversizedResponse => vec![b' '; 9 << 20].into_response(),

@@ -107,8 +107,7 @@ impl Verifier {
         let previous_beacon =
             (beacon.height > Height(1)).then(|| parse_previous_beacon(beacon)).transpose()?;
         let group = GroupKey { group_id: beacon.group_id, public_key: beacon.group_public_key };
-        let beacon = self.check_beacon(*chain_id, beacon, previous_beacon, group)?;
-        Ok(VerifiedBeacon { is_group_id_proven: false, ..beacon })
+        self.check_beacon(*chain_id, beacon, previous_beacon, group)
     }
 
     fn check_beacon(

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_crypto::merkle::{MerklePath, MerkleRoot};
 use dervanta_types::api::HistoryResponse;
 use dervanta_types::*;
 
-use crate::VerificationError::MissingField;
+use crate::VerificationError::{InvalidPath, MissingField};
 use crate::verifier::{check_height, verify_history};
 use crate::{Client, ClientError, NodeClient, NodeError, Verified};
 
@@ -19,6 +19,19 @@ impl Client {
         let fetch_entry = |node| self.fetch_history_entry(node, height, None);
         let (root, proof) = self.endpoints.read_with_failover(fetch_entry).await?;
         Ok(Verified { height: Height(root.leaf_count), value: proof.leaf })
+    }
+
+    /// Fails unless `root` is the history root of the height `root.leaf_count`.
+    pub(crate) async fn confirm_history_root(&self, root: &MerkleRoot) -> Result<(), ClientError> {
+        let height = Height(root.leaf_count);
+        if self.get_highest_height() < height {
+            self.reach_height(height).await?;
+        }
+        let fetch_entry = |node| self.fetch_history_entry(node, height, None);
+        let (current_root, LeafProof { leaf, path }) =
+            self.endpoints.read_with_failover(fetch_entry).await?;
+        let proof = LeafProof { leaf, path: remove_right_siblings(path, current_root.leaf_count) };
+        if proof.is_under_root(root) { Ok(()) } else { Err(InvalidPath("history entry").into()) }
     }
 
     /// Performs a `read` that proves a beacon, with failover.
@@ -81,4 +94,35 @@ impl Client {
 
 pub(crate) fn get_root_height(root: Option<MerkleRoot>) -> Option<Height> {
     root.map(|root| Height(root.leaf_count))
+}
+
+/// Converts a `path` in a tree of `leaf_count` leaves to the path in the prefix that ends at its leaf.
+fn remove_right_siblings(mut path: MerklePath, leaf_count: u64) -> MerklePath {
+    let mut node_indices = (0..u64::BITS).filter_map(|level| {
+        let index = path.leaf_index >> level;
+        (index ^ 1 <= (leaf_count - 1) >> level).then_some(index)
+    });
+    path.siblings.retain(|_| node_indices.next().is_some_and(|index| index % 2 == 1));
+    path
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::merkle::{MerkleTree, hash_leaf};
+
+    use super::*;
+
+    #[test]
+    fn left_siblings_form_the_path_in_each_prefix() {
+        let prove_leaf = |index: u8, leaf_count: u8| {
+            let tree = MerkleTree::from_leaves((0..leaf_count).map(|leaf| hash_leaf(&[leaf])));
+            tree.prove_leaf(index.into()).unwrap()
+        };
+        for leaf_count in 1..=40 {
+            for index in 0..leaf_count {
+                let path = remove_right_siblings(prove_leaf(index, leaf_count), leaf_count.into());
+                assert_eq!(path, prove_leaf(index, index + 1));
+            }
+        }
+    }
 }

@@ -1,10 +1,12 @@
 //! Verified reads with failover.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::VerificationError::{self, MissingField};
@@ -76,7 +78,8 @@ impl Client {
     }
 
     /// Polls `draw` until it is settled, and returns it. Fails if that takes over `wait_timeout`.
-    /// It waits through a pause of the chain and an outage of the endpoints.
+    /// It waits through a pause of the chain and an outage of the endpoints, but fails at once if every
+    /// endpoint answers `pruned`.
     pub async fn wait_for_settlement(
         &self,
         draw: DrawId,
@@ -84,7 +87,16 @@ impl Client {
     ) -> Result<Verified<Draw>, ClientError> {
         let poll_draw = async {
             loop {
-                match self.retry_draw_read(|| self.get_draw(draw)).await {
+                let pruned_endpoints = &Mutex::new(HashSet::new());
+                let fetch_record = |node| async move {
+                    self.fetch_draw_record(node, draw).await.inspect_err(|error| {
+                        if error.get_code() == Some(ErrorCode::Pruned) {
+                            pruned_endpoints.lock().insert(node.get_endpoint().to_owned());
+                        }
+                    })
+                };
+                let read_draw = || self.look_up_record::<Draw, _, _>(draw.0, fetch_record);
+                match self.retry_draw_read(read_draw).await {
                     Ok(record) => match record.value.status {
                         DrawStatus::Settled { .. } => return Ok(record),
                         DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {
@@ -92,7 +104,10 @@ impl Client {
                         }
                         DrawStatus::Open | DrawStatus::Closed { .. } => {}
                     },
-                    Err(error) if is_transient(&error) => {
+                    Err(error)
+                        if is_transient(&error)
+                            && pruned_endpoints.lock().len() < self.endpoints.count_nodes() =>
+                    {
                         tracing::debug!(%draw, ?error, "waiting for a draw");
                     }
                     Err(error) => return Err(error),

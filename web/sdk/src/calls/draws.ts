@@ -22,7 +22,7 @@ import {
   openDrawProof,
   openPlayerProof,
 } from '../verify/draw-proof.js';
-import type { Verified } from '../verify/proofs.js';
+import { type Verified, verifyHistory } from '../verify/proofs.js';
 import { getBeacon } from './beacons.js';
 import type { Reader } from './reader.js';
 
@@ -160,21 +160,24 @@ async function confirmDraw(
   checkFacts(proof, facts);
   if (!anchor) return facts;
   openAnchor(proof, anchor);
+  const getEntry = (height: number) =>
+    reader.readWithFailover((attempt) => fetchHistoryEntry(attempt, height), { signal });
   for (const [entry, code] of [
     [anchor.beacon?.history, 'false_beacon'],
     [anchor.draw.history, 'false_draw_record'],
   ] as const) {
     if (!entry) continue;
     const height = entry.path.leafIndex + 1;
-    const leaf = await reader.readWithFailover((attempt) => fetchHistoryEntry(attempt, height), {
-      signal,
-    });
+    const { leaf } = await getEntry(height);
     if (!areValuesEqual(HISTORY_LEAF, entry.leaf, leaf))
       throw new VerificationError(
         code,
         `the proof's history entry is not that of height ${height}`,
       );
   }
+  const rootHeight = anchor.historyRoot.leafCount;
+  if (reader.view.highestHeight < rootHeight) await reader.getState({ signal }, rootHeight);
+  verifyHistory(anchor.historyRoot, await getEntry(rootHeight));
   return facts;
 }
 

@@ -70,3 +70,18 @@ export function computeRootHash(
   }
   return siblingCount === path.siblings.length ? node : undefined;
 }
+
+/** Converts a `path` in a tree of `leafCount` leaves to the path in the prefix that ends at its leaf. */
+export function removeRightSiblings(path: MerklePath, leafCount: number): MerklePath {
+  const isLeftSibling: boolean[] = [];
+  let index = path.leafIndex;
+  for (let width = leafCount; width > 1; width = Math.ceil(width / 2)) {
+    const isRight = index % 2 === 1;
+    if (isRight || index + 1 < width) isLeftSibling.push(isRight);
+    index = Math.floor(index / 2);
+  }
+  return {
+    ...path,
+    siblings: path.siblings.filter((_, siblingIndex) => isLeftSibling[siblingIndex]),
+  };
+}

@@ -12,12 +12,7 @@ import { NODE_STATUS } from '../schema/views.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 import { ReadAttempts } from './read-attempts.js';
-import {
-  IncompleteSearchError,
-  isDataAbsent,
-  isNodeIncapable,
-  ReadFailures,
-} from './read-failures.js';
+import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
 import { ReceiptPoller } from './receipt-poller.js';
 import { surveyNodes } from './survey.js';
 
@@ -217,11 +212,7 @@ export class Endpoints {
           deadline.signal.throwIfAborted();
           const error = requireNodeFault(thrown);
           this.#recordReadError(node, error);
-          if (
-            isNodeIncapable(error) ||
-            error instanceof IncompleteSearchError ||
-            PERMANENT_CODES.includes(error.code)
-          ) {
+          if (isNodeIncapable(error) || PERMANENT_CODES.includes(error.code)) {
             rotation.excludeNode(node);
           } else if (isDataAbsent(error)) missingCount++;
           failures.recordError(node, error);

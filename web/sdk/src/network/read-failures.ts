@@ -7,9 +7,6 @@ const INCAPABLE_CODES = ['pruned', 'not_indexed'];
 /** The answers by which a node says that the chain lacks the data. */
 const ABSENT_CODES = ['no_receipt', 'not_final', 'not_found'];
 
-/** A receipt search may have missed a block, so a read asks all endpoints for an archive. */
-export class IncompleteSearchError extends NodeError {}
-
 /** Returns whether the node says that it keeps no such data. */
 export function isNodeIncapable({ code }: DervantaError): boolean {
   return INCAPABLE_CODES.includes(code);

@@ -1,7 +1,7 @@
 /** Repetition of one request to an endpoint that balances requests between several nodes. */
 
 import { DervantaError, NodeError, ResponseError } from '../errors.js';
-import { IncompleteSearchError, isNodeIncapable } from './read-failures.js';
+import { isNodeIncapable } from './read-failures.js';
 
 /** The response header in which a proxy states the number of its nodes. */
 const NODE_COUNT_HEADER = 'dervanta-node-count';
@@ -70,8 +70,7 @@ export class RepeatPolicy {
     const isLagging = error instanceof ResponseError && error.body.height < knownHeight;
     if (isLagging && LAG_CODES.includes(error.code))
       return REPEATS_PER_OTHER_NODE * Math.max(otherNodeCount, 1);
-    if (isNodeIncapable(error) || error instanceof IncompleteSearchError)
-      return REPEATS_PER_OTHER_NODE * otherNodeCount;
+    if (isNodeIncapable(error)) return REPEATS_PER_OTHER_NODE * otherNodeCount;
     return ABSENCE_CODES.includes(error.code) ? ABSENCE_REPEATS_PER_OTHER_NODE * otherNodeCount : 0;
   }
 }

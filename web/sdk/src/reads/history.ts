@@ -1,5 +1,6 @@
 /** Reads of blocks, beacons and finished draws of any age, under the history root of a current state. */
 
+import { removeRightSiblings } from '../crypto/merkle.js';
 import { requireField } from '../errors.js';
 import type { NodeRequest } from '../network/node-client.js';
 import { MAX_PAGE_SIZE } from '../paged-list.js';
@@ -12,6 +13,7 @@ import {
   type HistoryLeaf,
   TICKET_PROOF,
 } from '../schema/history.js';
+import type { LeafProof } from '../schema/proofs.js';
 import { defineHistoryResponse } from '../schema/responses.js';
 import { BLOCK } from '../schema/views.js';
 import { verifyAccountPurchases } from '../verify/account-tickets.js';
@@ -47,19 +49,25 @@ async function fetchHistoryProof<Proof>(
   return { ...value, json };
 }
 
-/** Returns the verified history entry of `height`. */
-export async function fetchHistoryEntry(attempt: Attempt, height: number): Promise<HistoryLeaf> {
+/** Returns the verified history entry of `height`, with its path to the history root of that height. */
+export async function fetchHistoryEntry(
+  attempt: Attempt,
+  height: number,
+): Promise<LeafProof<HistoryLeaf>> {
   const { state, proof } = await fetchHistoryProof(
     attempt,
     HISTORY_PROOF,
     `history/blocks/${height}`,
   );
   checkHeight(height, verifyHistory(state.summary.history, proof));
-  return proof.leaf;
+  return {
+    leaf: proof.leaf,
+    path: removeRightSiblings(proof.path, state.summary.history.leafCount),
+  };
 }
 
 async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<HistoryLeaf['block']> {
-  return (await fetchHistoryEntry(attempt, height)).block;
+  return (await fetchHistoryEntry(attempt, height)).leaf.block;
 }
 
 /** Returns the final record of the finished draw `drawId`, and the state that proves it. */

@@ -1,7 +1,6 @@
 /** Reads of included transactions. */
 
 import { NodeError, requireField, VerificationError } from '../errors.js';
-import { IncompleteSearchError } from '../network/read-failures.js';
 import type { Hex } from '../schema/codec.js';
 import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
 import { type ReceiptResult, RECEIPTS_RESPONSE } from '../schema/responses.js';
@@ -87,7 +86,6 @@ function explainMissingProof(
   if (result?.status === 'pending' && cause === null)
     return new NodeError('not_final', describeGap('has no state certificate for'));
   const mayHavePruned = result?.status === 'unknown' && cause === null && expiry !== undefined;
-  if (mayHavePruned)
-    return new IncompleteSearchError('no_receipt', `${message}, and may lack one of its blocks`);
+  if (mayHavePruned) return new NodeError('pruned', describeGap('may have pruned'));
   return new NodeError('no_receipt', message);
 }

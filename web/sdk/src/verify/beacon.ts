@@ -29,7 +29,7 @@ export interface GroupSelection {
 
 /** A beacon that the selected group signed, with the intermediate values of the check. */
 export interface VerifiedBeacon extends Beacon {
-  /** `null` under protocol version 1 and before a relaunch, where `groupId` is not verified either. */
+  /** `null` under protocol version 1, where `groupId` is not verified either, and before a relaunch. */
   selection: GroupSelection | null;
   /** The signed message: SHA-256 of the chain ID, the height and the previous beacon. */
   message: Hex;

@@ -1,6 +1,7 @@
 /** Verification of the file that `dervanta draw export` writes. */
 
 import { areRootsEqual } from '../crypto/merkle.js';
+import { filterRules } from '../draw.js';
 import { NotAnchoredError, requireField, VerificationError } from '../errors.js';
 import { BEACON, type Beacon, type CertifiedState } from '../schema/chain.js';
 import { areValuesEqual, checkArgument, HASH, type Hex } from '../schema/codec.js';
@@ -160,7 +161,8 @@ export function checkFacts(
 ): void {
   const { drawId, anchor, record } = proof;
   // The group ID of a version 1 beacon is not proven, so a node's false one must not fail a true file.
-  const { groupId } = beacon.selection ? beacon : proof.beacon;
+  const [previous] = filterRules(draw.rules, 'previous_beacon');
+  const { groupId } = beacon.selection || previous ? beacon : proof.beacon;
   checkStatedBeacon(proof.beacon, { ...beacon, groupId });
   if (
     (anchor && !areValuesEqual(DRAW, anchor.draw.record.leaf.draw, draw)) ||

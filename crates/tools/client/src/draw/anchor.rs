@@ -102,6 +102,7 @@ impl Client {
                 return Err(error.into());
             }
         }
+        self.confirm_history_root(&anchor.history_root).await?;
         Ok((draw, beacon))
     }
 

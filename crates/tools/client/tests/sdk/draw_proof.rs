@@ -327,3 +327,48 @@ async fn waits_for_a_settlement_through_failed_reads() {
     let expected_error = ClientError::DrawNotSettled { draw: DRAW, wait_timeout };
     assert_eq!(client.wait_for_settlement(DRAW, wait_timeout).await, Err(expected_error));
 }
+
+#[tokio::test]
+async fn wait_for_a_settlement_fails_only_if_every_endpoint_has_pruned_the_draw() {
+    let chain = create_chain(5000);
+    close_draw(&chain, 2);
+    let client = connect_client(&chain, &[PrunedDraws; 2]).await;
+    let error = client.wait_for_settlement(DRAW, Duration::from_secs(30)).await.unwrap_err();
+    let ClientError::Exhausted { error, .. } = error else { panic!("unexpected error: {error}") };
+    assert_eq!(error.get_code(), Some(api::ErrorCode::Pruned));
+
+    let config = create_config(&chain, &[PrunedDraws, Dead]).await;
+    let (client, wait_timeout) = (Client::connect(config).await.unwrap(), Duration::from_secs(5));
+    let expected_error = ClientError::DrawNotSettled { draw: DRAW, wait_timeout };
+    assert_eq!(client.wait_for_settlement(DRAW, wait_timeout).await, Err(expected_error));
+}
+
+#[tokio::test]
+async fn refutes_a_false_group_in_a_beacon_of_the_previous_chain_online() {
+    let chain = create_relaunched_chain(clock::get_unix_time_ms(), true);
+    let mut proof = export_proof(create_config(&chain, &[Honest]).await).await;
+    let client = connect_client(&chain, &[Honest]).await;
+    proof.anchor = None;
+    client.verify_draw_proof(&proof, &|_| ()).await.unwrap();
+    proof.beacon.group_id.0 += 1;
+    let error = client.verify_draw_proof(&proof, &|_| ()).await.err();
+    assert_eq!(error, Some(Error::FalseBeacon(proof.beacon.height).into()));
+}
+
+/// The file's paths have the same shape in trees of 12, 13 and 14 leaves.
+#[tokio::test]
+async fn refutes_a_false_leaf_count_of_the_history_root_online() {
+    let chain = create_rotated_chain();
+    let mut proof = export_proof(create_config(&chain, &[Honest]).await).await;
+    let true_count = chain.lock().get_height().0;
+    (0..2).for_each(|_| chain.lock().produce_block(&[]));
+    let client = connect_client(&chain, &[Honest]).await;
+    for leaf_count in true_count - 1..=true_count + 1 {
+        proof.anchor.as_mut().unwrap().history_root.leaf_count = leaf_count;
+        let expected_error =
+            (leaf_count != true_count).then(|| Error::InvalidPath("history entry").into());
+        assert_eq!(client.verify_draw_proof(&proof, &|_| ()).await.err(), expected_error);
+        let player_proof = proof.create_player_proof(proof.winners[0].account).unwrap();
+        assert_eq!(client.verify_player_proof(&player_proof).await.err(), expected_error);
+    }
+}
