@@ -47,14 +47,21 @@ impl History {
         let State { ledger, membership, .. } =
             genesis.load_state().context("cannot load the genesis state")?;
         let summary = ledger.get_summary();
+        ensure!(
+            summary.draw_count == 0 && Collection::get_record_count(&summary) == 0,
+            "the checker cannot replay a relaunched chain whose genesis has draws or collections"
+        );
         let accounts = (0..Account::get_record_count(&summary) as u32)
             .into_par_iter()
             .map(|index| ledger.get_account(AccountId(index)).expect("genesis removes no account"))
             .collect();
         let items = (0..Item::get_record_count(&summary) as usize)
             .into_par_iter()
-            .map(|index| ledger.get_item(ItemId(index as u64)).expect("genesis removes no item"))
-            .collect();
+            .map(|index| ledger.get_item(ItemId(index as u64)))
+            .collect::<Option<_>>()
+            .context(
+                "the checker cannot replay a relaunched chain whose genesis has a burned item",
+            )?;
         let model = Model::new(&genesis.header, accounts, items);
 
         let verifier = BlockVerifier::from_membership(genesis.chain_id, &membership)?;

@@ -312,7 +312,10 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     let (chain, mut writer) = open_previous_chain(&workspace, index_with_beacon);
     assert_eq!(chain.read_winners(DrawId(0), Access::Disk).unwrap().winners, served_winners);
     writer.apply_block(&next_block).unwrap();
-    let state = Genesis::open(&workspace.get_path("genesis")).unwrap().load_state().unwrap();
+    let genesis = Genesis::open(&workspace.get_path("genesis")).unwrap();
+    let replay_error = dervanta_history::History::load_genesis(&genesis, [].into()).err().unwrap();
+    assert!(replay_error.to_string().contains("genesis has draws"), "{replay_error}");
+    let state = genesis.load_state().unwrap();
     let (_nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
     let run_client = |command: &str| workspace.run_command(&format!("{command} {client_flags}"));
     run_client("draw export 0 --output proof.json");
