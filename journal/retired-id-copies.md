@@ -30,7 +30,7 @@ The bucket and the results still took 75 bytes for each ID. The results now hold
 
 That alone would not have lowered the peak: an earlier block can merge nearly the whole bucket into a new run, while the parent state holds the old ones. Version 3 therefore merges runs only up to 524,288 entries, or 18 MiB. A lookup in the largest bucket then checks more filters.
 
-`retirement_allocates_less_than_24_bytes_for_each_id` and `version_3_merges_runs_only_up_to_the_maximum_length` show the two. The tester's script gave these figures, in one run each. The first is of a release build, and the second of a debug build.
+`retirement_allocates_less_than_24_bytes_for_each_id` and `version_3_merges_runs_only_up_to_the_maximum_length` show the two, and `block_version_selects_the_merge_limit_of_runs` checks that execution passes the block's version. The tester's script gave these figures, in one run each. The first is of a release build, and the second of a debug build.
 
 | | Before | After |
 | --- | --- | --- |

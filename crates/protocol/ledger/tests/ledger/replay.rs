@@ -118,3 +118,24 @@ fn replay_set_hash_matches_its_specification() {
     fixture.execute_block(&[second, third, fourth]);
     assert_eq!(fixture.ledger.get_summary().replay_set_hash, nodes[0]);
 }
+
+/// The last two runs have 524,290 entries, which exceeds the merge limit of version 3.
+#[test]
+fn block_version_selects_the_merge_limit_of_runs() {
+    for (version, expected_run_count) in [(2, 4), (3, 5)] {
+        let (mut fixture, mut salts) = (Fixture::create_funded(build_parameters()), 0..);
+        fixture.version = version;
+        for transaction_count in [1, 1, 1, 262_145, 262_145] {
+            let block = (salts.by_ref().take(transaction_count))
+                .map(|salt| build_transaction(0, 6, salt, build_transfer(0, 0)));
+            assert_eq!(
+                fixture.execute_transactions(&Vec::from_iter(block)).len(),
+                transaction_count
+            );
+        }
+        let RetiredIds::Shared { runs, .. } = fixture.execute_block(&[]).results.retired_ids else {
+            panic!("expected RetiredIds::Shared");
+        };
+        assert_eq!(runs.len(), expected_run_count, "version {version}");
+    }
+}
