@@ -243,6 +243,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [expired-tip](expired-tip.md): A node with an expired tip needs outside information before it follows its old validators.
 - [key-log-with-short-rounds](key-log-with-short-rounds.md): Proposers wait for the state signature while a change of keys needs it.
 - [lagging-validator-in-the-upgrade](lagging-validator-in-the-upgrade.md): A needed validator behind its peers' retention deadlocked the upgrade from version 1.
+- [pinned-block-of-version-1](pinned-block-of-version-1.md): A node proves a pinned block of version 1 by the parent IDs of its descendants.
 - [checkpoint-option-after-an-upgrade](checkpoint-option-after-an-upgrade.md): An upgraded node could not compare a checkpoint that the previous release had pruned, and stopped.
 - [restart-after-a-reported-pause](restart-after-a-reported-pause.md): A lagging checkpoint URL counted as a report of a pause.
 - [unverified-blocks-were-served](unverified-blocks-were-served.md): A node served blocks above its expired tip before its checkpoint had verified them.
@@ -321,6 +322,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [history-ended-at-a-shorter-index](history-ended-at-a-shorter-index.md): The last page of a history comes from the longest index.
 - [one-endpoint-blocked-a-read](one-endpoint-blocked-a-read.md): Statements, account searches and waits survive a lying or dead endpoint.
 - [relaunch-keeps-winners](relaunch-keeps-winners.md): Nodes store a beacon before they serve it, and a relaunch pays its winners.
+- [altered-draw-proofs-online](altered-draw-proofs-online.md): Online verification accepted a false group ID and a false leaf count.
+- [replay-of-a-relaunched-chain](replay-of-a-relaunched-chain.md): `bench` refuses a genesis that its model cannot hold.
+- [pruned-answers-in-the-sdks](pruned-answers-in-the-sdks.md): Both SDKs report a pruned draw and an incomplete receipt search as `pruned`.
 - [uncertified-last-block](uncertified-last-block.md): A lookup denied a payment that a relaunch had carried over.
 - [draw-closed-at-a-relaunch](draw-closed-at-a-relaunch.md): The beacon of height 1 needs no history entry in a draw proof.
 - [old-draws-over-a-long-link](old-draws-over-a-long-link.md): A download of version 1 headers has no total timeout.

@@ -11,4 +11,4 @@ Asking a node for the old root was rejected, because nothing would prove the ans
 
 **Cost.** One more request, and an endpoint must have the height of the file's root. Otherwise the proof stays not anchored.
 
-**Tests.** `refutes_a_false_group_in_a_beacon_of_the_previous_chain_online`, `refutes_a_false_leaf_count_of_the_history_root_online` and `left_siblings_form_the_path_in_each_prefix`. TypeScript has the two cases in `proofs.test.ts` and `incomplete-answers.test.ts`.
+**Tests.** `refutes_a_false_group_in_a_beacon_of_the_previous_chain_online`, `refutes_a_false_leaf_count_of_the_history_root_online` and `left_siblings_form_the_path_in_each_prefix`. TypeScript has the two cases in `proofs.test.ts` and `incomplete-answers.test.ts`. On a relaunched chain of real processes, the command line and TypeScript now refuse both changes.

@@ -52,3 +52,4 @@ The three cases have `later_state_signature_proves_a_distant_anchor_of_version_1
 
 On real processes of both releases the tester's script resumed the chain. So did a validator five epochs behind with groups of 24 heights, an archive with an index, and a copied data directory (one run each).
 With a checkpoint 51 heights above the anchor, the chain was still paused after 70 s, and with the search it resumed within 15 s (one run each).
+After a pause at the first block of version 2, the tester's script now resumes the chain, with a lagging and with an empty data directory (one run each).

@@ -10,4 +10,4 @@ Accepting the linked block in the repair of damaged blocks was rejected, because
 
 **Cost.** One request for each header between the pinned block and the certified one, and at least one more survey.
 
-**Test.** `descendants_confirm_or_contradict_a_pinned_block_of_version_1`, with a peer before and after the first block of version 2.
+**Test.** `descendants_confirm_or_contradict_a_pinned_block_of_version_1`, with a peer before and after the first block of version 2. In the tester's script the node now syncs (one run).
