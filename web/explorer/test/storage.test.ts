@@ -220,8 +220,15 @@ test('an export that starts in the first seconds of a pause succeeds', async () 
   for (const label of ['New password', 'Repeat the password'])
     await page.getByLabel(label, { exact: true }).first().fill('secret');
   await page.route(/\/v1\/(state|events|diagnosis)/, (route) => route.abort());
+  // This error ends a read at once, before the monitor detects the stall.
   await page.route(`**/v1/accounts/${account}?*`, (route) =>
-    route.request().url().includes('allow_stale=true') ? route.continue() : route.abort(),
+    route.request().url().includes('allow_stale=true')
+      ? route.continue()
+      : route.fulfill({
+          status: 400,
+          headers: { 'access-control-allow-origin': '*' },
+          json: { code: 'invalid_request', message: 'no current state', height: 0 },
+        }),
   );
   // This ends the open event stream.
   await page.evaluate(() => window.stop());
