@@ -303,6 +303,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [re-enabled-index-was-cut](re-enabled-index-was-cut.md): The deferral of pruning ended as soon as the index opened.
 - [withheld-ranges-after-a-second-fault](withheld-ranges-after-a-second-fault.md): Forged index rows, a failed start, and a true backup that counted as forged.
 - [late-upgrade-of-the-only-archive](late-upgrade-of-the-only-archive.md): A late archive could not prove, or withheld, the blocks that it held.
+- [expired-key-linked-forged-blocks](expired-key-linked-forged-blocks.md): A key's age counts in time, as for clients.
 
 ### Reads and proofs
 

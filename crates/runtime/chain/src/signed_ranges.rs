@@ -1,7 +1,7 @@
 //! Verifies withheld blocks by a group's signature, if no peer has the gap above them.
 
 use dervanta_membership::GroupTerm;
-use dervanta_types::{Height, StateStatement};
+use dervanta_types::{Height, HistoryBlock, StateStatement};
 
 use super::{Chain, ChainError};
 
@@ -44,21 +44,43 @@ impl Chain {
             timestamp_ms: header.timestamp_ms,
             state_root: child.parent_state_root,
         };
-        let (message, state) =
-            (statement.compute_message(&self.genesis.chain_id), self.read_state());
-        let genesis = &self.genesis.header;
-        let max_age = genesis.get_max_key_age_ms() / genesis.parameters.round_interval_ms;
-        let min_retirement_height = Height(state.tip.height.0.saturating_sub(max_age));
-        (state.membership.get_group_terms().iter())
-            .filter(|term| may_certify_height(term, height, min_retirement_height))
+        let message = statement.compute_message(&self.genesis.chain_id);
+        let terms: Vec<_> =
+            self.read_state().membership.get_group_terms().iter().cloned().collect();
+        let max_age_ms = self.genesis.header.get_max_key_age_ms();
+        let min_retirement_time_ms = self.get_clock().get_unix_time_ms().saturating_sub(max_age_ms);
+        let get_timestamp_ms = |height| self.get_min_timestamp_ms(height);
+        (terms.iter())
+            .filter(|term| {
+                may_certify_height(term, height, min_retirement_time_ms, get_timestamp_ms)
+            })
             .any(|term| term.key.verify_signature(&message, &signature))
+    }
+
+    /// Returns the verified timestamp of `height`, or else the least one that it can have.
+    fn get_min_timestamp_ms(&self, height: Height) -> u64 {
+        let genesis = &self.genesis.header;
+        match self.read_history_record(height).map(|record| record.entry.block) {
+            Some(HistoryBlock::Recorded(block)) => block.timestamp_ms,
+            _ => {
+                genesis.timestamp_ms
+                    + height.0.saturating_sub(1) * genesis.parameters.round_interval_ms
+            }
+        }
     }
 }
 
-/// Returns whether `term` includes `height`, and ends late enough for its bonds to be locked.
-fn may_certify_height(term: &GroupTerm, height: Height, min_retirement_height: Height) -> bool {
+/// Returns whether `term` includes `height`, and its key has not expired. A pause ages a key too.
+fn may_certify_height(
+    term: &GroupTerm,
+    height: Height,
+    min_retirement_time_ms: u64,
+    get_timestamp_ms: impl Fn(Height) -> u64,
+) -> bool {
     term.activation_height <= height
-        && term.retirement_height.is_none_or(|end| end >= height.max(min_retirement_height))
+        && term
+            .retirement_height
+            .is_none_or(|end| end >= height && get_timestamp_ms(end) >= min_retirement_time_ms)
 }
 
 #[cfg(test)]
@@ -69,13 +91,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn group_certifies_only_its_term_and_only_while_it_is_bonded() {
+    fn group_certifies_only_its_term_and_only_until_its_key_expires() {
         let key = GroupKey { group_id: GroupId(0), public_key: BlsPublicKey([0; _]) };
         let term =
             GroupTerm { key, activation_height: Height(5), retirement_height: Some(Height(9)) };
-        let may_certify =
-            |height, min_height| may_certify_height(&term, Height(height), Height(min_height));
-        assert_eq!([4, 5, 9, 10].map(|height| may_certify(height, 9)), [false, true, true, false]);
-        assert!(!may_certify(7, 10));
+        let may_certify = |height, min_time_ms| {
+            may_certify_height(&term, Height(height), min_time_ms, |end| 1000 * end.0)
+        };
+        assert_eq!(
+            [4, 5, 9, 10].map(|height| may_certify(height, 9000)),
+            [false, true, true, false]
+        );
+        assert!(!may_certify(7, 9001));
     }
 }
