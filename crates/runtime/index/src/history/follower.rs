@@ -161,7 +161,9 @@ impl HistoryFollower {
     /// Holds the write lock neither while it copies the sellers nor while it removes files.
     fn apply_retention(&self, index: &Index) -> HistoryResult<()> {
         let Some(retention) = self.retention else { return Ok(()) };
-        if read_store(index).is_partition_full(retention) {
+        let is_full = read_store(index).is_partition_full(retention);
+        // A partition of another chain is removed only while it is the newest.
+        if is_full && read_store(index).compare_tip(&*index.chain)? != Some(false) {
             let expired_partitions =
                 edit_store(index, |store| store.take_expired_partitions(retention))?;
             let partition = read_store(index)

@@ -26,6 +26,8 @@ pub struct Availability {
     /// Blocks up to this height and states below it are lost.
     pub base_height: Height,
     pub damaged_height: Option<Height>,
+    /// The height whose block ID differs from the one that the index has stored.
+    pub replaced_height: Option<Height>,
     pub pending_id: Option<TransactionId>,
     /// Whether a replay panics at its next block.
     pub is_replay_faulty: bool,
@@ -119,7 +121,8 @@ impl ChainSource for TestChain {
     }
 
     fn find_block_id(&self, height: Height) -> Option<BlockId> {
-        (height <= self.get_height()).then_some(BlockId([0; 32]))
+        let is_replaced = self.availability.lock().replaced_height == Some(height);
+        (height <= self.get_height()).then_some(BlockId([is_replaced.into(); 32]))
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {

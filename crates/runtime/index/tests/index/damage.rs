@@ -417,3 +417,26 @@ fn panic_disables_the_history_for_one_run() {
     scenario.chain.availability.lock().is_replay_faulty = false;
     scenario.check_restart(Height(1));
 }
+
+#[test]
+fn quarantines_a_full_partition_whose_last_block_differs_only_once() {
+    let scenario = Scenario { chain: TestChain::new(5), directory: TempDir::new().unwrap() };
+    let start_node = || {
+        Node::start_with_retention(&scenario.chain, scenario.directory.path(), NonZeroU64::new(80))
+    };
+    let node = start_node();
+    node.execute_random_blocks(20);
+    node.wait_until(|| node.index.get_history_height() == Some(Height(20)));
+    drop(node);
+    scenario.chain.availability.lock().replaced_height = Some(Height(20));
+    let node = start_node();
+    node.execute_random_blocks(2);
+    let count_quarantined =
+        || fs::read_dir(scenario.get_path("quarantine")).map_or(0, Iterator::count);
+    node.wait_until(|| {
+        node.index.get_history_height() == Some(Height(22)) || count_quarantined() > 2
+    });
+    // The empty successor may exist already.
+    assert!((1..=2).contains(&count_quarantined()));
+    node.check_history(Height(1));
+}
