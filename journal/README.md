@@ -304,6 +304,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [withheld-ranges-after-a-second-fault](withheld-ranges-after-a-second-fault.md): Forged index rows, a failed start, and a true backup that counted as forged.
 - [late-upgrade-of-the-only-archive](late-upgrade-of-the-only-archive.md): A late archive could not prove, or withheld, the blocks that it held.
 - [expired-key-linked-forged-blocks](expired-key-linked-forged-blocks.md): A key's age counts in time, as for clients.
+- [snapshot-verified-forged-descendants](snapshot-verified-forged-descendants.md): Stored blocks above a snapshot stay unverified.
+- [quarantine-loop](quarantine-loop.md): Retention recreated the empty partition that a differing tip removed.
+- [pause-postponed-a-link](pause-postponed-a-link.md): A link by signature is repeated until the tip is current.
 
 ### Reads and proofs
 

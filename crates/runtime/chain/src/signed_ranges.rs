@@ -10,11 +10,14 @@ const MAX_BLOCK_COUNT: usize = 16;
 
 impl Chain {
     /// Serves each withheld range up to its highest block that a bonded group has signed. Only a
-    /// current tip shows which groups are bonded, so it has no effect without one.
-    pub fn link_signed_blocks(&self) -> Result<(), ChainError> {
+    /// current tip shows which groups are bonded, so without one it only returns `false`.
+    pub fn link_signed_blocks(&self) -> Result<bool, ChainError> {
+        if !self.head.lock().is_current() {
+            return Ok(false);
+        }
         let unlinked = &self.store.unlinked;
         for range in unlinked.list_ranges() {
-            if !unlinked.is_withheld(&range) || !self.head.lock().is_current() {
+            if !unlinked.is_withheld(&range) {
                 continue;
             }
             let heights = (range.first_height.0..range.last_height.0).rev().take(MAX_BLOCK_COUNT);
@@ -30,7 +33,7 @@ impl Chain {
             })?;
             tracing::info!(event = "blocks_linked", first_height = %range.first_height, %last_height, "verified stored blocks by a bonded group's signature");
         }
-        Ok(())
+        Ok(true)
     }
 
     fn has_bonded_signer(&self, height: Height) -> bool {

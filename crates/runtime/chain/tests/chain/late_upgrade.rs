@@ -123,7 +123,7 @@ async fn signature_verifies_no_other_block_and_none_at_an_old_tip() {
     let payload = peer.chain.read_snapshot_chunk(Height(64), 0).unwrap();
     install_snapshot(&mut archive, &payload, &load_header(65));
     archive.chain.set_expired_height(None);
-    archive.chain.link_signed_blocks().unwrap();
+    assert!(!archive.chain.link_signed_blocks().unwrap());
     assert_eq!(count_served_blocks(&archive, Height(13)), 0);
     link_at_current_tip(&mut archive).await;
     assert_eq!(count_served_blocks(&archive, Height(13)), 10);

@@ -186,14 +186,17 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Records that the snapshot of `height` has replaced the chain. Call it before the next block.
+    /// Records that the snapshot of `height` has replaced the chain. It does not verify the stored
+    /// blocks above it, which may be executed already and can have made the tip recent.
     pub fn finish_snapshot(&mut self, height: Height) -> Result<()> {
         self.restore_verified_entries()?;
-        self.expired_height.clear_height()?;
-        if self.trust_root.is_tip_expired() {
-            self.expired_height.record_height(height)?;
+        let has_unverified_descendants =
+            self.chain.get_expired_height().is_some() && self.chain.get_stored_height() > height;
+        if has_unverified_descendants || self.trust_root.is_tip_expired() {
+            self.expired_height.replace_height(height)
+        } else {
+            self.expired_height.clear_height()
         }
-        Ok(())
     }
 
     /// Records the expired tip while a checkpoint of `target_height` is pending, and removes that record

@@ -39,9 +39,15 @@ impl ExpiredHeight {
     /// Makes `tip_height` durable, unless it holds a lower height.
     pub fn record_height(&mut self, tip_height: Height) -> Result<()> {
         if self.chain.get_expired_height().is_none_or(|height| tip_height < height) {
-            write_file_atomically(&self.path, tip_height.to_string().as_bytes(), 0o644)?;
-            self.chain.set_expired_height(Some(tip_height));
+            self.replace_height(tip_height)?;
         }
+        Ok(())
+    }
+
+    /// Makes `height` durable in one step, so that no crash leaves the blocks above it verified.
+    pub fn replace_height(&mut self, height: Height) -> Result<()> {
+        write_file_atomically(&self.path, height.to_string().as_bytes(), 0o644)?;
+        self.chain.set_expired_height(Some(height));
         Ok(())
     }
 

@@ -21,7 +21,7 @@ pub(super) fn fill_gaps(chain: &Chain) -> anyhow::Result<()> {
     chain.index_earlier_results()?;
     let (mut excluded_heights, mut previous_gaps) = (Vec::new(), Vec::new());
     let (mut replay_time, mut warning_time) = (Instant::now(), Instant::now());
-    let mut previous_requests = Default::default();
+    let (mut previous_requests, mut is_link_due) = (Default::default(), false);
     loop {
         sleep(POLL_INTERVAL);
         let requests = (chain.list_damaged_results(), chain.list_repairable_history_heights());
@@ -48,8 +48,10 @@ pub(super) fn fill_gaps(chain: &Chain) -> anyhow::Result<()> {
                 "no validator or seed has supplied these missing blocks; add an archive that has \
                  them as --seed"
             );
-            chain.link_signed_blocks()?;
+            is_link_due = !chain.link_signed_blocks()?;
             chain.report_withheld_ranges();
+        } else if is_link_due {
+            is_link_due = !chain.link_signed_blocks()?;
         }
     }
 }

@@ -382,6 +382,24 @@ fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
     }
 }
 
+/// The executor continues with the stored blocks before `finish_snapshot`.
+#[test]
+fn snapshot_verifies_no_stored_block_above_it() {
+    let (mut fixture, mut sources) = extend_expired_tip(true);
+    let snapshot = prepare_snapshot(&fixture, &mut sources);
+    assert!(fixture.writer.install_snapshot(snapshot).unwrap());
+    let (height, checkpoint) = (fixture.chain.get_height(), fixture.create_current_checkpoint());
+    fixture.apply_block(get_unix_time_ms() + 1);
+    sources.finish_snapshot(height).unwrap();
+    assert!(fixture.chain.has_unverified_blocks());
+    start_sources(
+        &fixture,
+        configure_checkpoint(Checkpoint { timestamp_ms: u64::MAX, ..checkpoint }),
+    )
+    .unwrap();
+    assert_eq!(fixture.chain.get_expired_height(), Some(height));
+}
+
 #[test]
 fn distrusts_its_tip_after_a_crash_before_the_installation_of_a_snapshot() {
     let (fixture, _) = extend_expired_tip(true);
