@@ -23,3 +23,6 @@ Until the next final block, a correction and the return of the wrong clock have 
 ## Tests
 
 `keeps_a_correction_that_the_chain_confirms` had these inputs, but ran no poll. On real processes the draw stayed open, with two of four and with three of seven such validators.
+
+The next tester showed that cost on real processes. After an outage of 600 s, all clocks stepped back by 60 s, and were corrected after some blocks. Every node then answered 503, also after a restart, which repairs the previous release.
+Each node sees the same sequence as in the bug above, whose result is worse, so the fix stays: `known_issue_backward_step_of_a_quorum_in_a_pause_leaves_the_chain_behind`.

@@ -427,6 +427,22 @@ fn known_issue_slow_boot_of_a_quorum_leaves_the_chain_behind() {
     assert!(machine.measure_error_ms() == 0, "known issue: the chain's time omits the outage");
 }
 
+/// The inputs equal those of a start with a clock ahead, its correction, and a wrong step.
+#[test]
+#[should_panic(expected = "known issue: the node keeps a backward step after its correction")]
+fn known_issue_backward_step_of_a_quorum_in_a_pause_leaves_the_chain_behind() {
+    let mut machine = Machine::start_node(0, 600_000);
+    machine.wall_error_ms = -60_000;
+    assert_eq!(machine.measure_error_ms(), -60_000);
+    machine.run_rounds(1, 60_000 + FINALITY_MS);
+    machine.wall_error_ms = 0;
+    machine.poll_equal_validators_and_liars();
+    assert!(
+        machine.measure_error_ms() == 0,
+        "known issue: the node keeps a backward step after its correction"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue: the node ignores the correction")]
 fn known_issue_node_keeps_the_time_of_a_quorum_that_was_ahead() {
