@@ -68,11 +68,11 @@ export class ListingSequencer {
     let { height, timestampMs } = lastBlock;
     while (timestampMs > timeMs) {
       if (--height <= firstBlock.height) return firstBlock;
-      const { block } = await this.reader.readWithFailover(
+      const { leaf } = await this.reader.readWithFailover(
         (attempt) => fetchHistoryEntry(attempt, height),
         { signal: options.signal },
       );
-      if (block.type === 'recorded') timestampMs = block.timestampMs;
+      if (leaf.block.type === 'recorded') timestampMs = leaf.block.timestampMs;
     }
     return { height, timestampMs };
   }
