@@ -330,6 +330,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [replay-of-a-relaunched-chain](replay-of-a-relaunched-chain.md): `bench` refuses a genesis that its model cannot hold.
 - [pruned-answers-in-the-sdks](pruned-answers-in-the-sdks.md): Both SDKs report a pruned draw and an incomplete receipt search as `pruned`.
 - [uncertified-last-block](uncertified-last-block.md): A lookup denied a payment that a relaunch had carried over.
+- [lagging-archive-denied-a-receipt](lagging-archive-denied-a-receipt.md): A denial states its height, and replaces no uncertified receipt.
 - [draw-closed-at-a-relaunch](draw-closed-at-a-relaunch.md): The beacon of height 1 needs no history entry in a draw proof.
 - [old-draws-over-a-long-link](old-draws-over-a-long-link.md): A download of version 1 headers has no total timeout.
 - [quotes-from-genesis-parameters](quotes-from-genesis-parameters.md): No version changes a parameter that a quote uses, so the code stays.

@@ -190,6 +190,29 @@ test('a receipt without a state certificate outranks a denial and an unreachable
   });
 });
 
+test('keeps a receipt without a state certificate that the long poll denies', async () => {
+  const id = '11'.repeat(32);
+  let requestCount = 0;
+  const handler = changeField('/results/0', () =>
+    requestCount++ === 0
+      ? { id, status: 'pending' }
+      : { id, status: 'unknown', cause: 'not_included' },
+  );
+  const other = await connectProxy(/receipts/, handler);
+  await expect(other.getReceipt(id, { expiry: 1 })).rejects.toMatchObject({
+    cause: { code: 'not_final' },
+  });
+});
+
+test('a denial of a receipt states its height, and requires a synced node', async () => {
+  const id = '11'.repeat(32);
+  await expect(client.getReceipt(id)).rejects.toThrow(/no receipt .* up to height [1-9]/);
+  const other = await connectProxy(/v1\/state/, () =>
+    Response.json({ code: 'not_synced', message: 'stale tip', height: 1 }, { status: 503 }),
+  );
+  await expect(other.getReceipt(id)).rejects.toMatchObject({ cause: { code: 'not_synced' } });
+});
+
 test('states the height at which a draw is open', async () => {
   const proxy = await startProxy(nodeUrl, /v1\/draws/, () => new Response(openDrawText));
   const other = await connectClient({ endpoints: [proxy], allowStale: true });

@@ -173,7 +173,7 @@ impl ReceiptOptions {
             Err(error) => error,
         };
         let ClientError::Exhausted { error: cause, .. } = &error else { return Err(error.into()) };
-        if matches!(cause, NodeError::NoReceipt(_)) && self.expiry.is_none() {
+        if matches!(cause, NodeError::NoReceipt(..)) && self.expiry.is_none() {
             return Err(error).context("without --expiry, nodes search only their recent blocks");
         }
         if cause.get_code() != Some(ErrorCode::NotFinal) {

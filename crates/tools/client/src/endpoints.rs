@@ -297,6 +297,7 @@ impl Endpoints {
         let mut request_count = 0;
         let mut reported: Option<(usize, NodeError)> = None;
         let mut missing_count = 0;
+        let (mut denying_indices, mut failures) = (HashSet::new(), Vec::new());
         let read = &read;
         let run_attempt = |endpoint_index: usize, start_time| async move {
             wait_until(start_time).await;
@@ -334,15 +335,25 @@ impl Endpoints {
                     rotation.exclude_endpoint(endpoint_index);
                 } else if error.is_missing_data() {
                     missing_count += 1;
+                    denying_indices.insert(endpoint_index);
                 } else {
                     self.record_failure(endpoint_index, &error);
+                    failures.push((endpoint_index, error.clone()));
                 }
                 if reported.as_ref().is_none_or(|(_, old)| rank_error(&error) >= rank_error(old)) {
                     reported = Some((endpoint_index, error));
                 }
             }
         };
-        match (timeout(read_timeout, attempts).await, reported) {
+        let result = timeout(read_timeout, attempts).await;
+        // An endpoint that failed may have a block that the few denying endpoints lack.
+        if matches!(reported, Some((_, NodeError::NoReceipt(..))))
+            && denying_indices.len() < self.get_confirmation_count()
+        {
+            failures.retain(|(index, _)| !denying_indices.contains(index));
+            reported = failures.into_iter().max_by_key(|(_, error)| rank_error(error)).or(reported);
+        }
+        match (result, reported) {
             (Ok(Some(value)), _) => Ok(value),
             (_, None) => Err(ClientError::Timeout(read_timeout)),
             (_, Some((endpoint_index, error))) => Err(ClientError::Exhausted {

@@ -101,9 +101,9 @@ pub enum NodeError {
         /// Value of the `Retry-After` header.
         retry_after: Option<Duration>,
     },
-    /// The node has no receipt for the transaction.
-    #[error("the node has no receipt for transaction {0}")]
-    NoReceipt(TransactionId),
+    /// The node has no receipt for the transaction. A block above the height that it states may have one.
+    #[error("the node has no receipt for transaction {0} up to height {1}")]
+    NoReceipt(TransactionId, Height),
     /// The node answered a submission, but cannot forward transactions until it has caught up.
     #[error("the node has height {height}, but height {verified_height} is final")]
     Lagging {
@@ -135,7 +135,7 @@ impl NodeError {
     /// Returns whether the node says that it lacks the data, as a healthy node also may.
     pub fn is_missing_data(&self) -> bool {
         use ErrorCode::{NotFinal, NotFound, Pruned};
-        matches!(self, Self::NoReceipt(_))
+        matches!(self, Self::NoReceipt(..))
             || matches!(self.get_code(), Some(NotFinal | NotFound | Pruned))
     }
 }

@@ -142,15 +142,15 @@ impl Client {
     ) -> Result<Verified<Receipt>, ClientError> {
         self.endpoints
             .read_with_failover(|node| async move {
-                let query = ReceiptQuery { id, expiry };
-                let response = fetch_receipt(node, query).await?;
-                let proof = (response.results.first())
-                    .and_then(|result| result.receipt_proof.as_ref())
-                    .ok_or_else(|| explain_missing_receipt(query, &response))?;
-                let state = response.state.as_ref().ok_or(MissingField("state"))?;
-                let state = self.accept_state(node, state).await?;
-                let (height, _) = self.verifier.verify_receipt(&state, &id, proof)?;
-                Ok(Verified { height, value: proof.receipt.leaf.clone() })
+                let result = fetch_receipt(node, ReceiptQuery { id, expiry }).await;
+                if matches!(result, Err(NodeError::NoReceipt(..))) {
+                    // A denial describes current state, but `/v1/receipts` takes no `ReadOptions`.
+                    node.get_state(self.get_read_options()).await?;
+                }
+                let (state, proof) = result?;
+                let state = self.accept_state(node, &state).await?;
+                let (height, _) = self.verifier.verify_receipt(&state, &id, &proof)?;
+                Ok(Verified { height, value: proof.receipt.leaf })
             })
             .await
     }
@@ -165,8 +165,10 @@ impl Client {
         let request = &ReceiptsRequest { queries: vec![ReceiptQuery { id, expiry }], wait_ms: 0 };
         self.endpoints
             .read_with_failover(|node| async move {
-                let result = node.get_receipts(request).await?.results.into_iter().next();
-                result.and_then(|result| result.uncertified_receipt).ok_or(NodeError::NoReceipt(id))
+                let ReceiptsResponse { height, results, .. } = node.get_receipts(request).await?;
+                (results.into_iter().next())
+                    .and_then(|result| result.uncertified_receipt)
+                    .ok_or(NodeError::NoReceipt(id, height))
             })
             .await
     }
@@ -314,7 +316,7 @@ fn extract_record<R: Record>(proof: ProvenRecord<R>, index: u64) -> Verified<R> 
 async fn fetch_receipt(
     node: &NodeClient,
     query: ReceiptQuery,
-) -> Result<ReceiptsResponse, NodeError> {
+) -> Result<(CertifiedState, ReceiptProof), NodeError> {
     let request = ReceiptsRequest { queries: vec![query], wait_ms: 0 };
     let fetch_known_status = || async {
         let response = node.get_receipts(&request).await?;
@@ -323,13 +325,21 @@ async fn fetch_receipt(
         });
         if is_unknown { Err(explain_missing_receipt(query, &response)) } else { Ok(response) }
     };
-    let response = node.repeat_request(fetch_known_status).await?;
-    if response.results.first().is_some_and(|result| result.status == TransactionStatus::Pending) {
-        return node
-            .get_receipts(&ReceiptsRequest { wait_ms: CERTIFICATE_WAIT_MS, ..request })
-            .await;
+    let get_proof = |response: &ReceiptsResponse| response.results.first()?.receipt_proof.clone();
+    let mut response = node.repeat_request(fetch_known_status).await?;
+    if let Some(&ReceiptResult { status: TransactionStatus::Pending, cause, .. }) =
+        response.results.first()
+    {
+        let long_poll = ReceiptsRequest { wait_ms: CERTIFICATE_WAIT_MS, ..request };
+        let result = node.get_receipts(&long_poll).await;
+        // Without a `cause`, a final block may include the transaction. Only a proof replaces that
+        // response, because a proxy can route `long_poll` to a node that lacks the block.
+        if cause.is_some() || result.as_ref().ok().and_then(get_proof).is_some() {
+            response = result?;
+        }
     }
-    Ok(response)
+    let proof = get_proof(&response).ok_or_else(|| explain_missing_receipt(query, &response))?;
+    Ok((response.state.ok_or(MissingField("state"))?, proof))
 }
 
 /// Only a search of every block that may include the transaction yields [`NodeError::NoReceipt`].
@@ -348,7 +358,7 @@ fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> 
             (Pruned, "may have pruned")
         }
         Some((TransactionStatus::Pending, None)) => (NotFinal, "has no state certificate for"),
-        _ => return NodeError::NoReceipt(query.id),
+        _ => return NodeError::NoReceipt(query.id, response.height),
     };
     let message = format!(
         "transaction {} may have executed: the node {reason} a block of its validity window",

@@ -3,7 +3,7 @@
 import { NodeError, requireField, VerificationError } from '../errors.js';
 import type { Hex } from '../schema/codec.js';
 import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
-import { type ReceiptResult, RECEIPTS_RESPONSE } from '../schema/responses.js';
+import { type ReceiptResult, RECEIPTS_RESPONSE, STATE_RESPONSE } from '../schema/responses.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { type VerifiedReceipt, verifyExpiry, verifyReceipt } from '../verify/proofs.js';
 import type { Attempt } from './attempt.js';
@@ -34,8 +34,7 @@ export async function checkExpiry(
   const { response, proof } = await node.repeats.repeatRequest(async () => {
     const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
     const proof = response.results[0]?.expiryProof;
-    if (!proof)
-      throw explainMissingProof(`expiry proof for transaction ${id}`, response.results[0], expiry);
+    if (!proof) throw explainMissingProof(`expiry proof for transaction ${id}`, response, expiry);
     return { response, proof };
   });
   const state = requireField(response.state, 'state');
@@ -49,6 +48,20 @@ export async function fetchReceipt(
   id: Hex,
   expiry: number | undefined,
 ): Promise<VerifiedReceipt> {
+  try {
+    const { state, proof } = await fetchReceiptProof({ view, node, signal }, id, expiry);
+    await view.acceptState(node, state, signal);
+    return verifyReceipt(state.summary.history, id, proof);
+  } catch (error) {
+    // A denial describes current state, but `/v1/receipts` takes no `ReadQuery`.
+    if (error instanceof NodeError && error.code === 'no_receipt')
+      await node.fetchJson(STATE_RESPONSE, { path: 'state', query: view.getReadQuery() }, signal);
+    throw error;
+  }
+}
+
+/** Returns the unverified receipt proof of the transaction `id`, and the state that it refers to. */
+async function fetchReceiptProof({ node, signal }: Attempt, id: Hex, expiry: number | undefined) {
   const fetchResponse = (waitMs: number) => {
     const body = { queries: [{ id, expiry }], wait_ms: waitMs };
     return node.fetchJson(RECEIPTS_RESPONSE, { path: 'receipts', body, waitMs }, signal);
@@ -58,26 +71,30 @@ export async function fetchReceipt(
     const response = await fetchResponse(0);
     const [result] = response.results;
     if (result?.status === 'unknown' && !result.receiptProof)
-      throw explainMissingProof(subject, result, expiry);
+      throw explainMissingProof(subject, response, expiry);
     return response;
   });
   // A receipt of the newest block is `pending` until that block's state certificate arrives.
-  if (response.results[0]?.status === 'pending')
-    response = await fetchResponse(CERTIFICATE_WAIT_MS);
+  if (response.results[0]?.status === 'pending') {
+    const longPoll = fetchResponse(CERTIFICATE_WAIT_MS);
+    const polledProof = (await longPoll.catch(() => undefined))?.results[0]?.receiptProof;
+    // Without a `cause`, a final block may include the transaction. Only a proof replaces that
+    // response, because a proxy can route `longPoll` to a node that lacks the block.
+    if (response.results[0].cause !== null || polledProof || signal.aborted)
+      response = await longPoll;
+  }
   const proof = response.results[0]?.receiptProof;
-  if (!proof) throw explainMissingProof(subject, response.results[0], expiry);
-  const state = requireField(response.state, 'state');
-  await view.acceptState(node, state, signal);
-  return verifyReceipt(state.summary.history, id, proof);
+  if (!proof) throw explainMissingProof(subject, response, expiry);
+  return { state: requireField(response.state, 'state'), proof };
 }
 
-/** Returns the error of a `result` without the proof `subject`, for a query with `expiry`. */
+/** Returns the error of a `response` without the proof `subject`, for a query with `expiry`. */
 function explainMissingProof(
   subject: string,
-  result: ReceiptResult | undefined,
+  { height, results: [result] }: { height: number; results: ReceiptResult[] },
   expiry: number | undefined,
 ): NodeError {
-  const [message, cause] = [`the node has no ${subject}`, result?.cause];
+  const [message, cause] = [`the node has no ${subject} up to height ${height}`, result?.cause];
   const describeGap = (reason: string) =>
     `the node cannot prove any ${subject}: it ${reason} a block of its validity window`;
   if (cause === 'pruned') return new NodeError('pruned', describeGap('has pruned'));

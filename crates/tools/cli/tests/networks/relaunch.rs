@@ -396,6 +396,72 @@ async fn old_archive_reports_the_outcomes_of_a_last_block_without_a_state_certif
     }
 }
 
+/// Serves `router` on a free loopback port, and returns its URL.
+async fn start_server(router: axum::Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+/// Starts a proxy of `archive_url` that answers long polls for `id`, and reads of current state,
+/// like an unsynced node of height 1.
+async fn start_lagging_proxy(archive_url: &str, id: TransactionId) -> String {
+    use axum::http::{Method, StatusCode, Uri};
+
+    let client = dervanta_client::create_http_client_builder().build().unwrap();
+    let archive_url = archive_url.to_owned();
+    let handle_request = move |method: Method, uri: Uri, body: String| async move {
+        let request: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
+        if request["wait_ms"].as_u64() > Some(0) {
+            let result = json!({ "id": id, "status": "unknown", "cause": "not_included" });
+            return (StatusCode::OK, json!({ "height": 1, "results": [result] }).to_string());
+        }
+        if uri.query().is_some_and(|query| query.contains("allow_stale=false")) {
+            let error = json!({ "code": "not_synced", "message": "stale tip", "height": 1 });
+            return (StatusCode::SERVICE_UNAVAILABLE, error.to_string());
+        }
+        let request = client.request(method, format!("{archive_url}{uri}")).body(body);
+        let response = request.send().await.unwrap();
+        (response.status(), response.text().await.unwrap())
+    };
+    start_server(axum::Router::new().fallback(handle_request)).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookup_keeps_an_uncertified_receipt_that_the_long_poll_denies() {
+    let workspace = Workspace::new();
+    let (_node, flags, _, (id, expiry)) =
+        start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
+    let (flags, archive_url) = flags.rsplit_once(' ').unwrap();
+    let proxy_url = start_lagging_proxy(archive_url, id).await;
+    let lookup = format!("receipt {id} --expiry {expiry} {flags} {proxy_url}");
+    workspace.assert_failure(&lookup, r#""code":"unproven""#);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookup_reports_a_failed_endpoint_instead_of_a_single_denial() {
+    let workspace = Workspace::new();
+    let (_node, flags, _, (_, expiry)) =
+        start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
+    let router = axum::Router::new().fallback(axum::http::StatusCode::BAD_GATEWAY);
+    let (absent_id, failing_url) = ("11".repeat(32), start_server(router).await);
+    let lookup = format!("receipt {absent_id} --expiry {expiry} {flags},{failing_url}");
+    workspace.assert_failure(&lookup, "HTTP 502");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookup_accepts_the_denial_of_an_unsynced_node_only_with_allow_stale() {
+    let workspace = Workspace::new();
+    let (_node, flags, height, (id, expiry)) =
+        start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
+    let (flags, archive_url) = flags.rsplit_once(' ').unwrap();
+    let (absent_id, proxy_url) = ("11".repeat(32), start_lagging_proxy(archive_url, id).await);
+    let lookup = format!("receipt {absent_id} --expiry {expiry} {flags} {proxy_url}");
+    workspace.assert_failure(&lookup.replace("--allow-stale ", ""), "stale tip");
+    workspace.assert_failure(&lookup, &format!("{absent_id} up to height {height}"));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(
     expected = "known issue: no proof file for a draw that an uncertified block settled"

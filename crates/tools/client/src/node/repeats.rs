@@ -91,7 +91,7 @@ impl RepeatPolicy {
                 NotFinal => ABSENCE_REPEATS_PER_OTHER_NODE * other_node_count,
                 _ => 0,
             },
-            NodeError::NoReceipt(_) => ABSENCE_REPEATS_PER_OTHER_NODE * other_node_count,
+            NodeError::NoReceipt(..) => ABSENCE_REPEATS_PER_OTHER_NODE * other_node_count,
             _ => 0,
         }
     }
