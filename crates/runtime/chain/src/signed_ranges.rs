@@ -48,8 +48,7 @@ impl Chain {
             state_root: child.parent_state_root,
         };
         let message = statement.compute_message(&self.genesis.chain_id);
-        let terms: Vec<_> =
-            self.read_state().membership.get_group_terms().iter().cloned().collect();
+        let terms = self.read_state().membership.get_group_terms().to_vec();
         let max_age_ms = self.genesis.header.get_max_key_age_ms();
         let min_retirement_time_ms = self.get_clock().get_unix_time_ms().saturating_sub(max_age_ms);
         let get_timestamp_ms = |height| self.get_min_timestamp_ms(height);
