@@ -366,3 +366,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [ticket-count-of-a-pruned-index](ticket-count-of-a-pruned-index.md): The explorer showed no tickets for a buyer.
 - [rolling-upgrade-paused-the-chain](rolling-upgrade-paused-the-chain.md): The manual waited for synced instead of voting.
 - [long-and-large-runs-of-version-3](long-and-large-runs-of-version-3.md): 440 processes under faults, and 24 for two hours.
+- [slow-finality-confirmed-no-correction](slow-finality-confirmed-no-correction.md): Any block from after a correction confirms it.

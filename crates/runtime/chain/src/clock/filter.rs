@@ -42,6 +42,8 @@ pub(super) struct StepFilter {
     highest_offset_ns: i128,
     /// `node_offset_ns` before the backward steps that no later final block has confirmed.
     reversal_offset_ns: Option<i128>,
+    /// The node's least Unix time after those steps.
+    step_time_ns: i128,
     /// The highest lower bound on the true time, from a final block or a poll of the validators.
     chain_offset_ns: Option<i128>,
     /// The offset that the newest final block has implied at its arrival.
@@ -59,6 +61,7 @@ impl StepFilter {
             node_offset_ns: offset_ns,
             highest_offset_ns: offset_ns,
             reversal_offset_ns: None,
+            step_time_ns: i128::MAX,
             chain_offset_ns: None,
             tip_offset_ns: None,
             start_state: StartState::Unchecked,
@@ -83,8 +86,11 @@ impl StepFilter {
         let offset_ns = compute_offset_ns(timestamp_ms, system.monotonic);
         self.tip_offset_ns = Some(offset_ns);
         self.chain_offset_ns = self.chain_offset_ns.max(self.tip_offset_ns);
-        if self.agrees_with_chain() {
-            self.reversal_offset_ns = None;
+        // A block from after the step confirms it, however long its finality has taken.
+        let is_after_step = i128::from(timestamp_ms) * NANOSECONDS_PER_MS >= self.step_time_ns
+            && offset_ns <= self.node_offset_ns;
+        if is_after_step || self.agrees_with_chain() {
+            (self.reversal_offset_ns, self.step_time_ns) = (None, i128::MAX);
         }
         if self.start_state == StartState::Unchecked && !self.is_start_disproved() {
             self.start_state = StartState::Accepted;
@@ -117,6 +123,8 @@ impl StepFilter {
         let offset_ns = self.choose_offset_ns(wall_offset_ns);
         if offset_ns < previous_offset_ns {
             self.reversal_offset_ns = self.reversal_offset_ns.max(Some(previous_offset_ns));
+            self.step_time_ns =
+                self.step_time_ns.min(offset_ns + system.monotonic.as_nanos() as i128);
         }
         self.node_offset_ns = offset_ns;
         self.highest_offset_ns = self.highest_offset_ns.max(self.node_offset_ns);

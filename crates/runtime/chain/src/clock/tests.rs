@@ -202,6 +202,17 @@ fn keeps_a_correction_that_the_chain_confirms() {
     }
 }
 
+#[test]
+fn keeps_a_correction_that_a_slowly_finalized_block_confirms() {
+    let mut machine = Machine::start_node(HOUR_MS, 8000);
+    machine.wall_error_ms = 0;
+    assert_eq!(machine.measure_error_ms(), 0);
+    machine.run_rounds(2, 8000);
+    machine.wall_error_ms = HOUR_MS;
+    machine.poll_equal_validators_and_liars();
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
 /// The inputs equal those of `reverts_a_backward_step_to_the_timestamp_of_a_paused_tip`.
 #[test]
 #[should_panic(expected = "known issue: the node returns to the wrong clock of its start")]
