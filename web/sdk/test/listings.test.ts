@@ -134,6 +134,49 @@ test.each([0, 3000])(
   },
 );
 
+/** Starts a listing of `item`, whose first read a proxy blocks until `releaseRead` is called. */
+async function startBlockedListing(item: number, blockedPart: 'request' | 'response') {
+  let reportRead: ((releaseRead: () => void) => void) | undefined;
+  const proxyUrl = await startProxy(nodeUrl, /\/state(\?|$)/, async ({ forward }) => {
+    const reportBlockedRead = reportRead;
+    reportRead = undefined;
+    if (!reportBlockedRead) return forward();
+    const oldState = await (await forward()).text();
+    await new Promise<void>(reportBlockedRead);
+    return blockedPart === 'request' ? forward() : new Response(oldState);
+  });
+  const slowClient = await connectClient({
+    endpoints: [proxyUrl],
+    maxStateAgeMs: 3_600_000,
+    readTimeoutMs: 120_000,
+    requestTimeoutMs: 120_000,
+  });
+  const blockedRead = new Promise<() => void>((resolve) => (reportRead = resolve));
+  const listing = slowClient.signOperation(
+    seller,
+    { type: 'list_item', item, price: 5n },
+    { validForMs: 3_600_000 },
+  );
+  return { slowClient, listing, releaseRead: await blockedRead };
+}
+
+test('a listing with a slow first read does not replace a later cancellation', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Mace' });
+  const { slowClient, listing, releaseRead } = await startBlockedListing(item, 'request');
+  await slowClient.executeOperation(seller, { type: 'cancel_listing', item });
+  releaseRead();
+  expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
+});
+
+test('a listing finds the block of its start in the history', async () => {
+  const { slowClient, listing, releaseRead } = await startBlockedListing(0, 'response');
+  const { height } = await client.getState();
+  while ((await slowClient.getState()).height < height + 5) await applyOperation(seller, TRANSFER);
+  const lastHeight = slowClient.highestHeight;
+  releaseRead();
+  expect(getSequence(await listing)).toBeLessThan(getFirstSequence(lastHeight - 1));
+});
+
 test('an item that leaves its seller and returns does not escape a cancellation', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Axe' });
   const proposal = await client.signGroup(

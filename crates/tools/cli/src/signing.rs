@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use dervanta_client::{
     Client, ClientError, TransactionBuilder, WalletFile, list_missing_signers, save_transaction,
 };
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Operation, Transaction};
 
 use crate::address::AccountArgument;
@@ -19,7 +20,8 @@ use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
 use crate::wallet_state::{
-    advance_listing_sequence, load_listing_sequence, store_item_sequences_or_warn,
+    advance_listing_sequence, demote_superseded_listing, load_listing_sequence,
+    store_item_sequences_or_warn, store_start_time,
 };
 
 #[derive(clap::Args)]
@@ -46,6 +48,9 @@ pub struct TransactionOptions {
     /// The content that the file at `new_wallet_path` gets once the checks have passed.
     #[arg(skip)]
     pub linked_new_wallet: Option<Box<WalletFile>>,
+    /// The start of the command, which precedes its first request.
+    #[arg(skip = get_unix_time_ms())]
+    start_time_ms: u64,
     /// Write the transaction to this file for `dervanta transaction`, and do not send it
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -211,8 +216,21 @@ impl TransactionOptions {
         if let Some(validity) = self.valid_for {
             builder = builder.with_validity(validity);
         }
+        let chain_id = client.get_chain_id();
+        let listed_items = builder.get_listed_items().unwrap_or_default();
+        if self.from.is_none()
+            && let Err(error) = (listed_items.iter().chain(&builder.get_cancelled_items()))
+                .try_for_each(|&item| {
+                    store_start_time(&options.wallet, &chain_id, item, self.start_time_ms)
+                })
+        {
+            eprintln!(
+                "warning: cannot store the command's start time beside {:?}: {error}",
+                options.wallet
+            );
+        }
         // A command that starts while this one waits for a state must keep the higher number.
-        let last_sequence = load_listing_sequence(&options.wallet, &client.get_chain_id());
+        let last_sequence = load_listing_sequence(&options.wallet, &chain_id);
         let (mut transaction, quote) = match client.prepare_quoted_transaction(builder).await {
             Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
                 bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")
@@ -222,7 +240,7 @@ impl TransactionOptions {
         if self.from.is_none()
             && let Err(error) = advance_listing_sequence(
                 &options.wallet,
-                &client.get_chain_id(),
+                &chain_id,
                 &quote,
                 last_sequence,
                 &mut transaction.body,
@@ -231,6 +249,15 @@ impl TransactionOptions {
             eprintln!(
                 "warning: cannot store the listing's sequence number beside {:?}: {error}",
                 options.wallet
+            );
+        }
+        if self.from.is_none() {
+            demote_superseded_listing(
+                &options.wallet,
+                &chain_id,
+                &listed_items,
+                self.start_time_ms,
+                &mut transaction.body,
             );
         }
         if !options.json {

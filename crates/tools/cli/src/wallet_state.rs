@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use dervanta_client::{Quote, is_listing, iter_steps, lock_file, write_public_file};
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
 const SEQUENCE_FILE_NAME: &str = "listing-sequence";
@@ -34,10 +35,10 @@ pub fn create_state_directory(wallet_path: &Path, chain_id: &ChainId) -> io::Res
 
 /// Returns the highest sequence number of the wallet's listings.
 pub fn load_listing_sequence(wallet_path: &Path, chain_id: &ChainId) -> Option<u64> {
-    read_sequence(&get_state_directory(wallet_path, chain_id).join(SEQUENCE_FILE_NAME))
+    read_number(&get_state_directory(wallet_path, chain_id).join(SEQUENCE_FILE_NAME))
 }
 
-fn read_sequence(path: &Path) -> Option<u64> {
+fn read_number(path: &Path) -> Option<u64> {
     fs::read_to_string(path).ok()?.trim().parse().ok()
 }
 
@@ -69,6 +70,54 @@ pub fn advance_listing_sequence(
     let stored_sequence = text.trim().parse::<u64>().ok().filter(|&stored| stored < max_sequence);
     let highest_sequence = stored_sequence.unwrap_or(0).max(*sequence);
     write_public_file(&path, format!("{highest_sequence}\n").as_bytes(), true)
+}
+
+fn format_start_time_file_name(item: ItemId) -> String {
+    format!("item-{item}-start-time")
+}
+
+/// Returns whether the time at `path` is after `start_time_ms`. A future time precedes a backward
+/// step of the clock, and is ignored.
+fn has_later_start_time(path: &Path, start_time_ms: u64) -> bool {
+    read_number(path)
+        .is_some_and(|time_ms| start_time_ms < time_ms && time_ms <= get_unix_time_ms())
+}
+
+/// Stores the `start_time_ms` of a command that lists or cancels `item`, unless a later one is stored.
+pub fn store_start_time(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    item: ItemId,
+    start_time_ms: u64,
+) -> io::Result<()> {
+    let path =
+        create_state_directory(wallet_path, chain_id)?.join(format_start_time_file_name(item));
+    let _lock = lock_file(&path, File::options().read(true).append(true).create(true))?;
+    if has_later_start_time(&path, start_time_ms) {
+        return Ok(());
+    }
+    write_public_file(&path, format!("{start_time_ms}\n").as_bytes(), true)
+}
+
+/// Gives the unsigned `body` the number of height 0 if a command that started after `start_time_ms`
+/// lists or cancels one of its `listed_items`. It then cannot replace that command's result.
+pub fn demote_superseded_listing(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    listed_items: &[ItemId],
+    start_time_ms: u64,
+    body: &mut TransactionBody,
+) {
+    let is_superseded = listed_items.iter().any(|&item| {
+        let path =
+            get_state_directory(wallet_path, chain_id).join(format_start_time_file_name(item));
+        has_later_start_time(&path, start_time_ms)
+    });
+    if is_superseded
+        && let Some(TransactionExtension::ListingSequence(sequence)) = body.extensions.first_mut()
+    {
+        *sequence = get_first_listing_sequence(Height(0));
+    }
 }
 
 /// Returns the file for the number of the wallet's last listing of the existing item that `step`
@@ -122,7 +171,7 @@ pub fn check_item_sequences(
     for (index, step) in iter_steps(body).enumerate() {
         let stored_sequence = get_item_sequence_path(wallet_path, chain_id, &step)
             .filter(|_| body.get_signer(step.signer_index) == Some(signer))
-            .and_then(|path| read_sequence(&path));
+            .and_then(|path| read_number(&path));
         ensure!(
             stored_sequence.is_none_or(|sequence| !later_sequences.contains(&sequence)),
             "the wallet has signed a listing that was created later than step {index}, for the same \

@@ -104,14 +104,26 @@ impl TransactionBuilder {
     }
 
     /// Returns the existing items that the transaction lists, or `None` if it has no listing.
-    pub(crate) fn get_listed_items(&self) -> Option<Vec<ItemId>> {
-        let entries = self.group.operations.iter().filter(|entry| entry.reference_mask == 0);
-        let operations = entries.map(|entry| &entry.operation).chain([&self.operation]);
-        let items = operations.filter_map(|operation| match *operation {
+    pub fn get_listed_items(&self) -> Option<Vec<ItemId>> {
+        let items = self.iter_independent_operations().filter_map(|operation| match *operation {
             Operation::ListItem { item, .. } => Some(item),
             _ => None,
         });
         self.iter_operations().any(crate::is_listing).then(|| items.collect())
+    }
+
+    /// Returns the existing items whose listings the transaction cancels.
+    pub fn get_cancelled_items(&self) -> Vec<ItemId> {
+        let items = self.iter_independent_operations().filter_map(|operation| match *operation {
+            Operation::CancelListing { item } => Some(item),
+            _ => None,
+        });
+        items.collect()
+    }
+
+    fn iter_independent_operations(&self) -> impl Iterator<Item = &Operation> {
+        let entries = self.group.operations.iter().filter(|entry| entry.reference_mask == 0);
+        entries.map(|entry| &entry.operation).chain([&self.operation])
     }
 
     fn iter_operations(&self) -> impl Iterator<Item = &Operation> {

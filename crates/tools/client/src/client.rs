@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::endpoints::Endpoints;
 use crate::height_store::HeightStore;
+use crate::listing_order::PendingListings;
 use crate::pacing::Pacing;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
@@ -45,6 +46,7 @@ pub struct Client {
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
     /// One more than the sequence number of the client's last listing.
     pub(crate) min_listing_sequence: Arc<tokio::sync::Mutex<u64>>,
+    pub(crate) pending_listings: Arc<PendingListings>,
     height_store: Option<Arc<HeightStore>>,
     /// The height that earlier clients had verified when this one connected.
     stored_height: Height,
@@ -81,6 +83,7 @@ impl Client {
                 pacing,
                 highest_state: Arc::default(),
                 min_listing_sequence: Arc::default(),
+                pending_listings: Arc::default(),
                 height_store,
                 stored_height: Height(0),
             }),

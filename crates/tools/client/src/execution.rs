@@ -57,6 +57,7 @@ impl Client {
         &self,
         builder: TransactionBuilder,
     ) -> Result<(Transaction, Quote), ClientError> {
+        self.pending_listings.record_cancellations(&builder.get_cancelled_items());
         let Some(items) = builder.get_listed_items() else {
             let quote = self.select_builder_quote(&builder).await?;
             return Ok((builder.build_transaction(&quote)?, quote));

@@ -3,16 +3,51 @@
 //! The call may wait for a lagging node. A number from the end of that wait would outrank the
 //! listings and cancellations of calls that started during it.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::signer::{LAST_SEQUENCE, compute_sequence};
 use crate::{Client, ClientError};
 
 const STATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The calls of one client that are selecting a number.
+#[derive(Debug, Default)]
+pub(crate) struct PendingListings(Mutex<Vec<Weak<PendingListing>>>);
+
+#[derive(Debug)]
+struct PendingListing {
+    items: Vec<ItemId>,
+    /// The subset of `items` that later calls cancel.
+    cancelled_items: Mutex<Vec<ItemId>>,
+}
+
+impl PendingListings {
+    fn register_listing(&self, items: &[ItemId]) -> Arc<PendingListing> {
+        let listing =
+            Arc::new(PendingListing { items: items.to_vec(), cancelled_items: Mutex::default() });
+        let mut listings = self.0.lock();
+        listings.retain(|listing| listing.strong_count() > 0);
+        listings.push(Arc::downgrade(&listing));
+        listing
+    }
+
+    /// Records the start of a call that cancels the listings of `items`.
+    pub(crate) fn record_cancellations(&self, items: &[ItemId]) {
+        for item in items {
+            for listing in self.0.lock().iter().filter_map(Weak::upgrade) {
+                if listing.items.contains(item) {
+                    listing.cancelled_items.lock().push(*item);
+                }
+            }
+        }
+    }
+}
 
 impl Client {
     /// Returns the number of a transaction that lists the existing `items`.
@@ -21,6 +56,8 @@ impl Client {
         items: &[ItemId],
     ) -> Result<u64, ClientError> {
         let (start_time_ms, last_sequence) = (get_unix_time_ms(), *LAST_SEQUENCE.lock());
+        let start_height = self.get_highest_height();
+        let listing = self.pending_listings.register_listing(items);
         let deadline = Instant::now() + self.config.read_timeout;
         // The mutex is fair, so concurrent calls get their numbers in the order of their starts.
         let (mut min_sequence, state) =
@@ -33,6 +70,11 @@ impl Client {
         *min_sequence = sequence + 1;
         drop(min_sequence);
 
+        // A slow first read can already include the block of a later call's cancellation.
+        let cancelled_items = listing.cancelled_items.lock().clone();
+        if self.has_cancellation_above(&cancelled_items, start_height).await? {
+            return Ok(get_first_listing_sequence(start_height));
+        }
         // With a fast local clock, a block above `first_block` can hold a later call's cancellation.
         let is_revoked = get_signing_height(sequence) > first_block.height
             && self.has_cancellation_above(items, first_block.height).await?;

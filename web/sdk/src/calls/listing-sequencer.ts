@@ -14,10 +14,19 @@ import type { Plan } from '../transaction/group.js';
 import { createSequenceGenerator, getFirstSequence } from '../transaction/listing-order.js';
 import type { Reader } from './reader.js';
 
+/** Returns the existing items of the operations of `type` in `plan`. */
+function getItems({ steps }: Plan, type: 'list_item' | 'cancel_listing'): number[] {
+  return steps.flatMap(({ operation }) =>
+    operation.type === type && typeof operation.item === 'number' ? [operation.item] : [],
+  );
+}
+
 export class ListingSequencer {
   /** Concurrent calls get their numbers in the order of their starts. */
   readonly #mutex = new Semaphore(1);
   #minSequence = 0;
+  /** The calls that are selecting a number, each with those of its `items` that later calls cancel. */
+  readonly #pendingListings = new Set<{ items: number[]; cancelledItems: Set<number> }>();
 
   /** With `isStored`, the last number is kept between runs. */
   constructor(
@@ -26,8 +35,32 @@ export class ListingSequencer {
     private readonly isStored: boolean,
   ) {}
 
+  /** Records the start of a call that signs `plan`. */
+  recordCancellations(plan: Plan): void {
+    for (const item of getItems(plan, 'cancel_listing')) {
+      for (const { items, cancelledItems } of this.#pendingListings)
+        if (items.includes(item)) cancelledItems.add(item);
+    }
+  }
+
   /** Returns the number of `plan`, which has a listing. */
   async selectSequence(plan: Plan, options: CallOptions): Promise<number> {
+    const startHeight = this.reader.view.highestStatement?.height ?? 0;
+    const listing = { items: getItems(plan, 'list_item'), cancelledItems: new Set<number>() };
+    this.#pendingListings.add(listing);
+    const sequence = await this.#selectSequenceByTime(listing.items, options).finally(() =>
+      this.#pendingListings.delete(listing),
+    );
+    // A slow first read can already include the block of a later call's cancellation.
+    const isRevoked = await this.#hasCancellationAbove(
+      listing.cancelledItems,
+      startHeight,
+      options,
+    );
+    return isRevoked ? getFirstSequence(startHeight) : sequence;
+  }
+
+  async #selectSequenceByTime(items: number[], options: CallOptions): Promise<number> {
     const { view, roundIntervalMs } = this.reader;
     const [chainTimeMs, startTimeMs] = [view.nowMs, performance.now()];
     const generateSequence = createSequenceGenerator(view.keys.chainId, this.isStored);
@@ -54,7 +87,7 @@ export class ListingSequencer {
     // With a fast local clock, a block above `firstBlock` can hold a later call's cancellation.
     const isRevoked =
       sequence >= getFirstSequence(firstBlock.height + 1) &&
-      (await this.#hasCancellationAbove(plan, firstBlock.height, options));
+      (await this.#hasCancellationAbove(items, firstBlock.height, options));
     return isRevoked ? getFirstSequence(firstBlock.height) : sequence;
   }
 
@@ -77,11 +110,9 @@ export class ListingSequencer {
     return { height, timestampMs };
   }
 
-  /** Returns whether an item that `plan` lists is unlisted after a cancellation above `height`. */
-  async #hasCancellationAbove({ steps }: Plan, height: number, options: CallOptions) {
-    for (const { operation } of steps) {
-      if (operation.type !== 'list_item' || typeof operation.item !== 'number') continue;
-      const id = operation.item;
+  /** Returns whether one of `items` is unlisted after a cancellation above `height`. */
+  async #hasCancellationAbove(items: Iterable<number>, height: number, options: CallOptions) {
+    for (const id of items) {
       const { record } = await this.#limitRead(
         () => this.reader.findRecord(ITEM_TABLE, id, options),
         options,

@@ -170,6 +170,7 @@ export class Sender {
         'an explicit salt needs the option expiry; with the default, a repeated call would execute again',
       );
     }
+    this.#sequencer.recordCancellations(plan);
     let listingSequence: number | undefined;
     if (hasOperation(plan, 'list_item')) {
       listingSequence = await this.#sequencer.selectSequence(plan, options);

@@ -3,7 +3,10 @@
 use std::process::Stdio;
 use std::time::Duration;
 
+use dervanta_types::get_first_listing_sequence;
 use serde_json::json;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::Fixture;
 
@@ -55,9 +58,41 @@ fn waiting_command_does_not_outrank_a_later_one() {
     produce_block(100);
     fixture.run_command(&format!("{command} second.json"), 0);
     assert!(first_process.wait().unwrap().success());
-    let [first_sequence, second_sequence] = ["first.json", "second.json"].map(|name| {
-        let path = fixture.directory.path().join(name);
-        dervanta_client::load_transaction(&path, &chain_id).unwrap().body.get_listing_sequence()
-    });
-    assert!(first_sequence < second_sequence);
+    assert!(load_sequence(&fixture, "first.json") < load_sequence(&fixture, "second.json"));
+}
+
+#[test]
+fn command_with_a_slow_connection_does_not_outrank_a_later_one() {
+    for later_command in ["item cancel 0", "item list 0 --price 900"] {
+        let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(600_000));
+        let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let command = "item list 0 --price 5 --no-precheck --output";
+        let mut first_command = fixture.create_command(&format!("{command} first.json"));
+        first_command
+            .env("DERVANTA_ENDPOINT", format!("http://{}", listener.local_addr().unwrap()));
+        let mut first_process = first_command.stdout(Stdio::null()).spawn().unwrap();
+        let mut stream = fixture.runtime.block_on(listener.accept()).unwrap().0;
+        fixture.run_command(&format!("{later_command} --no-precheck --output later.json"), 0);
+        let later_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
+        fixture.chain.lock().produce_block(&[]);
+        let address = fixture.endpoint.replace("http://", "");
+        fixture.runtime.spawn(async move {
+            loop {
+                let mut upstream = TcpStream::connect(&address).await.unwrap();
+                tokio::spawn(async move { copy_bidirectional(&mut stream, &mut upstream).await });
+                stream = listener.accept().await.unwrap().0;
+            }
+        });
+        assert!(first_process.wait().unwrap().success());
+        fixture.run_command(&format!("{command} last.json"), 0);
+        assert!(load_sequence(&fixture, "first.json") < later_sequence);
+        let min_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
+        assert!(load_sequence(&fixture, "last.json") >= min_sequence);
+    }
+}
+
+fn load_sequence(fixture: &Fixture, file_name: &str) -> u64 {
+    let (path, chain_id) =
+        (fixture.directory.path().join(file_name), fixture.chain.lock().chain_id);
+    dervanta_client::load_transaction(&path, &chain_id).unwrap().body.get_listing_sequence()
 }

@@ -325,6 +325,42 @@ async fn fast_clock_does_not_block_a_listing() {
     assert_eq!(get_signing_height(task.await.unwrap().body.get_listing_sequence()), Height(3));
 }
 
+/// Returns the price after a listing whose first read includes the block of a cancellation.
+/// With `is_same_client`, the listing's client starts a cancellation during that read.
+async fn execute_listing_with_slow_first_read(is_same_client: bool) -> Option<Amount> {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    chain.lock().produce_block(&[mint.unwrap()]);
+    // The runtime has one thread, so the node answers no request before this task yields.
+    let mut listing =
+        Box::pin(client.sign_operation(&signer, Operation::ListItem { item, price: Amount(5) }));
+    let cancellation = Operation::CancelListing { item };
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    assert!(listing.as_mut().poll(&mut context).is_pending());
+    if is_same_client {
+        let call = std::pin::pin!(client.sign_operation(&signer, cancellation.clone()));
+        assert!(call.poll(&mut context).is_pending());
+    }
+    let cancellation = signer.sign_operation(&client.get_chain_id(), Height(9), cancellation);
+    chain.lock().produce_block(&[cancellation]);
+    let listing = listing.await.unwrap();
+    chain.lock().produce_block(&[listing]);
+    client.get_item(item).await.unwrap().value.price
+}
+
+#[tokio::test]
+async fn slow_first_read_does_not_replace_a_later_cancellation() {
+    assert_eq!(execute_listing_with_slow_first_read(true).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a slow first read outranks another client")]
+async fn known_issue_slow_first_read_outranks_another_client() {
+    let price = execute_listing_with_slow_first_read(false).await;
+    assert_eq!(price, None, "known issue: a slow first read outranks another client");
+}
+
 /// The lagging node's block seems new, as it does for a slow local clock.
 #[tokio::test]
 #[should_panic(expected = "known issue: a slow clock conceals a lagging node")]
