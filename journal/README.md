@@ -221,6 +221,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [listing-from-a-lagging-node](listing-from-a-lagging-node.md): A listing waits for a state with every final block.
 - [cancellation-beside-a-listing](cancellation-beside-a-listing.md): A cancellation that shares its number stores its block's limit.
 - [waiting-listing-outranked-later-calls](waiting-listing-outranked-later-calls.md): A listing's number states the start of its call.
+- [slow-first-read-of-a-listing](slow-first-read-of-a-listing.md): A client and a wallet record later calls; other clients remain open.
+- [listing-history-type-error](listing-history-type-error.md): A TypeScript listing that read the history threw a `TypeError`.
 - [group-outranked-later-calls](group-outranked-later-calls.md): A group that cancels and lists one item is ordered as its listing.
 - [sale-that-reset-its-order](sale-that-reset-its-order.md): An item that returns within a group regains its sequence number.
 - [listing-ties](listing-ties.md): A cancellation wins a tie, and a listing from the future fails.
