@@ -205,6 +205,9 @@ impl Client {
             let body = self.prepare_transaction(builder).await?.body;
             return Ok(signer.sign_body(&self.config.chain_id, body));
         }
+        if let Operation::CancelListing { item } = operation {
+            self.pending_listings.record_cancellations(&[item]);
+        }
         let quote = self.select_quote(operation.needs_sequence()).await?;
         let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
         Ok(signer.sign_body(&self.config.chain_id, body))
