@@ -4,6 +4,8 @@ A model testing the order of listings delayed one request of a burst by three ro
 
 **Cause.** One change made `fetchHistoryEntry` return a leaf proof, while a concurrent one added a caller that expected the entry. `tsc` reported it but still emitted the package, and no test forced that branch.
 
-**Fix.** The caller reads the block from the leaf, at no cost.
+**Fix.** The caller reads the block from the leaf.
 
-**Test.** `a listing finds the block of its start in the history` blocks the first response until the client has verified five more blocks.
+**A second bug.** The burst then signed only 37 listings in 40 s. Each listing read the same history entries while it held the client's mutex, and the chain grew meanwhile. Both SDKs now cache those timestamps.
+
+**Test.** `a listing finds the block of its start in the history` blocks the first response until the client has verified five more blocks, and expects no entry to be read twice.

@@ -137,14 +137,20 @@ test.each([0, 3000])(
 /** Starts a listing of `item`, whose first read a proxy blocks until `releaseRead` is called. */
 async function startBlockedListing(item: number, blockedPart: 'request' | 'response') {
   let reportRead: ((releaseRead: () => void) => void) | undefined;
-  const proxyUrl = await startProxy(nodeUrl, /\/state(\?|$)/, async ({ forward }) => {
-    const reportBlockedRead = reportRead;
-    reportRead = undefined;
-    if (!reportBlockedRead) return forward();
-    const oldState = await (await forward()).text();
-    await new Promise<void>(reportBlockedRead);
-    return blockedPart === 'request' ? forward() : new Response(oldState);
-  });
+  const historyUrls: string[] = [];
+  const proxyUrl = await startProxy(
+    nodeUrl,
+    /\/state(\?|$)|\/history\//,
+    async ({ url, forward }) => {
+      if (url.includes('/history/')) historyUrls.push(url);
+      const reportBlockedRead = reportRead;
+      reportRead = undefined;
+      if (!reportBlockedRead) return forward();
+      const oldState = await (await forward()).text();
+      await new Promise<void>(reportBlockedRead);
+      return blockedPart === 'request' ? forward() : new Response(oldState);
+    },
+  );
   const slowClient = await connectClient({
     endpoints: [proxyUrl],
     maxStateAgeMs: 3_600_000,
@@ -157,7 +163,7 @@ async function startBlockedListing(item: number, blockedPart: 'request' | 'respo
     { type: 'list_item', item, price: 5n },
     { validForMs: 3_600_000 },
   );
-  return { slowClient, listing, releaseRead: await blockedRead };
+  return { slowClient, listing, historyUrls, releaseRead: await blockedRead };
 }
 
 test('a listing with a slow first read does not replace a later cancellation', async () => {
@@ -169,12 +175,19 @@ test('a listing with a slow first read does not replace a later cancellation', a
 });
 
 test('a listing finds the block of its start in the history', async () => {
-  const { slowClient, listing, releaseRead } = await startBlockedListing(0, 'response');
+  const { slowClient, listing, releaseRead, historyUrls } = await startBlockedListing(
+    0,
+    'response',
+  );
+  const nextListing = slowClient.signOperation(seller, { type: 'list_item', item: 0, price: 9n });
   const { height } = await client.getState();
   while ((await slowClient.getState()).height < height + 5) await applyOperation(seller, TRANSFER);
   const lastHeight = slowClient.highestHeight;
   releaseRead();
   expect(getSequence(await listing)).toBeLessThan(getFirstSequence(lastHeight - 1));
+  await nextListing;
+  expect(historyUrls).not.toEqual([]);
+  expect(historyUrls).toEqual([...new Set(historyUrls)]);
 });
 
 test('an item that leaves its seller and returns does not escape a cancellation', async () => {

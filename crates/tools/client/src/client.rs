@@ -1,5 +1,6 @@
 //! The verifying client: its connection, its view of the chain, and signing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ pub struct Client {
     /// One more than the sequence number of the client's last listing.
     pub(crate) min_listing_sequence: Arc<tokio::sync::Mutex<u64>>,
     pub(crate) pending_listings: Arc<PendingListings>,
+    /// The timestamps that listings have read from the history.
+    pub(crate) block_timestamps: Arc<Mutex<BTreeMap<Height, u64>>>,
     height_store: Option<Arc<HeightStore>>,
     /// The height that earlier clients had verified when this one connected.
     stored_height: Height,
@@ -84,6 +87,7 @@ impl Client {
                 highest_state: Arc::default(),
                 min_listing_sequence: Arc::default(),
                 pending_listings: Arc::default(),
+                block_timestamps: Arc::default(),
                 height_store,
                 stored_height: Height(0),
             }),

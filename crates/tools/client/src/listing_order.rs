@@ -109,9 +109,16 @@ impl Client {
                 return Ok((first_block.height, first_block.timestamp_ms));
             }
             height = Height(height.0 - 1);
-            let entry = self.get_history_entry(height).await?.value;
-            if let HistoryBlock::Recorded(record) = entry.block {
+            let cached_timestamp_ms = self.block_timestamps.lock().get(&height).copied();
+            if let Some(cached_timestamp_ms) = cached_timestamp_ms {
+                timestamp_ms = cached_timestamp_ms;
+            } else if let HistoryBlock::Recorded(record) =
+                self.get_history_entry(height).await?.value.block
+            {
                 timestamp_ms = record.timestamp_ms;
+                let mut timestamps = self.block_timestamps.lock();
+                timestamps.retain(|&cached_height, _| cached_height > first_block.height);
+                timestamps.insert(height, timestamp_ms);
             }
         }
         Ok((height, timestamp_ms))

@@ -25,6 +25,8 @@ export class ListingSequencer {
   /** Concurrent calls get their numbers in the order of their starts. */
   readonly #mutex = new Semaphore(1);
   #minSequence = 0;
+  /** The timestamps that listings have read from the history, by height. */
+  readonly #blockTimestamps = new Map<number, number>();
   /** The calls that are selecting a number, each with those of its `items` that later calls cancel. */
   readonly #pendingListings = new Set<{ items: number[]; cancelledItems: Set<number> }>();
 
@@ -101,11 +103,20 @@ export class ListingSequencer {
     let { height, timestampMs } = lastBlock;
     while (timestampMs > timeMs) {
       if (--height <= firstBlock.height) return firstBlock;
+      const cachedTimestampMs = this.#blockTimestamps.get(height);
+      if (cachedTimestampMs !== undefined) {
+        timestampMs = cachedTimestampMs;
+        continue;
+      }
       const { leaf } = await this.reader.readWithFailover(
         (attempt) => fetchHistoryEntry(attempt, height),
         { signal: options.signal },
       );
-      if (leaf.block.type === 'recorded') timestampMs = leaf.block.timestampMs;
+      if (leaf.block.type !== 'recorded') continue;
+      timestampMs = leaf.block.timestampMs;
+      for (const cachedHeight of this.#blockTimestamps.keys())
+        if (cachedHeight <= firstBlock.height) this.#blockTimestamps.delete(cachedHeight);
+      this.#blockTimestamps.set(height, timestampMs);
     }
     return { height, timestampMs };
   }
