@@ -12,8 +12,8 @@ use serde::Serialize;
 
 use crate::endpoints::Endpoints;
 use crate::height_store::HeightStore;
-use crate::listing_order::PendingListings;
 use crate::pacing::Pacing;
+use crate::pending_listings::PendingListings;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
     TransactionBuilder, VerificationError, VerifiedState, Verifier, is_listing,

@@ -40,6 +40,7 @@ mod marketplace;
 mod node;
 mod pacing;
 mod past_accounts;
+mod pending_listings;
 mod precheck;
 mod read;
 mod send;

@@ -3,51 +3,16 @@
 //! The call may wait for a lagging node. A number from the end of that wait would outrank the
 //! listings and cancellations of calls that started during it.
 
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::signer::{LAST_SEQUENCE, compute_sequence};
 use crate::{Client, ClientError};
 
 const STATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The calls of one client that are selecting a number.
-#[derive(Debug, Default)]
-pub(crate) struct PendingListings(Mutex<Vec<Weak<PendingListing>>>);
-
-#[derive(Debug)]
-struct PendingListing {
-    items: Vec<ItemId>,
-    /// The subset of `items` that later calls cancel.
-    cancelled_items: Mutex<Vec<ItemId>>,
-}
-
-impl PendingListings {
-    fn register_listing(&self, items: &[ItemId]) -> Arc<PendingListing> {
-        let listing =
-            Arc::new(PendingListing { items: items.to_vec(), cancelled_items: Mutex::default() });
-        let mut listings = self.0.lock();
-        listings.retain(|listing| listing.strong_count() > 0);
-        listings.push(Arc::downgrade(&listing));
-        listing
-    }
-
-    /// Records the start of a call that cancels the listings of `items`.
-    pub(crate) fn record_cancellations(&self, items: &[ItemId]) {
-        for item in items {
-            for listing in self.0.lock().iter().filter_map(Weak::upgrade) {
-                if listing.items.contains(item) {
-                    listing.cancelled_items.lock().push(*item);
-                }
-            }
-        }
-    }
-}
 
 impl Client {
     /// Returns the number of a transaction that lists the existing `items`.
