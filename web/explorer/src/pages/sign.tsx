@@ -12,6 +12,7 @@ import {
 } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
+import { classifyFailure } from '../chain/failure.js';
 import { useQuery } from '../chain/use-query.js';
 import { Field, Form } from '../components/form.js';
 import { hasValue, readFile, readText } from '../components/form-values.js';
@@ -170,7 +171,12 @@ function ProposalStatus(proposal: ProposalProps) {
   const id = computeTransactionId(client.chainId, transaction.body);
   const isPastExpiry = (monitor.height.value ?? 0) >= expiry;
   const receiptQuery = useQuery(
-    (signal) => client.getReceipt(id, { expiry, signal }),
+    (signal) =>
+      client.getReceipt(id, { expiry, signal }).catch((error: unknown) => {
+        // `useQuery` does not repeat after `pruned`, but another node may still supply the receipt.
+        if (classifyFailure(error) !== 'pruned') throw error;
+        throw new Error(`no node has a receipt for transaction ${id}`, { cause: error });
+      }),
     [id],
     'live',
   );
