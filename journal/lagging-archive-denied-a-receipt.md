@@ -13,3 +13,6 @@ A model testing archives looked up a payment of an [uncertified last block](unce
 **Cost.** Each attempt that ends in a denial makes one more request. `NodeError::NoReceipt` has a second field.
 
 **Tests.** The three `relaunch::lookup_` tests, and two in `incomplete-answers.test.ts`. With real processes, 0 of 90 lookups through HAProxy and nginx denied the payment. One of them exited with 4 without printing the `unverified_receipt`, which is a separate read.
+
+The next tester still got 7 denials in 140 lookups through nginx, which sent the state read to a synced node. A denial below that state's height is now repeated once, and counts as a lagging node if it is still below.
+Tests: `lookup_accepts_no_denial_below_the_height_of_the_same_endpoint` and its TypeScript counterpart.

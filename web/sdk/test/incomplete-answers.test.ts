@@ -213,6 +213,14 @@ test('a denial of a receipt states its height, and requires a synced node', asyn
   await expect(other.getReceipt(id)).rejects.toMatchObject({ cause: { code: 'not_synced' } });
 });
 
+test('accepts no denial below the height of the same endpoint', async () => {
+  const handler = changeField('/height', () => 0);
+  const other = await connectProxy(/receipts/, handler);
+  await expect(other.getReceipt('11'.repeat(32))).rejects.toMatchObject({
+    cause: { code: 'lagging' },
+  });
+});
+
 test('states the height at which a draw is open', async () => {
   const proxy = await startProxy(nodeUrl, /v1\/draws/, () => new Response(openDrawText));
   const other = await connectClient({ endpoints: [proxy], allowStale: true });

@@ -142,10 +142,20 @@ impl Client {
     ) -> Result<Verified<Receipt>, ClientError> {
         self.endpoints
             .read_with_failover(|node| async move {
-                let result = fetch_receipt(node, ReceiptQuery { id, expiry }).await;
-                if matches!(result, Err(NodeError::NoReceipt(..))) {
+                let query = ReceiptQuery { id, expiry };
+                let mut result = fetch_receipt(node, query).await;
+                if let Err(NodeError::NoReceipt(_, height)) = result {
                     // A denial describes current state, but `/v1/receipts` takes no `ReadOptions`.
-                    node.get_state(self.get_read_options()).await?;
+                    let state_height = node.get_state(self.get_read_options()).await?.height;
+                    if height < state_height {
+                        result = fetch_receipt(node, query).await;
+                    }
+                    // A node's height never decreases, so a proxy has chosen another, lagging node.
+                    if let Err(NodeError::NoReceipt(_, height)) = result
+                        && height < state_height
+                    {
+                        return Err(NodeError::Lagging { height, verified_height: state_height });
+                    }
                 }
                 let (state, proof) = result?;
                 let state = self.accept_state(node, &state).await?;

@@ -48,15 +48,34 @@ export async function fetchReceipt(
   id: Hex,
   expiry: number | undefined,
 ): Promise<VerifiedReceipt> {
-  try {
-    const { state, proof } = await fetchReceiptProof({ view, node, signal }, id, expiry);
-    await view.acceptState(node, state, signal);
-    return verifyReceipt(state.summary.history, id, proof);
-  } catch (error) {
+  const fetchProof = () => fetchReceiptProof({ view, node, signal }, id, expiry);
+  const { state, proof } = await fetchProof().catch(async (error: unknown) => {
+    if (!(error instanceof ReceiptDenialError)) throw error;
     // A denial describes current state, but `/v1/receipts` takes no `ReadQuery`.
-    if (error instanceof NodeError && error.code === 'no_receipt')
-      await node.fetchJson(STATE_RESPONSE, { path: 'state', query: view.getReadQuery() }, signal);
-    throw error;
+    const request = { path: 'state', query: view.getReadQuery() };
+    const { height } = (await node.fetchJson(STATE_RESPONSE, request, signal)).state.certificate
+      .statement;
+    if (error.height >= height) throw error;
+    return fetchProof().catch((error: unknown) => {
+      // A node's height never decreases, so a proxy has chosen another, lagging node.
+      if (!(error instanceof ReceiptDenialError) || error.height >= height) throw error;
+      throw new NodeError(
+        'lagging',
+        `the node has height ${error.height}, but height ${height} is final`,
+      );
+    });
+  });
+  await view.acceptState(node, state, signal);
+  return verifyReceipt(state.summary.history, id, proof);
+}
+
+/** A node has no receipt in the blocks up to `height`. */
+class ReceiptDenialError extends NodeError {
+  constructor(
+    message: string,
+    readonly height: number,
+  ) {
+    super('no_receipt', message);
   }
 }
 
@@ -104,5 +123,5 @@ function explainMissingProof(
     return new NodeError('not_final', describeGap('has no state certificate for'));
   const mayHavePruned = result?.status === 'unknown' && cause === null && expiry !== undefined;
   if (mayHavePruned) return new NodeError('pruned', describeGap('may have pruned'));
-  return new NodeError('no_receipt', message);
+  return new ReceiptDenialError(message, height);
 }

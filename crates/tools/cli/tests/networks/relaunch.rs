@@ -404,16 +404,16 @@ async fn start_server(router: axum::Router) -> String {
     url
 }
 
-/// Starts a proxy of `archive_url` that answers long polls for `id`, and reads of current state,
-/// like an unsynced node of height 1.
-async fn start_lagging_proxy(archive_url: &str, id: TransactionId) -> String {
+/// Starts a proxy of `archive_url` that answers polls for `id` of at least `min_wait_ms`, and reads
+/// of current state, like an unsynced node of height 1.
+async fn start_lagging_proxy(archive_url: &str, id: TransactionId, min_wait_ms: u64) -> String {
     use axum::http::{Method, StatusCode, Uri};
 
     let client = dervanta_client::create_http_client_builder().build().unwrap();
     let archive_url = archive_url.to_owned();
     let handle_request = move |method: Method, uri: Uri, body: String| async move {
         let request: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
-        if request["wait_ms"].as_u64() > Some(0) {
+        if request["wait_ms"].as_u64() >= Some(min_wait_ms) {
             let result = json!({ "id": id, "status": "unknown", "cause": "not_included" });
             return (StatusCode::OK, json!({ "height": 1, "results": [result] }).to_string());
         }
@@ -434,9 +434,20 @@ async fn lookup_keeps_an_uncertified_receipt_that_the_long_poll_denies() {
     let (_node, flags, _, (id, expiry)) =
         start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
     let (flags, archive_url) = flags.rsplit_once(' ').unwrap();
-    let proxy_url = start_lagging_proxy(archive_url, id).await;
+    let proxy_url = start_lagging_proxy(archive_url, id, 1).await;
     let lookup = format!("receipt {id} --expiry {expiry} {flags} {proxy_url}");
     workspace.assert_failure(&lookup, r#""code":"unproven""#);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookup_accepts_no_denial_below_the_height_of_the_same_endpoint() {
+    let workspace = Workspace::new();
+    let (_node, flags, _, (id, expiry)) =
+        start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
+    let (flags, archive_url) = flags.rsplit_once(' ').unwrap();
+    let proxy_url = start_lagging_proxy(archive_url, id, 0).await;
+    let lookup = format!("receipt {id} --expiry {expiry} {flags} {proxy_url}");
+    workspace.assert_failure(&lookup, "the node has height 1, but");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -456,7 +467,7 @@ async fn lookup_accepts_the_denial_of_an_unsynced_node_only_with_allow_stale() {
     let (_node, flags, height, (id, expiry)) =
         start_uncertified_archive(&workspace, |draw| draw.status != DrawStatus::Open).await;
     let (flags, archive_url) = flags.rsplit_once(' ').unwrap();
-    let (absent_id, proxy_url) = ("11".repeat(32), start_lagging_proxy(archive_url, id).await);
+    let (absent_id, proxy_url) = ("11".repeat(32), start_lagging_proxy(archive_url, id, 1).await);
     let lookup = format!("receipt {absent_id} --expiry {expiry} {flags} {proxy_url}");
     workspace.assert_failure(&lookup.replace("--allow-stale ", ""), "stale tip");
     workspace.assert_failure(&lookup, &format!("{absent_id} up to height {height}"));
