@@ -276,6 +276,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slashed-members](slashed-members.md): A slashed validator stays a peer for as long as it has duties.
 - [private-chain-sample](private-chain-sample.md): Only the validator set decides whether internal addresses are dialed.
 - [departed-guests](departed-guests.md): A subscription that followed its guest's disconnection was never removed.
+- [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial gets 5 s whatever the network delay is.
 
 ### Archives and the index
 
@@ -369,3 +370,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [rolling-upgrade-paused-the-chain](rolling-upgrade-paused-the-chain.md): The manual waited for synced instead of voting.
 - [long-and-large-runs-of-version-3](long-and-large-runs-of-version-3.md): 440 processes under faults, and 24 for two hours.
 - [slow-finality-confirmed-no-correction](slow-finality-confirmed-no-correction.md): Any block from after a correction confirms it.
+- [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.

@@ -36,3 +36,21 @@ async fn observer_follows_chain_through_another_observer() {
     assert!(observer.has_logged("snapshot_installed"));
     network.transfer_coin(&observer.api).await;
 }
+
+/// The TCP and Noise handshakes take four network delays. The seed never sends its response.
+#[tokio::test]
+#[should_panic(expected = "known issue: the dial ends within four network delays")]
+async fn known_issue_handshake_timeout_ignores_the_network_delay() {
+    let network_delay = std::time::Duration::from_secs(4);
+    let mut network =
+        TestNetwork::start(|options| options.chain.network_delay = Some(network_delay)).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let seed = format!("{}@{}", "09".repeat(32), listener.local_addr().unwrap());
+    let mut node = network.create_node();
+    node.start_process(&["--seed", &seed]);
+    let (mut socket, _) = listener.accept().await.unwrap();
+    let mut sink = tokio::io::sink();
+    let read_until_closed = tokio::io::copy(&mut socket, &mut sink);
+    let is_open = tokio::time::timeout(4 * network_delay, read_until_closed).await.is_err();
+    assert!(is_open, "known issue: the dial ends within four network delays");
+}
