@@ -7,7 +7,7 @@
 
 import { createParser, type EventSourceMessage } from 'eventsource-parser';
 import type { ChainView } from './chain-view.js';
-import { FormatError, NodeError, VerificationError } from './errors.js';
+import { type DervantaError, FormatError, NodeError, VerificationError } from './errors.js';
 import {
   createExhaustedError,
   type Endpoint,
@@ -15,6 +15,7 @@ import {
   Rotation,
 } from './network/endpoints.js';
 import { readChunks, requireNodeFault } from './network/node-client.js';
+import { isNodeIncapable } from './network/read-failures.js';
 import { acceptBeacon } from './reads/history.js';
 import { BEACON } from './schema/chain.js';
 import {
@@ -107,6 +108,8 @@ export class EventStream {
   readonly #accounts: number[] | undefined;
   /** The endpoints that have accepted this stream. */
   readonly #usedNodes = new Set<Endpoint>();
+  /** The time of each proxy's first `pruned` or `not_indexed` since the last new height. */
+  readonly #denialTimesMs = new Map<Endpoint, number>();
   /** The last event that was accepted. */
   #position: Position | undefined;
 
@@ -150,10 +153,7 @@ export class EventStream {
         signal?.throwIfAborted();
         const error = requireNodeFault(thrown);
         if (error.code !== 'not_indexed') this.endpoints.recordFailure(node, error);
-        // The indexed node behind a proxy may only be restarting.
-        const mayRegainIndex =
-          error.code === 'not_indexed' && node.repeats.hasSeveralNodes && this.#usedNodes.has(node);
-        if (PERMANENT_ERROR_CODES.includes(error.code) && !mayRegainIndex)
+        if (PERMANENT_ERROR_CODES.includes(error.code) && !this.#shouldRetryProxy(node, error))
           rotation.excludeNode(node);
         // No node can renew expired keys, so an unreachable one must not keep the stream waiting.
         const isExpired = error.code === 'trust_expired' && this.view.keys.isExpired(Date.now());
@@ -161,8 +161,21 @@ export class EventStream {
       }
       if (startHeight !== undefined && this.#position?.height !== startHeight) {
         rotation = new Rotation(this.endpoints.nodes);
+        this.#denialTimesMs.clear();
       }
     }
+  }
+
+  /**
+   * Returns whether `error` may come from a proxy whose archive is restarting. A proxy without an
+   * archive gives the same answers, so `readTimeoutMs` limits the wait unless its index was seen.
+   */
+  #shouldRetryProxy(node: Endpoint, error: DervantaError): boolean {
+    if (!node.repeats.isProxy || !isNodeIncapable(error)) return false;
+    if (error.code === 'not_indexed' && this.#usedNodes.has(node)) return true;
+    const denialTimeMs = this.#denialTimesMs.get(node) ?? performance.now();
+    this.#denialTimesMs.set(node, denialTimeMs);
+    return performance.now() - denialTimeMs < this.endpoints.readTimeoutMs;
   }
 
   async *#readConnection(node: Endpoint, parentSignal?: AbortSignal): AsyncGenerator<ChainEvent> {

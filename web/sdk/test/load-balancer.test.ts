@@ -15,12 +15,16 @@ const { client, nodeUrl, seller, connectClient, applyOperation, createRecord } =
   await startFixture();
 
 /** Connects through a proxy that states `nodeCount`, and passes each request to `handler`. */
-async function connectThroughProxy(nodeCount: number, handler: ProxyHandler) {
+async function connectThroughProxy(
+  nodeCount: number,
+  handler: ProxyHandler,
+  readTimeoutMs = 30_000,
+) {
   const url = await startProxy(nodeUrl, /v1\/(?!genesis|state)/, async (request) => {
     const { body, status } = await handler(request);
     return new Response(body, { status, headers: { 'dervanta-node-count': String(nodeCount) } });
   });
-  return connectClient({ endpoints: [url] });
+  return connectClient({ endpoints: [url], readTimeoutMs });
 }
 
 /** Returns a handler that passes the first and then every second request to `handler`. */
@@ -102,15 +106,40 @@ test('continues a stream after the indexed node behind a proxy has restarted', a
   expect(requestCount).toBeGreaterThan(40);
 });
 
-test('known_issue_stream_does_not_wait_for_the_archive_behind_a_proxy', async () => {
+test.each([
+  [2, 410, 'pruned', 40],
+  [2, 501, 'not_indexed', 40],
+  [1, 410, 'pruned', 3],
+  [1, 501, 'not_indexed', 3],
+])(
+  'a stream waits for the archive while %i nodes answer %i',
+  async (nodeCount, status, code, denialCount) => {
+    let requestCount = 0;
+    const other = await connectThroughProxy(nodeCount, (request) =>
+      !request.url.includes('events') || ++requestCount > denialCount
+        ? request.forward()
+        : answerWithError(status, code)(request),
+    );
+    expect(await collectElements(other.streamEvents({ after: 1 }), 1)).toMatchObject([
+      { id: '2-0' },
+    ]);
+  },
+);
+
+test('known_issue_stream_does_not_outlast_a_long_archive_outage', async () => {
+  const readTimeoutMs = 3000;
   let requestCount = 0;
-  const other = await connectThroughProxy(2, (request) =>
-    !request.url.includes('events') || ++requestCount > 40
-      ? request.forward()
-      : answerWithError(410, 'pruned')(request),
+  // The backoff of 15 attempts takes over twice `readTimeoutMs`.
+  const other = await connectThroughProxy(
+    1,
+    (request) =>
+      !request.url.includes('events') || ++requestCount > 15
+        ? request.forward()
+        : answerWithError(410, 'pruned')(request),
+    readTimeoutMs,
   );
   await expect(
     collectElements(other.streamEvents({ after: 1 }), 1),
-    'known issue: the stream takes a restarting archive for none',
+    'known issue: the stream takes an archive that is down for readTimeoutMs for none',
   ).rejects.toMatchObject({ code: 'exhausted', cause: { code: 'pruned' } });
 });

@@ -19,6 +19,7 @@ const ABSENCE_CODES = ['not_final', 'no_receipt'];
 /** What is known about the nodes behind one URL. */
 export class RepeatPolicy {
   #nodeCount = 1;
+  #isProxy = false;
   #highestHeight = 0;
 
   /** No repeat starts later than `timeoutMs` after the first request. */
@@ -28,10 +29,20 @@ export class RepeatPolicy {
     return this.#nodeCount > 1;
   }
 
+  get otherNodeCount(): number {
+    return Math.min(this.#nodeCount - 1, MAX_REPEAT_COUNT);
+  }
+
+  /** Whether any response has stated a node count. HAProxy's count omits the nodes that are down. */
+  get isProxy(): boolean {
+    return this.#isProxy;
+  }
+
   /** Records the node count in the `headers` of a response. */
   recordHeaders(headers: Headers): void {
     const nodeCount = Number(headers.get(NODE_COUNT_HEADER));
     this.#nodeCount = nodeCount > 1 ? nodeCount : 1;
+    this.#isProxy ||= headers.has(NODE_COUNT_HEADER);
   }
 
   /** Records that a node of the endpoint has reached `height`. */
