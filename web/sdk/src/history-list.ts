@@ -2,6 +2,7 @@
 
 import { ClientError, NodeError, ResponseError } from './errors.js';
 import type { Endpoint, Endpoints } from './network/endpoints.js';
+import { requireNodeFault } from './network/node-client.js';
 import { type ListOptions, type Page, PagedList } from './paged-list.js';
 
 const DEFAULT_PAGE_SIZE = 50;
@@ -49,18 +50,16 @@ class HistoryTraversal<T extends { height: number }> {
       { signal, needsIndex: true },
     );
     if (this.#firstHeights.get(node) !== 1) this.#firstHeights.set(node, getFirstHeight(page));
-    const maxHeight = Math.min(getFirstHeight(page) - 1, page.height);
-    if (page.nextCursor !== null || maxHeight <= 0) return page;
+    const maxHeight = getMaxOmittedHeight(page);
+    if (maxHeight <= 0) return page;
 
-    // A cursor of a history is a height, followed by 32 bits for the position in its block.
-    const lastCursor = `${maxHeight.toString(16)}ffffffff`;
-    const olderCursor = cursor !== null && isBelow(cursor, lastCursor) ? cursor : lastCursor;
+    const olderCursor = clampCursor(cursor, maxHeight);
     const freeCount = limit - page.entries.length;
     const query = { limit: Math.max(freeCount, 1), cursor: olderCursor };
     const older = await this.#findOlderPage(node, query, maxHeight);
     if (older && freeCount <= 0) return { ...page, nextCursor: olderCursor };
     if (!older) return page;
-    return { ...older, height: page.height, entries: [...page.entries, ...older.entries] };
+    return joinPages(page, older);
   }
 
   /**
@@ -86,7 +85,7 @@ class HistoryTraversal<T extends { height: number }> {
       firstNode,
       async (node, signal) => {
         const wasComplete = this.#firstHeights.get(node) === 1;
-        const page = await this.fetchPage(node, query, signal).catch((error: unknown) => {
+        const page = await this.#fetchJoinedPage(node, query, signal).catch((error: unknown) => {
           if (!wasComplete && error instanceof ResponseError && error.code === 'pruned')
             this.#firstHeights.delete(node);
           throw error;
@@ -115,6 +114,50 @@ class HistoryTraversal<T extends { height: number }> {
     }
     return older;
   }
+
+  /**
+   * Returns a page of `node`, continued by the longer indexes behind the same URL. A shorter index
+   * answers `pruned` to a cursor below its `firstHeight`, so the repeats reach a longer one.
+   */
+  async #fetchJoinedPage(
+    node: Endpoint,
+    query: { limit: number; cursor: string },
+    signal: AbortSignal,
+  ): Promise<Page<T>> {
+    // A faulty endpoint must not delay the survey until `readTimeoutMs`.
+    const endTimeMs = performance.now() + node.timeoutMs;
+    let page = await this.fetchPage(node, query, signal);
+    for (let joinCount = 0; joinCount < node.repeats.otherNodeCount; joinCount++) {
+      const maxHeight = getMaxOmittedHeight(page);
+      if (maxHeight <= 0 || performance.now() >= endTimeMs) break;
+      const cursor = clampCursor(query.cursor, maxHeight);
+      const freeCount = query.limit - page.entries.length;
+      const older = await this.fetchPage(
+        node,
+        { limit: Math.max(freeCount, 1), cursor },
+        signal,
+      ).catch((error: unknown) => void requireNodeFault(error));
+      if (!older) break;
+      if (freeCount <= 0 && older.entries.length > 0) return { ...page, nextCursor: cursor };
+      page = joinPages(page, older);
+    }
+    return page;
+  }
+}
+
+/** Returns the highest height below the range of a last `page`. It is positive only if one exists. */
+function getMaxOmittedHeight(page: Page<unknown>): number {
+  return Math.min(getLowerBound(page) - 1, page.height);
+}
+
+/** A cursor of a history is a height, followed by 32 bits for the position in its block. */
+function clampCursor(cursor: string | null, maxHeight: number): string {
+  const lastCursor = `${maxHeight.toString(16)}ffffffff`;
+  return cursor !== null && isBelow(cursor, lastCursor) ? cursor : lastCursor;
+}
+
+function joinPages<T>(page: Page<T>, older: Page<T>): Page<T> {
+  return { ...older, height: page.height, entries: [...page.entries, ...older.entries] };
 }
 
 function getFirstHeight({ firstHeight }: Page<unknown>): number {

@@ -57,6 +57,28 @@ test.each([1, 2, 3, 4, 50])('continues at the archive with pages of %i entries',
   }
 });
 
+test.each([1, 2, 3, 4, 50])(
+  'joins unequal indexes behind one URL with pages of %i entries',
+  async (limit) => {
+    for (const firstHeights of [
+      [50, 1],
+      [50, 30, 1],
+      [85, 75, 15, 1],
+    ]) {
+      const headers = new Headers({ 'dervanta-node-count': String(firstHeights.length) });
+      let requestCount = 0;
+      const fetchPage = (node: Endpoint, query: Query, signal: AbortSignal) => {
+        node.repeats.recordHeaders(headers);
+        return node.repeats.repeatRequest(() =>
+          createIndex(firstHeights[requestCount++ % firstHeights.length] ?? 1)(query, signal),
+        );
+      };
+      const list = createHistoryList(createEndpoints(1), fetchPage, { limit });
+      expect(await listHeights(list)).toEqual(HEIGHTS);
+    }
+  },
+);
+
 test.each([[[]], [[99, 98, 97, 96]]])(
   'the entries %j of other nodes do not replace a page',
   async (heights) => {

@@ -163,17 +163,11 @@ impl Client {
         let fetch_page =
             |node| NodeClient::get_list_page(node, list, options, self.get_read_options());
         let mut page = self.endpoints.read_from_index(fetch_page).await?;
-        let (Some(get_entry_height), Some(first_height), None) =
-            (list.get_entry_height, page.first_height, page.next_cursor)
+        let (Some(get_entry_height), Some((max_height, cursor))) =
+            (list.get_entry_height, find_omitted_range(&page, options))
         else {
             return Ok(page);
         };
-        let max_height = Height(first_height.0.saturating_sub(1)).min(page.height);
-        if max_height == Height(0) {
-            return Ok(page);
-        }
-        let max_position = options.cursor.map_or(u128::MAX, |cursor| cursor.0);
-        let cursor = Cursor(get_last_position(max_height).min(max_position));
         let free_count = options.limit.saturating_sub(page.entries.len());
         let older_options = ListOptions { cursor: Some(cursor), limit: free_count.max(1) };
         let is_valid = |older: &ListPage<T>| {
@@ -208,8 +202,14 @@ impl Client {
             complete_pages.clone().count() >= self.endpoints.get_confirmation_count()
                 || complete_pages.any(&is_valid)
         };
-        let fetch_page =
-            |node| NodeClient::get_list_page(node, list, options, self.get_read_options());
+        let fetch_page = |node| async move {
+            let deadline = tokio::time::Instant::now() + self.config.request_timeout;
+            let fetch_page =
+                |options| NodeClient::get_list_page(node, list, options, self.get_read_options());
+            let page = fetch_page(options).await?;
+            Ok(join_older_pages(page, options, node.get_other_node_count(), deadline, fetch_page)
+                .await)
+        };
         let survey = self.endpoints.survey_indexes(fetch_page, is_sufficient).await;
         if survey.is_timed_out {
             return Err(ClientError::Timeout(self.config.read_timeout));
@@ -233,4 +233,79 @@ impl Client {
 /// A cursor of a history is a height, followed by 32 bits for the position in its block.
 fn get_last_position(height: Height) -> u128 {
     u128::from(height.0) << u32::BITS | u128::from(u32::MAX)
+}
+
+/// Returns the highest height and the cursor below a last `page` that does not reach height 1.
+fn find_omitted_range<T>(page: &ListPage<T>, options: ListOptions) -> Option<(Height, Cursor)> {
+    let max_height = Height(page.first_height?.0.saturating_sub(1)).min(page.height);
+    let max_position = options.cursor.map_or(u128::MAX, |cursor| cursor.0);
+    (page.next_cursor.is_none() && max_height > Height(0))
+        .then(|| (max_height, Cursor(get_last_position(max_height).min(max_position))))
+}
+
+/// Continues `page` with the longer indexes behind the same URL. A shorter index answers `pruned`
+/// to a cursor below its `first_height`, so the repeats of `fetch_page` reach a longer one.
+/// No request starts after `deadline`, so that a faulty endpoint cannot make a survey time out.
+async fn join_older_pages<T, F: Future<Output = Result<ListPage<T>, NodeError>>>(
+    mut page: ListPage<T>,
+    options: ListOptions,
+    other_node_count: u32,
+    deadline: tokio::time::Instant,
+    fetch_page: impl Fn(ListOptions) -> F,
+) -> ListPage<T> {
+    for _ in (0..other_node_count).take_while(|_| tokio::time::Instant::now() < deadline) {
+        let Some((_, cursor)) = find_omitted_range(&page, options) else { break };
+        let free_count = options.limit.saturating_sub(page.entries.len());
+        let older_options = ListOptions { cursor: Some(cursor), limit: free_count.max(1) };
+        let Ok(older) = fetch_page(older_options).await else { break };
+        append_older_page(&mut page, older, cursor, free_count);
+    }
+    page
+}
+
+/// Appends `older`, which starts at `cursor`. A full `page` gets that cursor instead of entries.
+fn append_older_page<T>(
+    page: &mut ListPage<T>,
+    older: ListPage<T>,
+    cursor: Cursor,
+    free_count: usize,
+) {
+    if free_count == 0 && !older.entries.is_empty() {
+        page.next_cursor = Some(cursor);
+    } else {
+        page.entries.extend(older.entries);
+        (page.first_height, page.next_cursor) = (older.first_height, older.next_cursor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the page of the shortest of four indexes that covers `options.cursor`.
+    async fn fetch_shortest_page(options: ListOptions) -> Result<ListPage<u64>, NodeError> {
+        let max_height = options.cursor.map_or(100, |cursor| (cursor.0 >> u32::BITS) as u64);
+        let first_height =
+            [50, 30, 15, 1].into_iter().find(|&height| height <= max_height).unwrap();
+        let mut entries = vec![70, 20, 10];
+        entries.retain(|height| (first_height..=max_height).contains(height));
+        let first_height = Some(Height(first_height));
+        Ok(ListPage { height: Height(100), first_height, entries, next_cursor: None })
+    }
+
+    #[tokio::test]
+    async fn joins_unequal_indexes_behind_one_url() {
+        let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(600);
+        for (limit, entries, position) in
+            [(50, vec![70, 20, 10], None), (1, vec![70], Some(get_last_position(Height(29))))]
+        {
+            let options = ListOptions { cursor: None, limit };
+            let page = fetch_shortest_page(options).await.unwrap();
+            let page = join_older_pages(page, options, 3, deadline, fetch_shortest_page).await;
+            assert_eq!(
+                (page.entries, page.next_cursor.map(|cursor| cursor.0)),
+                (entries, position)
+            );
+        }
+    }
 }

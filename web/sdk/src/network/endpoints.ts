@@ -256,7 +256,8 @@ export class Endpoints {
 
   /**
    * Calls `read` once on each indexed node except `excludedNode`, until `isSufficient` accepts the
-   * successful results. `isTimedOut` means that `readTimeoutMs` passed before that.
+   * successful results. `isTimedOut` means that `readTimeoutMs` passed before that. A proxy for
+   * several nodes is never excluded.
    */
   async surveyOtherIndexes<T>(
     excludedNode: Endpoint,
@@ -265,7 +266,9 @@ export class Endpoints {
     signal: AbortSignal | undefined,
   ): Promise<{ results: T[]; isTimedOut: boolean }> {
     const nodes = this.nodes.filter(
-      (node) => node !== excludedNode && node.unindexedUntilMs <= performance.now(),
+      (node) =>
+        (node !== excludedNode || node.repeats.hasSeveralNodes) &&
+        node.unindexedUntilMs <= performance.now(),
     );
     const deadline = new Deadline(this.readTimeoutMs, signal);
     const readOnce = async (node: Endpoint, attemptSignal: AbortSignal): Promise<T[]> => {

@@ -179,6 +179,11 @@ impl NodeClient {
         Err(read_response(response, MAX_RECORD_BYTES).await?.into_error())
     }
 
+    /// Returns the number of further nodes behind the endpoint, if it is a proxy.
+    pub(crate) fn get_other_node_count(&self) -> u32 {
+        self.repeats.get_other_node_count()
+    }
+
     /// Records that a node of the endpoint has reached `height`.
     pub(crate) fn record_height(&self, height: Height) {
         self.repeats.record_height(height);

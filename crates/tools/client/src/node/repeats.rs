@@ -36,6 +36,11 @@ impl RepeatPolicy {
         self.other_node_count.store(node_count.unwrap_or(1).saturating_sub(1), Relaxed);
     }
 
+    /// Returns the stated node count less one, at most `MAX_REPEAT_COUNT`.
+    pub fn get_other_node_count(&self) -> u32 {
+        self.other_node_count.load(Relaxed).min(MAX_REPEAT_COUNT)
+    }
+
     /// Records that a node of the endpoint has reached `height`.
     pub fn record_height(&self, height: Height) {
         self.highest_height.fetch_max(height.0, Relaxed);
@@ -79,7 +84,7 @@ impl RepeatPolicy {
 
     /// A node's height never decreases, so one below `known_height` reveals a second node.
     fn count_repeats(&self, error: &NodeError, known_height: Height) -> u32 {
-        let other_node_count = self.other_node_count.load(Relaxed).min(MAX_REPEAT_COUNT);
+        let other_node_count = self.get_other_node_count();
         match error {
             NodeError::Api { error, .. } => match error.code {
                 NotFinal | NotFound | HeightNotReached | NotSynced
