@@ -343,6 +343,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [one-endpoint-ended-a-draw-read](one-endpoint-ended-a-draw-read.md): A node's error code or an older state ended a wait for a draw.
 - [typescript-exported-an-unreadable-proof](typescript-exported-an-unreadable-proof.md): TypeScript's parser of proof files accepted more than Rust's.
 - [slow-or-restarting-node-behind-a-proxy](slow-or-restarting-node-behind-a-proxy.md): One node no longer makes a whole URL count as unindexed.
+- [unequal-indexes-behind-a-proxy](unequal-indexes-behind-a-proxy.md): A history continues at the longer indexes behind one URL.
 
 ### Operation
 

@@ -12,4 +12,6 @@ A model testing the clients signed a listing at 5 with the command line. TypeScr
 
 **Wrong clocks.** A model testing the order of listings found that a clock 40 s ahead blocked every listing. A node that has advanced by the timeout now serves (`fast_clock_does_not_block_a_listing`), at the risk that it really lags that far. The delay remains, because a shorter wait would accept a node that is catching up. A slow clock conceals a lag up to its error: the client gets the same answers at the same local time as from a current node. `known_issue_slow_clock_conceals_a_lagging_node` records that.
 
+**No read detects a slow clock.** Take a run with a true clock and a current node. In a second run, start the call D later, with a clock that is D slow and a node that receives every message D late. Both clients see the same answers, wall time and monotonic intervals, so they sign the same number, however long they wait. Another program's listing between the two starts must win in the first run and lose in the second, so every rule fails one of them. Only another time source separates the runs. A node's `Date` header has no proof, so a faulty node could use it to delay or raise a number. A preliminary transaction proves a current height, but costs a fee, and that height follows the call's start, so it [outranks later calls](waiting-listing-outranked-later-calls.md). Neither was built.
+
 **Tests.** `signs_no_listing_from_a_lagging_state` and `a listing waits until its lagging node has every final block`. On real nodes, the delayed listing now fails with `stale_listing`.

@@ -10,4 +10,6 @@ So it takes one answer that used a quarter of the time. With round trips above 6
 
 **Tests.** `does_not_take_one_slow_node_for_all_nodes_of_a_proxy` and the last two of `load-balancer.test.ts`. The finder's scripts had 0 failures in 40, and both deposits.
 
-**Open.** A model testing the proxy started streams while the only archive was down, and they threw `exhausted`. The proxy then answers exactly as one without any archive, for which a stream must throw, since it would otherwise wait forever. `known_issue_stream_does_not_wait_for_the_archive_behind_a_proxy` records it.
+**A start during the restart.** A model testing the proxy started streams while the only archive was down, and they threw `exhausted`. A stream now retries a proxy's `pruned` and `not_indexed` for `readTimeoutMs`. Any URL that has stated a node count is a proxy, since HAProxy states 1 while one of two nodes is down. The test is `a stream waits for the archive`. A true `pruned` now takes 30 s behind a proxy. Rust's subscription keeps its position after an error, so it is unchanged.
+
+**Open.** In a longer outage the proxy answers exactly as one without any archive, for which a stream must throw, since it would otherwise wait forever. `known_issue_stream_does_not_outlast_a_long_archive_outage` records it.

@@ -10,7 +10,7 @@
 
 **Rejected.** Neither proxy's retry option accepts status 410. Repeats without a header would multiply the search for an archive among many direct endpoints.
 
-**Limit.** A short history is a success, and a client cannot address a node behind the URL. Indexed nodes behind one proxy therefore need equal `index_retention`.
+**Remainder.** A short history is a success, so [unequal indexes](unequal-indexes-behind-a-proxy.md) needed another fix.
 
 **Tests.** `verifies_a_draw_if_every_second_request_reaches_an_unusable_node`, `denial_of_an_index_expires` and `web/sdk/test/load-balancer.test.ts`.
 
