@@ -360,3 +360,30 @@ async fn node_without_a_snapshot_installs_one_that_its_unverified_blocks_extend(
     assert!(node.chain.read_final_block(Height(SNAPSHOT_HEIGHT)).is_some());
     assert!(node.chain.load_unexecuted_block().is_some());
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no stored record names the snapshot's block")]
+async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
+    let mut scenario = Scenario::create().await;
+    scenario.fixture.options.is_archive = false;
+    let mut node = scenario.fixture.start_node().await;
+    scenario.blocks.iter().for_each(|block| node.apply_block(block));
+    node.commit_empty_blocks(SNAPSHOT_HEIGHT as usize);
+    let later_height = Height(2 * SNAPSHOT_HEIGHT);
+    let payload = node.chain.read_snapshot_chunk(later_height, 0).unwrap();
+    let anchor = node.chain.load_final_block(later_height.get_next()).unwrap();
+    node.stop_node().await;
+    fs::remove_dir_all(&scenario.fixture.options.data_directory).unwrap();
+
+    let mut node = scenario.fixture.start_node().await;
+    install_snapshot(&mut node, &payload, &anchor.block.header);
+    node.apply_block(&anchor);
+    let node = scenario.restart_without_snapshots(node).await;
+    assert_eq!(node.chain.get_height(), Height(0));
+    node.chain.set_expired_height(Some(Height(0)));
+    let block_id = scenario.get_anchor().parent_id;
+    assert!(
+        node.chain.may_install_snapshot(PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id }),
+        "known issue: no stored record names the snapshot's block"
+    );
+}

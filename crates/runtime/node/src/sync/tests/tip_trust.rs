@@ -493,3 +493,20 @@ fn refuses_the_checkpoint_file_of_another_chain() {
         assert_eq!(fixture.get_path("keys/confirmed-checkpoint.json").exists(), is_valid);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: release d33159a recorded no expired tip")]
+fn known_issue_upgraded_node_trusts_forged_blocks_without_a_checkpoint() {
+    let (fixture, _) = extend_expired_tip(true);
+    // Release d33159a wrote neither file.
+    for path in ["data/expired-height", "data/expiry-tracked"] {
+        fs::remove_file(fixture.get_path(path)).unwrap();
+    }
+    let fixture = fixture.restart_node(|_| {});
+    restore_tip_trust(&fixture.chain, &fixture.get_path("data")).unwrap();
+    start_sources(&fixture, CheckpointConfig::default()).unwrap();
+    assert!(
+        fixture.chain.has_unverified_blocks(),
+        "known issue: release d33159a recorded no expired tip"
+    );
+}
