@@ -36,7 +36,16 @@ Three properties cannot hold together: the state is bounded, each open draw can 
 | A purchase needs no reservation, and never fails | Memory has no bound: full blocks add about 40 GB a day. |
 | Ticket lists on the disk | It moves the bound to the disk and to every snapshot, and needs another storage design. |
 
-None was adopted.
+The first two were then built into the ledger. Its test fixture, with default parameters, opened one draw of 10 million tickets in each block until one failed:
+
+| Limit | Excluded from the price | Draws | Deposits, in bonds | `state_byte` afterwards | Last deposit over a released client's quote |
+| --- | --- | --- | --- | --- | --- |
+| 1/2 (version 3) | 1/2 | 85 | 13.3 | 1 | 3 |
+| 7/8 | 7/8 | 150 | 114.7 | 1 | 62 |
+| 7/8 | 1/2 | 150 | 114.7 | 15 | 4.4 |
+| None | 1/2 | 171 | 6,792 | 11,594 | 20 |
+
+Each alternative opens the test's 86 draws, but ends in the same `state_full`. A limit of 7/8 makes blocking 8.6 times as expensive, still refundably. It either leaves 2 GiB for all records, or makes each 15 times as expensive. That affects every player, whereas the present rule affects creators of large draws, so none was adopted.
 
 ## Activation with larger reservations
 
