@@ -160,6 +160,10 @@ pub async fn export_draw(
         .map_err(|error| add_state_height(&client, error))?;
     let text = match account {
         Some(account) => {
+            ensure!(
+                proof.closed_anchor.is_none(),
+                "draw {draw_id} has no certified settlement, so its proof needs every ticket; omit --account"
+            );
             let player_proof = proof.create_player_proof(account).with_context(|| {
                 format!("draw {draw_id} has protocol version 1, so its proof needs every ticket; omit --account")
             })?;
@@ -175,9 +179,7 @@ pub async fn export_draw(
         return print_line(text);
     };
     let checkpoint = options.read_checkpoint()?;
-    let root_of_trust = proof.anchor.and_then(|anchor| {
-        anchor.find_root_of_trust(&proof.genesis, checkpoint, get_unix_time_ms()).ok()
-    });
+    let root_of_trust = proof.find_root_of_trust(checkpoint, get_unix_time_ms()).ok();
     options.print_result(&write_proof(&client, draw_id, text, path, root_of_trust)?)
 }
 

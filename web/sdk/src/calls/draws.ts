@@ -5,9 +5,10 @@ import { ClientError, VerificationError } from '../errors.js';
 import { fetchHistoryEntry, fetchTicketProof } from '../reads/history.js';
 import { fetchPlayerProof } from '../reads/player-proof.js';
 import { fetchTicketPages } from '../reads/records.js';
+import type { MerkleRoot } from '../schema/chain.js';
 import { areValuesEqual } from '../schema/codec.js';
-import type { Draw } from '../schema/draw.js';
-import type { DrawProof } from '../schema/draw-proof.js';
+import { DRAW, type Draw } from '../schema/draw.js';
+import type { ClosedDrawAnchor, DrawProof } from '../schema/draw-proof.js';
 import { HISTORY_LEAF } from '../schema/history.js';
 import { DRAW_TABLE } from '../schema/proofs.js';
 import { TICKET_PAGE_SIZE } from '../schema/responses.js';
@@ -19,6 +20,7 @@ import {
   checkClaims,
   checkFacts,
   openAnchor,
+  openClosedAnchor,
   openDrawProof,
   openPlayerProof,
 } from '../verify/draw-proof.js';
@@ -53,7 +55,10 @@ export async function verifyDraw(reader: Reader, drawId: number, options: DrawOp
 
 export async function verifyDrawProofOnline(reader: Reader, text: string, options: DrawOptions) {
   const proof = openDrawProof(reader.view.keys.chainId, text);
-  return checkClaims(proof, await confirmDraw(reader, proof, options), options);
+  const facts = proof.closedAnchor
+    ? await confirmClosedDraw(reader, proof, proof.closedAnchor, options)
+    : await confirmDraw(reader, proof, options);
+  return checkClaims(proof, facts, options);
 }
 
 /**
@@ -175,10 +180,35 @@ async function confirmDraw(
         `the proof's history entry is not that of height ${height}`,
       );
   }
-  const rootHeight = anchor.historyRoot.leafCount;
-  if (reader.view.highestHeight < rootHeight) await reader.getState({ signal }, rootHeight);
-  verifyHistory(anchor.historyRoot, await getEntry(rootHeight));
+  await confirmHistoryRoot(reader, anchor.historyRoot, options);
   return facts;
+}
+
+/** Performs `confirmDraw` for a closed `anchor`. The draw may have been settled since the export. */
+async function confirmClosedDraw(
+  reader: Reader,
+  proof: DrawProof,
+  anchor: ClosedDrawAnchor,
+  options: DrawOptions,
+) {
+  const { draw } = openClosedAnchor(proof, anchor);
+  await confirmHistoryRoot(reader, anchor.state.summary.history, options);
+  const facts = await getDrawFacts(reader, proof.drawId, options);
+  checkFacts(proof, facts);
+  const { status, statusHeight } = facts.draw;
+  if (areValuesEqual(DRAW, { ...draw, status, statusHeight }, facts.draw)) return facts;
+  const message = `the proof's record is not that of draw ${proof.drawId}`;
+  throw new VerificationError('false_draw_record', message);
+}
+
+/** Fails unless `root` is the history root of a final block. */
+async function confirmHistoryRoot(reader: Reader, root: MerkleRoot, { signal }: CallOptions) {
+  const height = root.leafCount;
+  if (reader.view.highestHeight < height) await reader.getState({ signal }, height);
+  verifyHistory(
+    root,
+    await reader.readWithFailover((attempt) => fetchHistoryEntry(attempt, height), { signal }),
+  );
 }
 
 /**

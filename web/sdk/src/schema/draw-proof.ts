@@ -30,7 +30,7 @@ import {
   TICKET_LEAF,
   WINNERS,
 } from './draw.js';
-import { defineLeafProof } from './proofs.js';
+import { defineLeafProof, DRAW_TABLE } from './proofs.js';
 
 const DRAW_PROOF_VERSION = 2;
 /** Maximum number of characters in a proof. */
@@ -136,6 +136,14 @@ const DRAW_ANCHOR = defineClosedRecord({
   certification: defineOptional(defineRecord({ keyPath: KEY_PATH, state: CERTIFIED_STATE })),
 });
 
+/** The paths from a closed draw and from its beacon to one certified state. */
+const CLOSED_DRAW_ANCHOR = defineClosedRecord({
+  state: CERTIFIED_STATE,
+  record: defineLeafProof(DRAW_TABLE.leaf),
+  beacon: defineOptional(BEACON_PROOF),
+  keyPath: defineOptional(KEY_PATH),
+});
+
 /** What a file of version 1 states about its draw. Retired groups can forge its signatures. */
 export const VERSION_1_DRAW = defineRecord({ creator: U32, terms: DRAW_TERMS });
 
@@ -148,6 +156,7 @@ const DRAW_PROOF = defineClosedRecord(
     winners: WINNERS,
     genesis: CLOSED_GENESIS,
     anchor: defineOptional(DRAW_ANCHOR),
+    closedAnchor: defineOptional(CLOSED_DRAW_ANCHOR),
     record: defineOptional(defineRecord({ leaf: defineList(VERSION_1_DRAW, 1, 1) })),
     beacon: BEACON,
     purchases: defineList(U32, 0),
@@ -169,6 +178,7 @@ const PLAYER_PROOF = defineClosedRecord({
 });
 
 export type DrawAnchor = ReturnType<typeof DRAW_ANCHOR.parse>;
+export type ClosedDrawAnchor = ReturnType<typeof CLOSED_DRAW_ANCHOR.parse>;
 export type DrawProof = ReturnType<typeof parseDrawProof>;
 
 /** Parses the JSON `text` of a proof. Its ticket list is parsed by iterating over `purchasePages`. */

@@ -6,6 +6,7 @@ import { NotAnchoredError, requireField, VerificationError } from '../errors.js'
 import { BEACON, type Beacon, type CertifiedState } from '../schema/chain.js';
 import { areValuesEqual, checkArgument, HASH, type Hex } from '../schema/codec.js';
 import {
+  type ClosedDrawAnchor,
   type DrawAnchor,
   type DrawProof,
   parseDrawProof,
@@ -13,6 +14,7 @@ import {
   VERSION_1_DRAW,
 } from '../schema/draw-proof.js';
 import { DRAW, type Draw } from '../schema/draw.js';
+import { DRAW_TABLE } from '../schema/proofs.js';
 import {
   type Checkpoint,
   convertCheckpointOption,
@@ -42,7 +44,7 @@ import {
   verifyWinners,
 } from './draw.js';
 import { checkGenesis } from './genesis.js';
-import { checkHeight, verifyFinishedDraw } from './proofs.js';
+import { checkHeight, verifyFinishedDraw, verifyRecord } from './proofs.js';
 import {
   checkCertificate,
   checkStateRoot,
@@ -71,7 +73,23 @@ export async function verifyDrawProof(
   const checkpoint = convertCheckpointOption(options.checkpoint);
   options.onProgress?.({ stage: 'record' });
   const proof = openDrawProof(checkArgument('chainId', HASH, options.chainId), text);
-  const { anchor } = proof;
+  const { anchor, closedAnchor } = proof;
+  if (closedAnchor) {
+    const { state, keyPath } = closedAnchor;
+    const facts = {
+      ...openClosedAnchor(proof, closedAnchor, options),
+      height: state.certificate.statement.height,
+      state,
+    };
+    checkFacts(proof, facts);
+    const result = await checkClaims(proof, facts, options);
+    // A checkpoint's history hash does not cover the draw table, so only a signature counts.
+    if (
+      await confirmCertification(proof, keyPath && { keyPath, state }, checkpoint, options.signal)
+    )
+      return result;
+    throw new NotAnchoredError();
+  }
   if (!anchor) throw new NotAnchoredError();
   const { draw, beacon } = openAnchor(proof, anchor, options);
   const facts = { height: anchor.historyRoot.leafCount, state: null, draw, beacon };
@@ -113,16 +131,40 @@ export function openPlayerProof(chainId: Hex, text: string, options: DrawOptions
 
 /** Returns the record and the beacon that the history root of `anchor` commits to. */
 export function openAnchor(
+  proof: Pick<DrawProof, 'chainId' | 'genesis' | 'drawId' | 'beacon'>,
+  anchor: DrawAnchor,
+  options: DrawOptions = {},
+): { draw: Draw; beacon: VerifiedBeacon } {
+  const draw = verifyFinishedDraw(anchor.historyRoot, proof.drawId, anchor.draw);
+  return verifyDrawBeacon(proof, draw, anchor, options);
+}
+
+/** Returns the record and the beacon that the unconfirmed state of a closed anchor commits to. */
+export function openClosedAnchor(
+  proof: DrawProof,
+  { state, record, beacon }: ClosedDrawAnchor,
+  options: DrawOptions = {},
+): { draw: Draw; beacon: VerifiedBeacon } {
+  const draw = verifyRecord(state.summary.ledger, DRAW_TABLE, proof.drawId, record);
+  if (proof.anchor || draw?.status.type !== 'closed') {
+    const message = `closed_anchor requires a closed record of draw ${proof.drawId}, and no anchor`;
+    throw new VerificationError('false_draw_record', message);
+  }
+  return verifyDrawBeacon(proof, draw, { historyRoot: state.summary.history, beacon }, options);
+}
+
+/** Verifies that the file's beacon decides `draw`, with the inputs in `anchor`. */
+function verifyDrawBeacon(
   {
     chainId,
     genesis,
     drawId,
     beacon,
   }: Pick<DrawProof, 'chainId' | 'genesis' | 'drawId' | 'beacon'>,
-  anchor: DrawAnchor,
-  { onProgress }: DrawOptions = {},
+  draw: Draw,
+  anchor: Pick<DrawAnchor, 'historyRoot' | 'beacon'>,
+  { onProgress }: DrawOptions,
 ): { draw: Draw; beacon: VerifiedBeacon } {
-  const draw = verifyFinishedDraw(anchor.historyRoot, drawId, anchor.draw);
   checkHeight(getBeaconHeight(drawId, draw), beacon.height);
   onProgress?.({ stage: 'beacon' });
   const previousBeacon = verifyPreviousBeacon(draw);
@@ -197,12 +239,28 @@ export async function checkClaims(
  * Returns the certified state, unless `checkpoint` commits to that root itself.
  */
 async function confirmAnchor(
-  { chainId, genesis }: Pick<DrawProof, 'chainId' | 'genesis'>,
+  proof: Pick<DrawProof, 'chainId' | 'genesis'>,
   { historyRoot, certification }: DrawAnchor,
   checkpoint: Checkpoint | undefined,
   signal: AbortSignal | undefined,
 ): Promise<CertifiedState | null> {
-  const isCommitted = checkpoint?.historyHash === hashHistoryRoot(chainId, historyRoot);
+  const isCommitted = checkpoint?.historyHash === hashHistoryRoot(proof.chainId, historyRoot);
+  const state = await confirmCertification(proof, certification, checkpoint, signal);
+  if (!state) {
+    if (isCommitted) return null;
+    throw new NotAnchoredError();
+  }
+  if (areRootsEqual(state.summary.history, historyRoot)) return isCommitted ? null : state;
+  throw new VerificationError('invalid_path', "the proof's history root is not the certified one");
+}
+
+/** Returns the verified state of `certification`, or `null` if it starts at no unexpired root. */
+async function confirmCertification(
+  { chainId, genesis }: Pick<DrawProof, 'chainId' | 'genesis'>,
+  certification: DrawAnchor['certification'],
+  checkpoint: Checkpoint | undefined,
+  signal: AbortSignal | undefined,
+): Promise<CertifiedState | null> {
   const start =
     certification &&
     [createGenesisCheckpoint(chainId, genesis), checkpoint].find(
@@ -211,10 +269,7 @@ async function confirmAnchor(
         !isExpired(root, genesis, Date.now()) &&
         startsAtCheckpoint(chainId, root, certification.keyPath),
     );
-  if (!start) {
-    if (isCommitted) return null;
-    throw new NotAnchoredError();
-  }
+  if (!start) return null;
   const { keyPath, state } = certification;
   await verifyKeyPath(chainId, start, keyPath, signal);
   const { certificate, summary } = state;
@@ -222,6 +277,5 @@ async function confirmAnchor(
   const signer = keyPath.groupKeys.find(({ groupId }) => groupId === certificate.groupId);
   if (!signer) throw createUntrustedGroupError(certificate);
   checkCertificate(chainId, certificate, signer);
-  if (areRootsEqual(summary.history, historyRoot)) return isCommitted ? null : state;
-  throw new VerificationError('invalid_path', "the proof's history root is not the certified one");
+  return state;
 }

@@ -474,22 +474,49 @@ async fn lookup_accepts_the_denial_of_an_unsynced_node_only_with_allow_stale() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(
-    expected = "known issue: no proof file for a draw that an uncertified block settled"
-)]
-async fn known_issue_draw_settled_in_an_uncertified_last_block_has_no_proof_file() {
+#[should_panic(expected = "known issue: the proof of an uncertified settlement expires")]
+async fn known_issue_proof_of_an_uncertified_settlement_expires() {
     let workspace = Workspace::new();
     let (_node, flags, ..) = start_uncertified_archive(&workspace, Draw::is_finished).await;
+    let (proof, checkpoint) = export_closed_draw(&workspace, &flags);
+    let expiry_ms = checkpoint.timestamp_ms + proof.genesis.get_max_key_age_ms();
+    let result = proof.verify_offline(proof.chain_id, Some(checkpoint), expiry_ms + 1, &|_| ());
+    assert!(result.is_ok(), "known issue: the proof of an uncertified settlement expires");
+}
+
+/// Writes `proof.json` for draw 0, and returns its content with the checkpoint of its state.
+fn export_closed_draw(
+    workspace: &Workspace,
+    flags: &str,
+) -> (dervanta_client::DrawProof, dervanta_types::Checkpoint) {
+    let result = workspace.run_command(&format!("draw export 0 --output proof.json {flags}"));
+    assert_eq!(result["root_of_trust"], "chain_id");
+    let bytes = std::fs::read(workspace.get_path("proof.json")).unwrap();
+    let proof: dervanta_client::DrawProof = serde_json::from_slice(&bytes).unwrap();
+    let state = proof.closed_anchor.as_ref().unwrap().state;
+    let checkpoint = dervanta_types::Checkpoint::from_state(
+        &proof.chain_id,
+        &state.certificate.statement,
+        &state.summary,
+    );
+    (proof, checkpoint)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn draw_settled_in_an_uncertified_last_block_has_a_proof_file() {
+    let workspace = Workspace::new();
+    let (_node, flags, ..) = start_uncertified_archive(&workspace, Draw::is_finished).await;
+    let (mut proof, checkpoint) = export_closed_draw(&workspace, &flags);
+    let command = format!("draw verify --file proof.json --chain-id {}", proof.chain_id);
+    assert_eq!(workspace.run_command(&command)["winners"][0]["account"], 1);
+
+    proof.closed_anchor.as_mut().unwrap().key_path = None;
     assert_eq!(
-        workspace.run_command(&format!("draw verify 0 {flags}"))["winners"][0]["account"],
-        1
+        proof.clone().verify_winners(proof.chain_id, Some(checkpoint), &|_| ()),
+        Err(dervanta_client::VerificationError::NotAnchored)
     );
-    workspace.assert_failure(
-        &format!("draw export 0 --output proof.json {flags}"),
-        "draw 0 is not settled",
-    );
-    assert!(
-        workspace.get_path("proof.json").exists(),
-        "known issue: no proof file for a draw that an uncertified block settled"
-    );
+    std::fs::write(workspace.get_path("unsigned.json"), serde_json::to_vec(&proof).unwrap())
+        .unwrap();
+    let result = workspace.run_command(&format!("draw verify --file unsigned.json {flags}"));
+    assert_eq!(result["winners"][0]["account"], 1);
 }

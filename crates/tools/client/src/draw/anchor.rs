@@ -4,12 +4,12 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::*;
 
 use super::{
-    DrawAnchor, DrawProof, PlayerProof, ProgressObserver, VerifiedDraw, VerifiedTickets,
-    get_beacon_height,
+    ClosedDrawAnchor, DrawAnchor, DrawProof, PlayerProof, ProgressObserver, VerifiedDraw,
+    VerifiedTickets, get_beacon_height,
 };
 use crate::history::get_root_height;
 use crate::keys::ShortPathCounter;
-use crate::verifier::verify_finished_draw;
+use crate::verifier::{verify_finished_draw, verify_record};
 use crate::{
     Client, ClientError, NodeClient, NodeError, VerificationError, Verified, VerifiedBeacon,
 };
@@ -21,7 +21,7 @@ fn get_settling_height(previous: Option<&PreviousBeacon>, beacon: &api::BeaconRe
 
 impl Client {
     /// Verifies a draw, and returns a proof of it. If the draw is only closed, it waits for the
-    /// block that settles it.
+    /// block that settles it. After `read_timeout`, it proves the closed record instead.
     ///
     /// The proof's certification starts at the configured checkpoint, or else at genesis. If both
     /// have expired, it has none.
@@ -42,6 +42,11 @@ impl Client {
         on_progress: ProgressObserver<'_>,
     ) -> Result<VerifiedDraw, ClientError> {
         proof.check_chain_id(self.get_chain_id())?;
+        if let Some(anchor) = &proof.closed_anchor {
+            let (Verified { height, value: draw }, beacon) =
+                self.confirm_closed_draw(proof, anchor).await?;
+            return Ok(proof.check_claims(&self.verifier, height, draw, beacon, on_progress)?);
+        }
         let (Verified { height, value: draw }, beacon) =
             self.confirm_draw(proof.draw_id, proof.anchor.as_ref(), &proof.beacon).await?;
         Ok(proof.check_claims(&self.verifier, height, draw, beacon, on_progress)?)
@@ -83,19 +88,14 @@ impl Client {
             }
             Err(error) => return Err(error),
         };
-        let beacon_height = get_beacon_height(&draw.value)
-            .ok_or_else(|| VerificationError::DrawNotClosed(draw_id, draw.value.status.clone()))?;
-        let beacon = self.get_draw_beacon(&draw.value, beacon_height).await?;
-        if !beacon.matches_response(stated_beacon) {
-            return Err(VerificationError::FalseBeacon(beacon_height).into());
-        }
+        let beacon = self.confirm_beacon(draw_id, &draw.value, stated_beacon).await?;
         let Some(anchor) = anchor else { return Ok((draw, beacon)) };
         if anchor.draw.record.leaf.draw != draw.value {
             return Err(VerificationError::FalseDrawRecord(draw_id).into());
         }
         anchor.verify_draw(&self.verifier, draw_id, stated_beacon)?;
         let beacon_entry = (anchor.beacon.as_ref())
-            .map(|proof| (&proof.history, VerificationError::FalseBeacon(beacon_height)));
+            .map(|proof| (&proof.history, VerificationError::FalseBeacon(beacon.height)));
         let draw_entry = (&anchor.draw.history, VerificationError::FalseDrawRecord(draw_id));
         for (LeafProof { leaf, path }, error) in beacon_entry.into_iter().chain([draw_entry]) {
             if self.get_history_entry(Height(path.leaf_index).get_next()).await?.value != *leaf {
@@ -104,6 +104,40 @@ impl Client {
         }
         self.confirm_history_root(&anchor.history_root).await?;
         Ok((draw, beacon))
+    }
+
+    /// Returns the proven record and beacon, if `proof` and its `anchor` agree with them. The draw
+    /// may have been settled since the export.
+    async fn confirm_closed_draw(
+        &self,
+        proof: &DrawProof,
+        anchor: &ClosedDrawAnchor,
+    ) -> Result<(Verified<Draw>, VerifiedBeacon), ClientError> {
+        let (stated, _) = proof.verify_closed_anchor(&self.verifier, anchor)?;
+        self.confirm_history_root(&anchor.state.summary.history).await?;
+        let draw = self.get_draw(proof.draw_id).await?;
+        let beacon = self.confirm_beacon(proof.draw_id, &draw.value, &proof.beacon).await?;
+        let (status, status_height) = (draw.value.status.clone(), draw.value.status_height);
+        if draw.value != (Draw { status, status_height, ..stated }) {
+            return Err(VerificationError::FalseDrawRecord(proof.draw_id).into());
+        }
+        Ok((draw, beacon))
+    }
+
+    /// Returns the beacon that decides the verified `draw`, if it equals `stated_beacon`.
+    async fn confirm_beacon(
+        &self,
+        draw_id: DrawId,
+        draw: &Draw,
+        stated_beacon: &api::BeaconResponse,
+    ) -> Result<VerifiedBeacon, ClientError> {
+        let beacon_height = get_beacon_height(draw)
+            .ok_or_else(|| VerificationError::DrawNotClosed(draw_id, draw.status.clone()))?;
+        let beacon = self.get_draw_beacon(draw, beacon_height).await?;
+        if !beacon.matches_response(stated_beacon) {
+            return Err(VerificationError::FalseBeacon(beacon_height).into());
+        }
+        Ok(beacon)
     }
 
     /// Verifies `proof`, and returns one that `checkpoint` verifies offline at any later time.
@@ -152,17 +186,31 @@ impl Client {
         draw: VerifiedDraw,
         root: Option<MerkleRoot>,
     ) -> Result<DrawProof, ClientError> {
+        let mut closed_anchor = None;
         if matches!(draw.draw.status, DrawStatus::Closed { .. }) {
-            self.wait_for_settlement(draw_id, self.config.read_timeout).await?;
+            match self.wait_for_settlement(draw_id, self.config.read_timeout).await {
+                Ok(_) => {}
+                Err(ClientError::DrawNotSettled { .. }) if root.is_none() => {
+                    let short_paths = ShortPathCounter::default();
+                    let fetch_anchor =
+                        |node| self.fetch_closed_anchor(node, draw_id, &draw.beacon, &short_paths);
+                    closed_anchor = self.endpoints.read_with_failover(fetch_anchor).await?;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        let anchor = self.get_anchor(draw_id, &draw.beacon, root).await?;
+        let anchor = match closed_anchor {
+            Some(_) => None,
+            None => Some(self.get_anchor(draw_id, &draw.beacon, root).await?),
+        };
         Ok(DrawProof {
             version: DrawProof::VERSION,
             chain_id: self.get_chain_id(),
             draw_id,
             winners: draw.winners,
             genesis: self.get_genesis().clone(),
-            anchor: Some(anchor),
+            anchor,
+            closed_anchor,
             version1_draw: None,
             beacon: (*draw.beacon).clone(),
             purchases: draw.purchases,
@@ -177,6 +225,50 @@ impl Client {
     ) -> Result<DrawAnchor, ClientError> {
         let short_paths = ShortPathCounter::default();
         self.read_history(|node| self.fetch_anchor(node, draw_id, beacon, root, &short_paths)).await
+    }
+
+    /// Returns the configured checkpoint, or else that of genesis, unless both have expired.
+    fn find_public_root(&self) -> Option<Checkpoint> {
+        let roots = [self.config.checkpoint, Some(Checkpoint::from_genesis(self.get_genesis()))];
+        let now_ms = self.verifier.get_time_ms();
+        roots.into_iter().flatten().find(|root| !root.is_expired(self.get_genesis(), now_ms))
+    }
+
+    /// Returns the verified paths to the newest certified state of `node`, or `None` if the draw is
+    /// finished in that state.
+    async fn fetch_closed_anchor(
+        &self,
+        node: &NodeClient,
+        draw_id: DrawId,
+        beacon: &VerifiedBeacon,
+        short_paths: &ShortPathCounter,
+    ) -> Result<Option<Box<ClosedDrawAnchor>>, NodeError> {
+        let options = self.get_read_options();
+        let api::ProvenRecord { state, record } = node
+            .get_draw(draw_id, options)
+            .await?
+            .proof
+            .ok_or(VerificationError::MissingField("proof"))?;
+        let verified_state = self.accept_current_state(node, &state, options).await?;
+        if verify_record(verified_state.get_ledger(), draw_id.0, &record)?.is_finished() {
+            return Ok(None);
+        }
+        let root = state.summary.history;
+        let (_, beacon_proof) =
+            self.fetch_beacon_proof(node, beacon.height, Some(root)).await?.unzip();
+        self.verifier.verify_beacon_under_root(
+            &root,
+            beacon.height,
+            beacon,
+            beacon_proof.as_ref(),
+        )?;
+        let key_path = match self.find_public_root() {
+            Some(start) => {
+                Some(self.fetch_certification(node, start, state, short_paths).await?.key_path)
+            }
+            None => None,
+        };
+        Ok(Some(Box::new(ClosedDrawAnchor { state, record, beacon: beacon_proof, key_path })))
     }
 
     /// Returns the verified paths to `root`, or else to the newest certified state of `node`.
@@ -203,11 +295,7 @@ impl Client {
             )?;
         }
 
-        let roots = [self.config.checkpoint, Some(Checkpoint::from_genesis(self.get_genesis()))];
-        let now_ms = self.verifier.get_time_ms();
-        let start =
-            roots.into_iter().flatten().find(|root| !root.is_expired(self.get_genesis(), now_ms));
-        let certification = match start.zip(response.state) {
+        let certification = match self.find_public_root().zip(response.state) {
             Some((start, state)) => {
                 Some(self.fetch_certification(node, start, state, short_paths).await?)
             }

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 pub use self::odds::{Odds, compute_odds_at_cap};
 pub use self::player_proof::PlayerProof;
-pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
+pub use self::proof::{ClosedDrawAnchor, DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
 pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 

@@ -5,7 +5,7 @@ use dervanta_types::*;
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serializer};
 
-use super::{DrawAnchor, DrawProof};
+use super::{ClosedDrawAnchor, DrawAnchor, DrawProof};
 
 /// What a proof of format version 1 states about its draw, besides the tickets and the winners.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -32,6 +32,7 @@ pub(super) struct DrawProofFile {
     winners: Vec<Winner>,
     genesis: GenesisHeader,
     anchor: Option<DrawAnchor>,
+    closed_anchor: Option<Box<ClosedDrawAnchor>>,
     beacon: BeaconResponse,
     #[serde(deserialize_with = "deserialize_pairs")]
     purchases: Vec<Purchase>,
@@ -53,6 +54,7 @@ impl From<DrawProofFile> for DrawProof {
             winners,
             genesis,
             anchor,
+            closed_anchor,
             beacon,
             purchases,
             ..
@@ -65,6 +67,7 @@ impl From<DrawProofFile> for DrawProof {
             winners,
             genesis,
             anchor,
+            closed_anchor,
             version1_draw,
             beacon,
             purchases,

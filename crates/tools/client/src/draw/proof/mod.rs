@@ -1,5 +1,6 @@
 //! The proof file of a draw's winners. `docs/spec/draw-proofs.md` specifies it.
 
+mod closed_anchor;
 mod file;
 
 use dervanta_crypto::merkle::MerkleRoot;
@@ -8,6 +9,7 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
+pub use self::closed_anchor::ClosedDrawAnchor;
 pub use self::file::Version1Draw;
 use self::file::{DrawProofFile, serialize_pairs};
 use super::{ProgressObserver, VerifiedDraw, get_beacon_height, recompute_winners};
@@ -28,8 +30,11 @@ pub struct DrawProof {
     pub winners: Vec<Winner>,
     /// The chain's genesis header.
     pub genesis: GenesisHeader,
-    /// The link to a history root; `None` in a file of version 1.
+    /// The link to a history root; `None` in a file of version 1, or with `closed_anchor`.
     pub anchor: Option<DrawAnchor>,
+    /// Replaces `anchor` if the settling block had no state certificate at the export.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub closed_anchor: Option<Box<ClosedDrawAnchor>>,
     /// The creator and the terms that a file of version 1 states.
     #[serde(skip)]
     pub version1_draw: Option<Version1Draw>,
@@ -96,9 +101,58 @@ impl DrawProof {
         on_progress: ProgressObserver,
     ) -> Result<(VerifiedDraw, RootOfTrust), Error> {
         self.check_chain_id(chain_id)?;
+        if let Some(anchor) = &self.closed_anchor {
+            let verifier = Verifier::new(self.genesis.clone());
+            let (draw, beacon) = self.verify_closed_anchor(&verifier, anchor)?;
+            let draw =
+                self.check_claims(&verifier, anchor.state.get_height(), draw, beacon, on_progress)?;
+            return Ok((draw, self.find_root_of_trust(trusted_checkpoint, now_ms)?));
+        }
         let anchor = self.anchor.as_ref().ok_or(Error::NotAnchored)?;
         let draw = self.verify_contents(anchor, on_progress)?;
         Ok((draw, anchor.find_root_of_trust(&self.genesis, trusted_checkpoint, now_ms)?))
+    }
+
+    /// Returns the root of trust that confirms `closed_anchor` or `anchor` at the time `now_ms`. The
+    /// caller has compared the hash of `genesis` with its trusted chain ID.
+    pub fn find_root_of_trust(
+        &self,
+        checkpoint: Option<Checkpoint>,
+        now_ms: u64,
+    ) -> Result<RootOfTrust, Error> {
+        let Some(anchor) = &self.closed_anchor else {
+            let anchor = self.anchor.as_ref().ok_or(Error::NotAnchored)?;
+            return anchor.find_root_of_trust(&self.genesis, checkpoint, now_ms);
+        };
+        // A checkpoint's history hash does not cover the draw table, so only a signature counts.
+        let key_path = anchor.key_path.clone().ok_or(Error::NotAnchored)?;
+        let (start, root_of_trust) = find_path_start(&key_path, &self.genesis, checkpoint, now_ms)
+            .ok_or(Error::NotAnchored)?;
+        Certification { key_path, state: anchor.state }
+            .verify_state(&self.genesis.compute_chain_id(), &start)?;
+        Ok(root_of_trust)
+    }
+
+    /// Verifies the record and the beacon against the state of `anchor`, which is not confirmed yet.
+    pub(super) fn verify_closed_anchor(
+        &self,
+        verifier: &Verifier,
+        anchor: &ClosedDrawAnchor,
+    ) -> Result<(Draw, VerifiedBeacon), Error> {
+        let draw = anchor.verify_record(self.draw_id)?;
+        if self.anchor.is_some() || !matches!(draw.status, DrawStatus::Closed { .. }) {
+            return Err(Error::FalseDrawRecord(self.draw_id));
+        }
+        let root = &anchor.state.summary.history;
+        let beacon = verify_draw_beacon(
+            verifier,
+            root,
+            self.draw_id,
+            &draw,
+            &self.beacon,
+            anchor.beacon.as_ref(),
+        )?;
+        Ok((draw, beacon))
     }
 
     pub(super) fn check_chain_id(&self, chain_id: ChainId) -> Result<(), Error> {
@@ -161,18 +215,8 @@ impl DrawAnchor {
     ) -> Result<(Draw, VerifiedBeacon), Error> {
         let root = &self.history_root;
         let draw = verify_finished_draw(root, draw_id, &self.draw)?;
-        let height = get_beacon_height(&draw)
-            .ok_or_else(|| Error::DrawNotClosed(draw_id, draw.status.clone()))?;
-        let previous = draw.get_previous_beacon();
-        if (height == Height(1) || previous.is_some()) && self.beacon.is_some() {
-            return Err(Error::InvalidBeacon { height, field: "proof" });
-        }
-        check_height(height, beacon.height)?;
-        let beacon = match previous {
-            Some(previous) if previous.beacon != *beacon => Err(Error::FalseBeacon(height)),
-            Some(previous) => verifier.verify_previous_beacon(previous),
-            None => verifier.verify_beacon_under_root(root, height, beacon, self.beacon.as_ref()),
-        }?;
+        let beacon =
+            verify_draw_beacon(verifier, root, draw_id, &draw, beacon, self.beacon.as_ref())?;
         Ok((draw, beacon))
     }
 
@@ -185,16 +229,10 @@ impl DrawAnchor {
         now_ms: u64,
     ) -> Result<RootOfTrust, Error> {
         let chain_id = genesis.compute_chain_id();
-        let genesis_root = (Checkpoint::from_genesis(genesis), RootOfTrust::ChainId);
-        let mut roots = [genesis_root]
-            .into_iter()
-            .chain(checkpoint.map(|root| (root, RootOfTrust::Checkpoint)))
-            .filter(|(root, _)| !root.is_expired(genesis, now_ms));
         let usable_certification = self.certification.as_ref().and_then(|certification| {
-            let start_keys = &certification.key_path.start_keys;
             Some((
                 certification,
-                roots.find(|(root, _)| root.check_keys(&chain_id, start_keys).is_ok())?,
+                find_path_start(&certification.key_path, genesis, checkpoint, now_ms)?,
             ))
         });
         let Some((certification, (start, root_of_trust))) = usable_certification else {
@@ -209,6 +247,44 @@ impl DrawAnchor {
         }
         Ok(root_of_trust)
     }
+}
+
+/// Verifies that `beacon` decides `draw`, with the inputs that `proof` has under `root`.
+fn verify_draw_beacon(
+    verifier: &Verifier,
+    root: &MerkleRoot,
+    draw_id: DrawId,
+    draw: &Draw,
+    beacon: &BeaconResponse,
+    proof: Option<&BeaconProof>,
+) -> Result<VerifiedBeacon, Error> {
+    let height = get_beacon_height(draw)
+        .ok_or_else(|| Error::DrawNotClosed(draw_id, draw.status.clone()))?;
+    let previous = draw.get_previous_beacon();
+    if (height == Height(1) || previous.is_some()) && proof.is_some() {
+        return Err(Error::InvalidBeacon { height, field: "proof" });
+    }
+    check_height(height, beacon.height)?;
+    match previous {
+        Some(previous) if previous.beacon != *beacon => Err(Error::FalseBeacon(height)),
+        Some(previous) => verifier.verify_previous_beacon(previous),
+        None => verifier.verify_beacon_under_root(root, height, beacon, proof),
+    }
+}
+
+/// Returns the root of trust at which `key_path` starts, unless it has expired at `now_ms`.
+fn find_path_start(
+    key_path: &KeyPath,
+    genesis: &GenesisHeader,
+    checkpoint: Option<Checkpoint>,
+    now_ms: u64,
+) -> Option<(Checkpoint, RootOfTrust)> {
+    let chain_id = genesis.compute_chain_id();
+    [(Checkpoint::from_genesis(genesis), RootOfTrust::ChainId)]
+        .into_iter()
+        .chain(checkpoint.map(|root| (root, RootOfTrust::Checkpoint)))
+        .filter(|(root, _)| !root.is_expired(genesis, now_ms))
+        .find(|(root, _)| root.check_keys(&chain_id, &key_path.start_keys).is_ok())
 }
 
 /// Fails unless `genesis` hashes to each of `chain_ids`.

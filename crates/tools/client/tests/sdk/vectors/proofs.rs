@@ -3,7 +3,7 @@
 //! A case has a valid `input`. `mutations` maps the JSON pointer of each number and string in it to
 //! the verdict after [`mutate_scalar`]. Each of `variants` replaces the fields in its `patch`.
 
-use dervanta_client::{DrawAnchor, DrawProof, VerificationError, Verifier};
+use dervanta_client::{ClosedDrawAnchor, DrawAnchor, DrawProof, VerificationError, Verifier};
 use dervanta_crypto::Ed25519Signature;
 use dervanta_types::*;
 use serde::Deserialize;
@@ -148,6 +148,7 @@ fn describe_draw_case(chain: &MockChain) -> Value {
             }),
             certification: Some(certify_state(Height(0))),
         }),
+        closed_anchor: None,
         version1_draw: None,
         beacon: beacon.clone(),
         purchases,
@@ -162,7 +163,19 @@ fn describe_draw_case(chain: &MockChain) -> Value {
     let expiry_ms = TIME_MS + chain.genesis.get_max_key_age_ms();
     let mut false_group_patch = describe_relaunched_draw(&proof, true, None);
     false_group_patch["/proof"]["beacon"]["group_id"] = json!(GROUP_COUNT);
+    let closed_patch = describe_closed_draw(chain, &proof);
+    let modify_closed = |pointer: &str, value: Value| {
+        let mut patch = closed_patch.clone();
+        *patch["/proof"].pointer_mut(pointer).unwrap() = value;
+        patch
+    };
     let variants = json!({
+        "closed record": closed_patch,
+        "closed record without a key path": modify_closed("/closed_anchor/key_path", Value::Null),
+        "closed record with a false creator": modify_closed("/closed_anchor/record/leaf/0/creator", json!(99)),
+        "closed record with another state's certificate": modify_closed("/closed_anchor/state/certificate", json!(state.certificate)),
+        "closed record with omitted winners": modify_closed("/winners", json!([])),
+        "closed record beside an anchor": modify_closed("/anchor", json!(proof.anchor)),
         "beacon of an unselected group": {
             "/proof/beacon": chain.sign_beacon(beacon.height, Some(other_group)),
         },
@@ -259,6 +272,24 @@ fn get_error_code(error: &VerificationError) -> String {
     let code: String =
         name.flat_map(|c| c.is_uppercase().then_some('_').into_iter().chain([c])).collect();
     code[1..].to_lowercase()
+}
+
+/// Returns the patch that replaces `proof` by one with a certified state in which its draw is closed.
+fn describe_closed_draw(chain: &MockChain, proof: &DrawProof) -> Value {
+    let DrawAnchor { draw, beacon, certification, .. } = proof.anchor.clone().unwrap();
+    let Certification { key_path, mut state } = certification.unwrap();
+    let status = DrawStatus::Closed { closing_height: Height(2) };
+    let leaf = vec![Draw { status, status_height: Height(2), ..draw.record.leaf.draw }];
+    let record = LeafProof { leaf, path: draw.record.path };
+    state.summary.ledger.draws.hash = hash_leaf_value(&record.leaf);
+    state.certificate.statement.state_root = state.summary.compute_root();
+    let state = chain.sign_state(state, state.certificate.group_id);
+    let closed_anchor =
+        Some(Box::new(ClosedDrawAnchor { state, record, beacon, key_path: Some(key_path) }));
+    json!({
+        "/proof": DrawProof { anchor: None, closed_anchor, ..proof.clone() },
+        "/checkpoint": chain.get_checkpoint(),
+    })
 }
 
 /// Returns the patch that replaces `proof` by that of a draw that was closed at a relaunch.
