@@ -10,6 +10,8 @@ A model testing the clients stopped five of nine validators between a block's co
 
 **Cost.** Applications that poll for a receipt see one more error code.
 
-**Open.** A draw that such a block settled is closed in the newest certified state, so `draw verify` recomputes its winners at the old archive. `draw export` fails, because a proof file anchors the finished record in a certified history. It would need a format that anchors the closed record in the state, which was not attempted. The test is `known_issue_draw_settled_in_an_uncertified_last_block_has_no_proof_file`.
+**Proof files.** `draw export` failed for a draw that such a block settled, because a file anchored only a finished record. After its timeout, it now writes a `closed_anchor`: the closed record in the newest certified state. Both SDKs verify it, and released clients reject the field. The tests are `draw_settled_in_an_uncertified_last_block_has_a_proof_file` and the shared vectors named "closed record".
+
+**Open.** That file expires with the chain's keys. An expired checkpoint confirms only a history root, and the history holds no closed record. The test is `known_issue_proof_of_an_uncertified_settlement_expires`. A checkpoint format that covers the state, and a proof for one player, were not attempted.
 
 **Tests.** `old_archive_reports_the_outcomes_of_a_last_block_without_a_state_certificate`, `distinguishes_an_uncertified_receipt_from_a_transaction_in_no_block`, and `incomplete-answers.test.ts`. With nine processes, the finder's lookup reported `applied` for the payment and no receipt for the other ID.
