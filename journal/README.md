@@ -277,6 +277,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [private-chain-sample](private-chain-sample.md): Only the validator set decides whether internal addresses are dialed.
 - [departed-guests](departed-guests.md): A subscription that followed its guest's disconnection was never removed.
 - [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial gets 5 s whatever the network delay is.
+- [groups-in-an-overload](groups-in-an-overload.md): Admission of atomic groups beyond the budget of the blocks.
 
 ### Archives and the index
 

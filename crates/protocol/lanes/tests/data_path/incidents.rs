@@ -7,7 +7,7 @@ use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::*;
 
 use crate::network::{BLOCK_BYTES, Network, ROUND_INTERVAL, SECOND};
-use crate::node::create_entry;
+use crate::node::create_group;
 
 #[test]
 fn recovers_after_every_lane_is_so_late_that_all_clients_resend() {
@@ -63,12 +63,8 @@ fn executes_a_burst_of_groups_at_the_rate_of_the_block_budget() {
     let mut network = Network::start(8);
     network.max_group_count = 2000;
     let submit_group = |salt: usize| {
-        let transaction = create_entry(salt as u32 % 100, salt, 300).into_transaction().unwrap();
-        let operation = Operation::Transfer { recipient: AccountId(0), amount: Amount(1) };
-        let operations = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
-        let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations };
-        let group = Transaction::new(transaction.body.with_group(group), transaction.signature);
-        network.submit_created_entry(ValidatorId(0), Entry::Account(group))
+        network
+            .submit_created_entry(ValidatorId(0), create_group(salt as u32 % 100, salt, Height(60)))
     };
     let ids = Vec::from_iter((0..8000).map(submit_group));
     network.run_for(5 * ROUND_INTERVAL);

@@ -37,6 +37,17 @@ pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
     Entry::Validator(Box::new(ValidatorTransaction { body, signature: Ed25519Signature([0; 64]) }))
 }
 
+/// Returns an atomic group of two operations and about 300 bytes.
+pub fn create_group(sender: u32, salt: usize, expiry: Height) -> Entry {
+    let transaction = create_entry(sender, salt, 300).into_transaction().unwrap();
+    let operation = Operation::Transfer { recipient: AccountId(0), amount: Amount(1) };
+    let operations = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
+    let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations };
+    let mut body = transaction.body.with_group(group);
+    body.expiry = expiry;
+    Entry::Account(Transaction::new(body, transaction.signature))
+}
+
 pub fn create_forged_entry() -> Entry {
     let Entry::Account(transaction) = create_entry(1, 0, 80) else { unreachable!() };
     Entry::Account(Transaction::new(transaction.body, FORGED_SIGNATURE))

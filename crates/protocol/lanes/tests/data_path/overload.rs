@@ -3,6 +3,7 @@
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::node::create_group;
 
 const BLOCK_BYTES: usize = 5 << 20;
 
@@ -109,4 +110,29 @@ fn admits_players_while_1000_accounts_flood() {
     println!("{refused_count} of {total_count} refusals are of players, latency {latency:?}");
     assert!(total_count > 10_000 && refused_count <= 10);
     assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2);
+}
+
+/// 40 senders offer 2.5 times the group budget, which is a seventh of the lanes' capacity.
+#[test]
+#[should_panic(expected = "known issue: accepted groups expire")]
+fn known_issue_accepted_groups_expire_in_an_overload() {
+    let mut network = start_network(8);
+    network.max_group_count = 1000;
+    let mut ids = Vec::new();
+    for salt in 0..40_000 {
+        let group = create_group(salt as u32 % 40, salt, Height(network.height.0 + 12));
+        let node = network.sample_correct_node();
+        ids.push(network.submit_created_entry(node, group));
+        network.run_for(SECOND / 500);
+    }
+    let executed_count = network.latencies.len();
+    assert!(executed_count >= 14_000, "executed_count {executed_count} in 16 blocks");
+    network.run_for(13 * ROUND_INTERVAL);
+    ids.retain(|id| !network.refused_ids.contains(id));
+    let expired_count = ids.len() - network.latencies.len();
+    assert!(
+        expired_count == 0,
+        "known issue: accepted groups expire: {expired_count} of {}",
+        ids.len()
+    );
 }
