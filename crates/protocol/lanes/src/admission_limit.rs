@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::{SPACE_UNIT_BYTES, Transaction};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 /// Plain and large transactions, of light and of heavy senders.
 pub(crate) const CLASS_COUNT: usize = 4;
@@ -33,13 +33,24 @@ pub struct AdmissionLimit {
     pub(crate) waiting_sender_count: usize,
     /// For plain and for large transactions.
     pub(crate) has_sender_allowances: [bool; LIGHT_CLASS_COUNT],
+    /// The payers that may add no atomic group that counts toward a block's budget.
+    pub(crate) refused_group_payers: Arc<HashSet<u32>>,
 }
 
 impl AdmissionLimit {
+    pub(crate) fn create_unlimited() -> Self {
+        Self { free_bytes: [usize::MAX; CLASS_COUNT], ..Self::default() }
+    }
+
     /// Subtracts `transaction`, and returns whether its class or its payer had any bytes left.
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
         let (sender_index, size_bytes) =
             (transaction.body.get_payer().0, transaction.body.get_signed_size());
+        if self.refused_group_payers.contains(&sender_index)
+            && transaction.body.count_budgeted_operations() > 0
+        {
+            return false;
+        }
         let class = get_class(&self.heavy_senders, sender_index, size_bytes);
         let charge_bytes = |free_bytes: &mut usize| {
             std::mem::replace(free_bytes, free_bytes.saturating_sub(size_bytes)) > 0

@@ -90,13 +90,6 @@ impl BlockScope<'_> {
     }
 }
 
-/// Returns the number of further operations of `body` if it has more operations than signers, or else
-/// 0. An operation can take 4 bytes, so only signatures make a block's size bound their work.
-fn count_budgeted_operations(body: &TransactionBody) -> u64 {
-    let group = body.get_group().filter(|group| group.operations.len() > group.cosigners.len());
-    group.map_or(0, |group| group.operations.len() as u64)
-}
-
 impl Ledger {
     /// Executes the next block. The caller has verified the signatures of `transactions`, except
     /// where a signer's key changed after the check height. Such a transaction is a no-op.
@@ -256,7 +249,7 @@ impl Ledger {
         let parameters = scope.context.parameters;
         let offer = self.read_offer(parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
-        if count_budgeted_operations(body) > 0
+        if body.count_budgeted_operations() > 0
             && scope.group_operation_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into()
         {
             return None;
@@ -308,7 +301,7 @@ impl Ledger {
         let created = if body.get_group_operations().is_empty() {
             self.apply_operation(scope, body, body.sender, &body.operation)?
         } else {
-            scope.group_operation_count += count_budgeted_operations(body);
+            scope.group_operation_count += body.count_budgeted_operations();
             let (result, outcome) = match self.apply_group(scope, body) {
                 Ok(created) => (Ok(created[0]), GroupOutcome::Applied(created)),
                 Err((operation_index, failure)) => {

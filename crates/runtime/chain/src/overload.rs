@@ -9,12 +9,12 @@ use dervanta_types::api::{ApiError, ErrorCode};
 use crate::Chain;
 
 impl Chain {
-    /// Replaces what admission may accept. `None` means that the lanes are not full.
+    /// Replaces what admission may accept. `None` means that there is no overload.
     pub fn set_admission_limit(&self, limit: Option<AdmissionLimit>) {
         *self.admission_limit.lock() = limit;
     }
 
-    /// Returns the number of transactions that admission has refused because the lanes were full.
+    /// Returns the number of transactions that admission has refused in an overload.
     pub fn count_overload_refusals(&self) -> u64 {
         self.overload_refusal_count.load(Ordering::Relaxed)
     }
@@ -38,7 +38,7 @@ impl Chain {
             return Ok(transaction);
         }
         self.overload_refusal_count.fetch_add(1, Ordering::Relaxed);
-        let message = "most lanes are full, and the node's backlog is at its limit".to_owned();
+        let message = "most lanes or the blocks' group budget are full, and the node's backlog is at its limit".to_owned();
         Err(self.create_error(ErrorCode::Overloaded, message))
     }
 

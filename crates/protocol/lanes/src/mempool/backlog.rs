@@ -12,6 +12,7 @@ use dervanta_types::{Batch, LANE_COUNT, SPACE_UNIT_BYTES, TransactionId};
 use foldhash::HashMap;
 
 use super::coverage::Coverage;
+use super::group_backlog::GroupBacklog;
 use crate::Action;
 use crate::admission_limit::{
     AdmissionLimit, CLASS_COUNT, HeavySenders, LIGHT_CLASS_COUNT, MAX_LIGHT_BYTES, get_class,
@@ -67,6 +68,7 @@ impl LaneUsage {
 
 #[derive(Default)]
 pub(super) struct Backlog {
+    pub groups: GroupBacklog,
     waiting_entries: HashMap<TransactionId, WaitingEntry>,
     /// The time, class, sender and size of each entry that reached a lane in the last period.
     served_entries: VecDeque<(Duration, usize, u32, usize)>,
@@ -75,8 +77,10 @@ pub(super) struct Backlog {
     lane_bytes: HashMap<u32, usize>,
     period_end: Duration,
     heavy_senders: Arc<HeavySenders>,
-    /// A period after the lanes were last full. `None` while admission has no limit.
+    /// A period after the lanes were last full. `None` while they set no limit.
     limit_end: Option<Duration>,
+    /// Whether admission holds a limit, for the lanes or for groups.
+    has_admission_limit: bool,
     next_update_time: Duration,
 }
 
@@ -121,6 +125,7 @@ impl Backlog {
 
     /// Finds the heavy senders. A flood that is spread over all nodes shows only in the lanes.
     pub fn record_batch(&mut self, env: &Environment, batch: &Batch) {
+        self.groups.record_batch(batch);
         if !self.is_limited() {
             return;
         }
@@ -164,9 +169,13 @@ impl Backlog {
         if is_saturated {
             self.limit_end = Some(now + period);
         }
-        if self.is_limited() {
-            self.limit_end.take_if(|end_time| *end_time <= now);
-            let limit = self.is_limited().then(|| self.compute_limit(env));
+        self.limit_end.take_if(|end_time| *end_time <= now);
+        let mut limit = self.is_limited().then(|| self.compute_limit(env));
+        if let Some(payers) = self.groups.find_refused_payers() {
+            limit.get_or_insert_with(AdmissionLimit::create_unlimited).refused_group_payers =
+                payers;
+        }
+        if std::mem::replace(&mut self.has_admission_limit, limit.is_some()) || limit.is_some() {
             env.actions.push(Action::SetAdmissionLimit(limit));
         }
     }
@@ -214,6 +223,7 @@ impl Backlog {
             sender_free_bytes: sender_free_bytes.collect(),
             waiting_sender_count,
             has_sender_allowances: self.usage.find_crowded_classes().map(|is_crowded| !is_crowded),
+            refused_group_payers: Arc::default(),
         }
     }
 

@@ -9,6 +9,7 @@ mod candidates;
 mod coverage;
 mod fair_queue;
 mod forwarding;
+mod group_backlog;
 mod producer;
 mod retry_budget;
 mod router;
@@ -134,7 +135,11 @@ impl Mempool {
             BTreeSet::from_iter(group_ids.filter(|id| self.coverage.contains_entry(id)).copied());
         self.coverage.follow_tip(env);
         // A group that has no receipt after its batch became final exceeded the block's budget.
-        for id in published_ids.into_iter().filter(|id| !self.coverage.contains_entry(id)) {
+        let skipped_ids = Vec::from_iter(
+            published_ids.into_iter().filter(|id| !self.coverage.contains_entry(id)),
+        );
+        self.router.backlog.groups.record_block(&skipped_ids);
+        for id in skipped_ids {
             self.candidates.remove_entry(&id);
             self.router.restart_entry(env, id);
         }

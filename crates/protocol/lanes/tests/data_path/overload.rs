@@ -112,15 +112,14 @@ fn admits_players_while_1000_accounts_flood() {
     assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2);
 }
 
-/// 40 senders offer 2.5 times the group budget, which is a seventh of the lanes' capacity.
-#[test]
-#[should_panic(expected = "known issue: accepted groups expire")]
-fn known_issue_accepted_groups_expire_in_an_overload() {
+/// Offers 2.5 times the group budget from `sender_count` senders for 16 blocks, and returns the number
+/// of accepted groups that expire.
+fn count_expired_groups(sender_count: u32) -> usize {
     let mut network = start_network(8);
     network.max_group_count = 1000;
     let mut ids = Vec::new();
     for salt in 0..40_000 {
-        let group = create_group(salt as u32 % 40, salt, Height(network.height.0 + 12));
+        let group = create_group(salt as u32 % sender_count, salt, Height(network.height.0 + 12));
         let node = network.sample_correct_node();
         ids.push(network.submit_created_entry(node, group));
         network.run_for(SECOND / 500);
@@ -129,10 +128,18 @@ fn known_issue_accepted_groups_expire_in_an_overload() {
     assert!(executed_count >= 14_000, "executed_count {executed_count} in 16 blocks");
     network.run_for(13 * ROUND_INTERVAL);
     ids.retain(|id| !network.refused_ids.contains(id));
-    let expired_count = ids.len() - network.latencies.len();
-    assert!(
-        expired_count == 0,
-        "known issue: accepted groups expire: {expired_count} of {}",
-        ids.len()
-    );
+    println!("executed_count {executed_count}, accepted_count {}", ids.len());
+    ids.len() - network.latencies.len()
+}
+
+#[test]
+fn refuses_the_groups_of_heavy_payers_beyond_the_block_budget() {
+    assert_eq!(count_expired_groups(40), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: accepted groups expire")]
+fn known_issue_accepted_groups_expire_in_an_overload() {
+    let expired_count = count_expired_groups(10_000);
+    assert!(expired_count == 0, "known issue: accepted groups expire: {expired_count}");
 }

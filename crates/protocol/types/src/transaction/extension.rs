@@ -113,6 +113,13 @@ impl TransactionBody {
         self.get_group().map_or(&[], |group| &group.operations)
     }
 
+    /// Returns the number of further operations if there are more operations than signers, or else
+    /// 0. An operation can take 4 bytes, so only signatures make a block's size bound their work.
+    pub fn count_budgeted_operations(&self) -> u64 {
+        let group = self.get_group().filter(|group| group.operations.len() > group.cosigners.len());
+        group.map_or(0, |group| group.operations.len() as u64)
+    }
+
     /// Returns the sender and the cosigners.
     pub fn iter_signers(&self) -> impl Iterator<Item = Cosigner> {
         std::iter::once(Cosigner::Account(self.sender)).chain(self.get_cosigners().iter().copied())
