@@ -2,8 +2,10 @@
 
 A model testing slow links saw that restarted nodes did not rejoin over a delay of 1.9 s, which `network_delay_ms` allowed.
 
-**Cause.** A dial takes two round trips, for TCP and Noise, and every node uses `Timeouts::default`, which allows 5 s.
+**Cause.** A dial takes two round trips, for TCP and Noise, and every node used `Timeouts::default`, which allows 5 s.
 
-**Open.** No fix was tried. The handshake and ping timeouts should scale with `network_delay_ms`. The former is also the period in which a link takes two dials for simultaneous.
+**Fix.** A handshake gets six network delays and a ping four, with the old values as minimums.
 
-**Test.** `known_issue_handshake_timeout_ignores_the_network_delay` shows that a real node ends its dial within four network delays.
+**Cost.** None up to a delay of 833 ms, and the default is 500 ms. Above that, a silent address holds a dial longer, and a link takes two dials for simultaneous for longer. Above 1.5 s, a dead peer is noticed later.
+
+**Test.** `handshake_timeout_exceeds_four_network_delays` runs a real node against a silent seed. A rejoin over a delayed link was not run again.

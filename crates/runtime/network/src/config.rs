@@ -39,6 +39,19 @@ pub struct Timeouts {
     pub idle: Duration,
 }
 
+impl Timeouts {
+    /// Returns the defaults, extended where links with the one-way delay `network_delay` need more.
+    pub fn from_network_delay(network_delay: Duration) -> Self {
+        let defaults = Self::default();
+        // A dial takes two round trips and a ping one. Each gets one more as a margin.
+        Self {
+            handshake: defaults.handshake.max(network_delay.saturating_mul(6)),
+            ping: defaults.ping.max(network_delay.saturating_mul(4)),
+            ..defaults
+        }
+    }
+}
+
 impl Default for Timeouts {
     fn default() -> Self {
         Self {

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
@@ -17,7 +17,7 @@ use dervanta_context::{ContextBuilder, IdentitySigner, TipBuilder, find_local_id
 use dervanta_crypto::Hash;
 use dervanta_diagnosis::Monitor;
 use dervanta_lanes::LaneRequest;
-use dervanta_network::{Config, LinkConditions, Network};
+use dervanta_network::{Config, LinkConditions, Network, Timeouts};
 use dervanta_types::{Entry, Region};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
@@ -99,7 +99,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         conditions: if options.wan { LinkConditions::wan() } else { LinkConditions::default() },
     };
     let router = Arc::new(FrameRouter { replica: mailbox.clone(), lanes: lanes.clone() });
-    let network = (peer_runtime.block_on(Network::start(network_config, router)))
+    let network_delay = Duration::from_millis(genesis.header.parameters.network_delay_ms);
+    let timeouts = Timeouts::from_network_delay(network_delay);
+    let start_network = Network::start_with_timeouts(network_config, timeouts, router);
+    let network = (peer_runtime.block_on(start_network))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
     let peers = Peers::new(network, extension);
     let mut registry = RegistryFollower::new(identity.clone(), peers.clone(), mailbox.clone());

@@ -39,8 +39,7 @@ async fn observer_follows_chain_through_another_observer() {
 
 /// The TCP and Noise handshakes take four network delays. The seed never sends its response.
 #[tokio::test]
-#[should_panic(expected = "known issue: the dial ends within four network delays")]
-async fn known_issue_handshake_timeout_ignores_the_network_delay() {
+async fn handshake_timeout_exceeds_four_network_delays() {
     let network_delay = std::time::Duration::from_secs(4);
     let mut network =
         TestNetwork::start(|options| options.chain.network_delay = Some(network_delay)).await;
@@ -52,5 +51,5 @@ async fn known_issue_handshake_timeout_ignores_the_network_delay() {
     let mut sink = tokio::io::sink();
     let read_until_closed = tokio::io::copy(&mut socket, &mut sink);
     let is_open = tokio::time::timeout(4 * network_delay, read_until_closed).await.is_err();
-    assert!(is_open, "known issue: the dial ends within four network delays");
+    assert!(is_open, "the dial ends within four network delays");
 }
