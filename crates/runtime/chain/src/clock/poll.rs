@@ -20,10 +20,19 @@ const MAX_QUERY_COUNT: usize = 32;
 const MIN_LEAD_MS: u64 = 1000;
 /// Bounds the drift of a report. It exceeds two passes over 10,000 validators.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(1200);
+/// A pass lasts at least the poll's age divided by this, up to `MAX_PASS_EXTENSION`. Reports that
+/// arrive in bursts then reach consecutive passes, and a new poll is not delayed.
+const PASS_DURATION_DIVISOR: u64 = 10;
+/// In units of [`TimePoll::QUERY_INTERVAL`].
+const MAX_PASS_EXTENSION: u64 = 10;
 
 /// The reports that a validator collects while it ignores a forward step of its wall clock.
 pub struct TimePoll {
     sampler: Sampler,
+    /// The number of calls of [`Self::choose_recipients`].
+    interval_count: u64,
+    /// The lowest `interval_count` at which the next pass starts.
+    next_pass_interval: u64,
     /// The validators that the current pass has not asked yet, in random order.
     remaining_validators: Vec<ValidatorId>,
     /// The current pass's reports that were ahead of the node, with their monotonic arrival times.
@@ -40,20 +49,27 @@ impl TimePoll {
     pub fn new(seed: Hash) -> Self {
         Self {
             sampler: Sampler::new(seed),
+            interval_count: 0,
+            next_pass_interval: 0,
             remaining_validators: Vec::new(),
             reports: BTreeMap::new(),
             previous_reports: BTreeMap::new(),
         }
     }
 
-    /// Returns the next of `validators` to ask. Each pass asks all of them once.
+    /// Returns the next of `validators` to ask. Each pass asks all of them at least once.
     pub fn choose_recipients(&mut self, validators: &[ValidatorId]) -> Vec<ValidatorId> {
         let remaining = &mut self.remaining_validators;
         if remaining.is_empty() {
-            self.previous_reports = std::mem::take(&mut self.reports);
+            if self.interval_count >= self.next_pass_interval {
+                self.previous_reports = std::mem::take(&mut self.reports);
+                self.next_pass_interval = self.interval_count
+                    + (self.interval_count / PASS_DURATION_DIVISOR).min(MAX_PASS_EXTENSION);
+            }
             let indices = self.sampler.sample_distinct(validators.len() as u64, validators.len());
             remaining.extend(indices.into_iter().map(|index| validators[index as usize]));
         }
+        self.interval_count += 1;
         let report_count = self.reports.len().max(self.previous_reports.len());
         let query_count = (MIN_QUERY_COUNT + report_count).min(MAX_QUERY_COUNT);
         remaining.split_off(remaining.len().saturating_sub(query_count))

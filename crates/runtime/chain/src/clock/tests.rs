@@ -551,10 +551,9 @@ fn poll_of_10_000_validators_is_fast_only_if_they_are_ahead() {
     }
 }
 
-/// A pass over four validators takes 1 s, and the links deliver every 3 s.
+/// The first passes over four validators take 1 s, and the links deliver every 3 s.
 #[test]
-#[should_panic(expected = "known issue: no two consecutive passes have reports")]
-fn known_issue_time_poll_starves_if_reports_arrive_in_bursts() {
+fn time_poll_ends_if_reports_arrive_in_bursts() {
     let validators = [0, 1, 2, 3].map(ValidatorId);
     let mut poll = TimePoll::new(Hash([1; 32]));
     let is_confirmed = (0..180).any(|second| {
@@ -563,5 +562,5 @@ fn known_issue_time_poll_starves_if_reports_arrive_in_bursts() {
         run_pass(&mut poll, now, &validators, if second % 3 == 0 { &reports } else { &[] });
         poll.compute_lower_bound_ms(now.monotonic, &validators).is_some()
     });
-    assert!(is_confirmed, "known issue: no two consecutive passes have reports");
+    assert!(is_confirmed, "no two consecutive passes have reports");
 }
