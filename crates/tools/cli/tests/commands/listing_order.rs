@@ -63,16 +63,27 @@ fn waiting_command_does_not_outrank_a_later_one() {
 
 #[test]
 fn command_with_a_slow_connection_does_not_outrank_a_later_one() {
-    for later_command in ["item cancel 0", "item list 0 --price 900"] {
+    let listing = "item list 0 --price 5";
+    for (slow_command, later_command) in [
+        (listing, "item cancel 0"),
+        (listing, "item list 0 --price 900"),
+        (listing, "item cancel 0 --from 1 --cosigner wallet.json"),
+        (listing, "item cancel 0 --from 1"),
+        ("item list 0 --price 5 --from 1 --cosigner wallet.json", "item cancel 0"),
+    ] {
         let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(600_000));
         let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let command = "item list 0 --price 5 --no-precheck --output";
-        let mut first_command = fixture.create_command(&format!("{command} first.json"));
+        let mut first_command =
+            fixture.create_command(&format!("{slow_command} --no-precheck --output first.json"));
         first_command
             .env("DERVANTA_ENDPOINT", format!("http://{}", listener.local_addr().unwrap()));
         let mut first_process = first_command.stdout(Stdio::null()).spawn().unwrap();
         let mut stream = fixture.runtime.block_on(listener.accept()).unwrap().0;
         fixture.run_command(&format!("{later_command} --no-precheck --output later.json"), 0);
+        if later_command.ends_with("--from 1") {
+            fixture.run_command("transaction sign later.json --no-precheck", 0);
+        }
         let later_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
         fixture.chain.lock().produce_block(&[]);
         let address = fixture.endpoint.replace("http://", "");
@@ -85,7 +96,10 @@ fn command_with_a_slow_connection_does_not_outrank_a_later_one() {
         });
         assert!(first_process.wait().unwrap().success());
         fixture.run_command(&format!("{command} last.json"), 0);
-        assert!(load_sequence(&fixture, "first.json") < later_sequence);
+        assert!(
+            load_sequence(&fixture, "first.json") < later_sequence,
+            "{slow_command:?} outranks {later_command:?}"
+        );
         let min_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
         assert!(load_sequence(&fixture, "last.json") >= min_sequence);
     }
