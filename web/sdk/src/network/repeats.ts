@@ -42,7 +42,7 @@ export class RepeatPolicy {
   recordHeaders(headers: Headers): void {
     const nodeCount = Number(headers.get(NODE_COUNT_HEADER));
     this.#nodeCount = nodeCount > 1 ? nodeCount : 1;
-    this.#isProxy ||= headers.has(NODE_COUNT_HEADER);
+    this.#isProxy ||= nodeCount >= 1;
   }
 
   /** Records that a node of the endpoint has reached `height`. */
