@@ -214,6 +214,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [resend-advice-named-the-wrong-chain](resend-advice-named-the-wrong-chain.md): A timeout no longer adds the connected chain to bare bytes.
 - [mint-missing-from-the-effects](mint-missing-from-the-effects.md): An issuer sees the editions that it mints for another account.
 - [pending-recovery-to-an-unlinked-wallet](pending-recovery-to-an-unlinked-wallet.md): The new wallet of a pending recovery was told that it has no account.
+- [slow-listing-of-a-cosigner](slow-listing-of-a-cosigner.md): A cosigner's wallet stored no start time.
+- [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Three open cases of a slow first read.
 
 ### Ledger rules
 
@@ -278,6 +280,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [departed-guests](departed-guests.md): A subscription that followed its guest's disconnection was never removed.
 - [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial gets 5 s whatever the network delay is.
 - [groups-in-an-overload](groups-in-an-overload.md): Admission of atomic groups beyond the budget of the blocks.
+- [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial got 5 s whatever the network delay was.
 
 ### Archives and the index
 

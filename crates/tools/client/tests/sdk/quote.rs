@@ -361,6 +361,28 @@ async fn known_issue_slow_first_read_outranks_another_client() {
     assert_eq!(price, None, "known issue: a slow first read outranks another client");
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a slow cancellation removes a later listing")]
+async fn known_issue_slow_cancellation_removes_a_later_listing() {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    chain.lock().produce_block(&[mint.unwrap()]);
+    let mut cancellation =
+        Box::pin(client.sign_operation(&signer, Operation::CancelListing { item }));
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    assert!(cancellation.as_mut().poll(&mut context).is_pending());
+    (0..10).for_each(|_| chain.lock().produce_block(&[]));
+    let expiry = Height(chain.lock().get_height().0 + 1 + MAX_EXPIRY_DISTANCE);
+    let listing = Operation::ListItem { item, price: Amount(5) };
+    chain.lock().produce_block(&[signer.sign_operation(&client.get_chain_id(), expiry, listing)]);
+    let cancellation = cancellation.await.unwrap();
+    assert_eq!(client.get_item(item).await.unwrap().value.price, Some(Amount(5)));
+    chain.lock().produce_block(&[cancellation]);
+    let price = client.get_item(item).await.unwrap().value.price;
+    assert!(price.is_some(), "known issue: a slow cancellation removes a later listing");
+}
+
 /// The lagging node's block seems new, as it does for a slow local clock.
 #[tokio::test]
 #[should_panic(expected = "known issue: a slow clock conceals a lagging node")]
