@@ -4,8 +4,6 @@ A model testing the clients delayed a listing's first request by 3 s. It replace
 
 **Cause.** [Start times](slow-first-read-of-a-listing.md) were stored and compared only for `--wallet`. `--cosigner` and `transaction sign` had none.
 
-**Fix.** Every signing wallet stores and compares them, and `transaction sign` stores the time of its signature.
+**Failed attempt.** Every signing wallet stored and compared them. That fixed all three cases, but a model testing the change showed that a sponsor's wallet then demoted a seller's newest listing, and an item sold for 10 instead of 5,000. It is undone. The next attempt should use only the steps that the wallet's account signs.
 
-**Cost.** One small file for each further wallet and item.
-
-**Test.** Three more cases of `command_with_a_slow_connection_does_not_outrank_a_later_one`.
+**Test.** `known_issue_slow_listing_outranks_a_cosigned_cancellation`.

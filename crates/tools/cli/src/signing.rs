@@ -21,7 +21,7 @@ use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
 use crate::wallet_state::{
     advance_listing_sequence, demote_superseded_listing, load_listing_sequence,
-    store_item_sequences_or_warn, store_start_times_or_warn,
+    store_item_sequences_or_warn, store_start_time,
 };
 
 #[derive(clap::Args)]
@@ -218,9 +218,16 @@ impl TransactionOptions {
         }
         let chain_id = client.get_chain_id();
         let listed_items = builder.get_listed_items().unwrap_or_default();
-        let items = [&listed_items[..], &builder.get_cancelled_items()].concat();
-        for path in self.list_signer_paths(options) {
-            store_start_times_or_warn(path, &chain_id, &items, self.start_time_ms);
+        if self.from.is_none()
+            && let Err(error) = (listed_items.iter().chain(&builder.get_cancelled_items()))
+                .try_for_each(|&item| {
+                    store_start_time(&options.wallet, &chain_id, item, self.start_time_ms)
+                })
+        {
+            eprintln!(
+                "warning: cannot store the command's start time beside {:?}: {error}",
+                options.wallet
+            );
         }
         // A command that starts while this one waits for a state must keep the higher number.
         let last_sequence = load_listing_sequence(&options.wallet, &chain_id);
@@ -244,9 +251,9 @@ impl TransactionOptions {
                 options.wallet
             );
         }
-        for path in self.list_signer_paths(options) {
+        if self.from.is_none() {
             demote_superseded_listing(
-                path,
+                &options.wallet,
                 &chain_id,
                 &listed_items,
                 self.start_time_ms,

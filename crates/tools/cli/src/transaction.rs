@@ -26,9 +26,7 @@ use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
 use crate::transaction_review::{check_effects, check_revocation, print_review};
 use crate::wallet::unlock_wallet;
-use crate::wallet_state::{
-    check_item_sequences, store_item_sequences_or_warn, store_signing_time_or_warn,
-};
+use crate::wallet_state::{check_item_sequences, store_item_sequences_or_warn};
 
 #[derive(clap::Subcommand)]
 pub enum TransactionCommand {
@@ -146,7 +144,6 @@ impl SignArguments {
         }
         store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
         store_item_sequences_or_warn(&options.wallet, &chain_id, &transaction.body);
-        store_signing_time_or_warn(&options.wallet, &chain_id, &transaction.body);
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.
             Err(TransactionFileError::ConflictingSignature {

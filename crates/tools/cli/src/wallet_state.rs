@@ -83,26 +83,8 @@ fn has_later_start_time(path: &Path, start_time_ms: u64) -> bool {
         .is_some_and(|time_ms| start_time_ms < time_ms && time_ms <= get_unix_time_ms())
 }
 
-/// Stores the `start_time_ms` of a command that lists or cancels `items`, unless a later one is stored.
-pub fn store_start_times_or_warn(
-    wallet_path: &Path,
-    chain_id: &ChainId,
-    items: &[ItemId],
-    start_time_ms: u64,
-) {
-    let store_item = |&item| store_start_time(wallet_path, chain_id, item, start_time_ms);
-    if let Err(error) = items.iter().try_for_each(store_item) {
-        eprintln!("warning: cannot store the command's start time beside {wallet_path:?}: {error}");
-    }
-}
-
-/// Stores the current time as the start time for each item that the prepared `body` lists or cancels.
-pub fn store_signing_time_or_warn(wallet_path: &Path, chain_id: &ChainId, body: &TransactionBody) {
-    let items: Vec<_> = iter_steps(body).filter_map(|step| get_listing_item(&step)).collect();
-    store_start_times_or_warn(wallet_path, chain_id, &items, get_unix_time_ms());
-}
-
-fn store_start_time(
+/// Stores the `start_time_ms` of a command that lists or cancels `item`, unless a later one is stored.
+pub fn store_start_time(
     wallet_path: &Path,
     chain_id: &ChainId,
     item: ItemId,
@@ -145,17 +127,13 @@ fn get_item_sequence_path(
     chain_id: &ChainId,
     step: &GroupOperation,
 ) -> Option<PathBuf> {
-    let item = get_listing_item(step)?;
-    Some(get_state_directory(wallet_path, chain_id).join(format!("listing-sequence-{item}")))
-}
-
-/// Returns the existing item that `step` lists or cancels.
-fn get_listing_item(step: &GroupOperation) -> Option<ItemId> {
     let (Operation::ListItem { item, .. } | Operation::CancelListing { item }) = step.operation
     else {
         return None;
     };
-    (step.reference_mask == 0).then_some(item)
+    (step.reference_mask == 0).then(|| {
+        get_state_directory(wallet_path, chain_id).join(format!("listing-sequence-{item}"))
+    })
 }
 
 /// Stores the sequence number of the signed `body` for each item that it lists.
