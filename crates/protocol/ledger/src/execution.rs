@@ -76,7 +76,7 @@ pub(crate) struct BlockScope<'a> {
     ordered_records: Vec<RecordId>,
     /// Total size of the records that the block has created.
     created_bytes: u64,
-    /// Sum of [`count_budgeted_operations`] over the groups that the block has run.
+    /// Sum of `TransactionBody::count_budgeted_operations` over the groups that the block has run.
     group_operation_count: u64,
     fees: BlockFees,
 }
