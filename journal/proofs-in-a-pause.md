@@ -26,6 +26,16 @@ because any client could then have doubled a node's memory.
 - The outcomes in an uncertified block stay `pending`, since nothing has signed them.
 - After a snapshot sync, a node proves no record until it reaches a certified state.
 
+## Open: a request without `min_height`
+
+It still gets 503 for the whole pause, and never an older state. No sound answer exists:
+
+- The node has reported the tip as final, in its status, events and unproven reads. Only a threshold of the tip's group can sign that state, and the commit certificate covers only the parent's state root. Every available proof is thus below a height that the caller may have seen.
+- The request does not say what the caller has seen, so serving that proof makes reads go backwards. The first fix did so, as described above. Limiting it to nodes that are not synced only delays the same decrease.
+- Withholding each block until its certificate would hide a final block for the whole pause, and other nodes that have the certificate would still report it.
+
+`known_issue_uncertified_tip_has_no_proof` shows the 503.
+
 ## Evidence
 
 `proves_stale_reads_from_the_parent_of_an_uncertified_tip`, `proves_stale_reads_after_a_restart_at_an_uncertified_snapshot_height`, `proves_an_unlogged_key_with_a_certificate_that_no_header_carried` and

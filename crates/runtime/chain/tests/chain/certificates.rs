@@ -77,6 +77,21 @@ async fn proves_stale_reads_from_the_parent_of_an_uncertified_tip() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a stale read without min_height gets no proof")]
+async fn known_issue_uncertified_tip_has_no_proof() {
+    let fixture = create_fixture();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(3);
+    let path = STALE_ACCOUNT_PATH.replace("&min_height=0", "");
+    assert!(node.api.get_json::<RecordResponse<Account>>(&path).await.proof.is_some());
+    apply_uncertified_block(&mut node, &[fixture.sign_transfer(0, 6, 5)]);
+    let result = send_request::<RecordResponse<Account>>(node.api.build_get(&path)).await;
+    let refusal =
+        result.err().inspect(|refusal| assert_eq!(*refusal, (503, ErrorCode::Unavailable)));
+    assert!(refusal.is_none(), "known issue: a stale read without min_height gets no proof");
+}
+
+#[tokio::test]
 async fn proves_stale_reads_after_a_restart_at_an_uncertified_snapshot_height() {
     let fixture = create_fixture();
     let mut node = fixture.start_node().await;
