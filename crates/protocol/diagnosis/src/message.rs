@@ -1,13 +1,15 @@
 //! The messages with which a stalled node asks collectors for their counts.
 
 use dervanta_consensus::{HeldSignatures, RoundProgress};
-use dervanta_types::api::Participation;
+use dervanta_types::api::{Participation, PauseReason};
 use dervanta_types::{Bitmap, Height, View};
 use serde::{Deserialize, Serialize};
 
 /// The bit of [`CollectorReport::view`] that marks a node that cannot vote. A new field would be
 /// malformed for a release of version 2, which only skips the votes of a report with this bit.
 const NON_VOTING_FLAG: u32 = 1 << 31;
+/// Like [`NON_VOTING_FLAG`], for a node that lacks the height's beacon.
+const NO_BEACON_FLAG: u32 = 1 << 30;
 /// The bit of a query's height that asks for [`DiagnosisMessage::Links`]. A release of version 2
 /// ignores such a query, and would ban the sender of a new variant.
 pub(crate) const LINK_QUERY_FLAG: u64 = 1 << 63;
@@ -44,7 +46,7 @@ pub struct LinkReport {
 pub struct CollectorReport {
     /// The collector's height in progress.
     pub height: Height,
-    /// Its view, with a flag if it cannot vote. Read it with [`Self::get_view`].
+    /// Its view, with flags in the highest bits. Read it with [`Self::get_view`].
     pub view: View,
     /// The signers that it has heard from.
     pub signatures: HeldSignatures,
@@ -54,13 +56,20 @@ impl CollectorReport {
     /// Returns the report of a node with `progress` that holds `signatures`.
     pub(crate) fn from_progress(progress: &RoundProgress, signatures: HeldSignatures) -> Self {
         let has_lost_log = progress.participation == Participation::IncompleteLog;
-        let view = View(progress.view.0 | if has_lost_log { NON_VOTING_FLAG } else { 0 });
+        let flags = if has_lost_log { NON_VOTING_FLAG } else { 0 }
+            | if progress.step == PauseReason::Beacon { NO_BEACON_FLAG } else { 0 };
+        let view = View(progress.view.0 | flags);
         Self { height: progress.height, view, signatures }
     }
 
     /// Returns the view of the node.
     pub fn get_view(&self) -> View {
-        View(self.view.0 & !NON_VOTING_FLAG)
+        View(self.view.0 & !(NON_VOTING_FLAG | NO_BEACON_FLAG))
+    }
+
+    /// Returns `true` if the node waits for the beacon, and so collects nothing for later steps.
+    pub(crate) fn lacks_beacon(&self) -> bool {
+        self.view.0 & NO_BEACON_FLAG != 0
     }
 
     /// Returns `false` if the node does not vote until its operator recovers its safety log.

@@ -200,13 +200,10 @@ impl Monitor {
         if !(is_between_proposals && stall.reason == PauseReason::Notarization) {
             stall.reason = progress.step;
         }
-        let steps = [Some(stall.reason), progress.is_skip_overdue.then_some(PauseReason::Skip)];
-        let steps: Vec<_> = (steps.into_iter().flatten())
-            .filter_map(|step| Some((step, replica.get_step_roles(step)?)))
-            .collect();
+        let steps = list_step_roles(replica, select_query_steps(stall.reason, progress));
+        let has_steps = !steps.is_empty();
 
-        let is_allowed =
-            !steps.is_empty() && stall.open_query.is_none() && now >= stall.next_query_time;
+        let is_allowed = has_steps && stall.open_query.is_none() && now >= stall.next_query_time;
         let is_demanded = match host.demand {
             Some(Demand::Request) => true,
             Some(Demand::Scrape) => now >= stall.next_scrape_time,
@@ -215,13 +212,21 @@ impl Monitor {
         if is_allowed && is_demanded {
             let RoundProgress { height, view, .. } = *progress;
             let validators = host.validators.clone();
-            stall.open_query =
-                Some(Query::new(height, view, steps.clone(), validators, self.query_timeout));
+            let beacon_roles = replica.get_step_roles(PauseReason::Beacon);
+            let query = Query::new(height, view, steps, validators, self.query_timeout)
+                .with_beacon_roles(beacon_roles.filter(|_| stall.reason != PauseReason::Beacon));
+            stall.open_query = Some(query);
             stall.next_query_time = now + self.query_interval;
             stall.next_scrape_time = now + scrape_interval;
         }
         let messages = self.advance_query(now, progress.local_id, &mut stall);
 
+        let reason = (stall.last_query.as_ref().filter(|_| has_steps))
+            .map_or(stall.reason, |query| query.find_waiting_step(stall.reason, progress.view));
+        let reports_skip =
+            progress.is_skip_overdue && !matches!(reason, PauseReason::Beacon | PauseReason::Skip);
+        let steps =
+            list_step_roles(replica, [Some(reason), reports_skip.then_some(PauseReason::Skip)]);
         let describe_step = |(step, roles): &(PauseReason, StepRoles)| Shortfall {
             step: *step,
             group_id: roles.group_id,
@@ -233,7 +238,7 @@ impl Monitor {
                 .and_then(|query| query.compute_tally(*step, progress.view)),
         };
         diagnosis.shortfalls = steps.iter().map(describe_step).collect();
-        diagnosis.reason = Some(stall.reason);
+        diagnosis.reason = Some(reason);
         diagnosis.querying = stall.open_query.is_some();
         self.stall = Some(stall);
         DiagnosisUpdate { diagnosis, needs_query: is_allowed && !is_demanded, messages }
@@ -264,4 +269,24 @@ impl Monitor {
             }
         }
     }
+}
+
+/// Returns `reason`, and the later steps that can supersede it. Vote steps
+/// have the same roles, so a query for several asks the same peers.
+fn select_query_steps(reason: PauseReason, progress: &RoundProgress) -> [Option<PauseReason>; 3] {
+    let is_vote = matches!(reason, PauseReason::Prepare | PauseReason::Commit);
+    [
+        Some(reason),
+        (reason == PauseReason::Commit).then_some(PauseReason::Prepare),
+        (is_vote || progress.is_skip_overdue).then_some(PauseReason::Skip),
+    ]
+}
+
+/// Returns those of `steps` that collect signatures, with their roles.
+fn list_step_roles(
+    replica: &Replica,
+    steps: impl IntoIterator<Item = Option<PauseReason>>,
+) -> Vec<(PauseReason, StepRoles)> {
+    let steps = steps.into_iter().flatten();
+    steps.filter_map(|step| Some((step, replica.get_step_roles(step)?))).collect()
 }

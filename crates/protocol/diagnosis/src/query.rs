@@ -28,10 +28,20 @@ pub(super) struct Query {
     batch_deadline: Option<Duration>,
     batch_size: usize,
     steps: Vec<(PauseReason, StepRoles)>,
+    /// See [`Self::with_beacon_roles`].
+    beacon_roles: Option<StepRoles>,
+    /// Whether the beacon has replaced the initial `steps`.
+    is_beacon_lost: bool,
     pending_peers: BTreeSet<ValidatorId>,
     pending_link_peers: BTreeSet<ValidatorId>,
     reports: BTreeMap<ValidatorId, CollectorReport>,
     link_scores: LinkScores,
+}
+
+/// The signers of one step, split by whether its tally counts them.
+struct SignerPartition {
+    seen_ids: BTreeSet<ValidatorId>,
+    absent_ids: BTreeSet<ValidatorId>,
 }
 
 /// The result of [`Query::poll_batch`].
@@ -46,7 +56,7 @@ pub(super) enum QueryPoll {
 }
 
 impl Query {
-    /// `validators` is the set of `height`, in position order.
+    /// `steps` is in protocol order. `validators` is the set of `height`, in position order.
     pub fn new(
         height: Height,
         view: View,
@@ -61,6 +71,8 @@ impl Query {
             batch_deadline: None,
             batch_size: FIRST_BATCH_SIZE,
             steps,
+            beacon_roles: None,
+            is_beacon_lost: false,
             pending_peers: BTreeSet::new(),
             pending_link_peers: BTreeSet::new(),
             reports: BTreeMap::new(),
@@ -68,11 +80,22 @@ impl Query {
         }
     }
 
+    /// Makes the query count beacon shares instead of its steps if most answers lack the beacon.
+    /// Validators lose it in a restart, and do not fetch it from an observer that still holds it.
+    pub fn with_beacon_roles(self, beacon_roles: Option<StepRoles>) -> Self {
+        Self { beacon_roles, ..self }
+    }
+
     /// Starts the next batch once the previous one has been answered or has timed out.
     pub fn poll_batch(&mut self, now: Duration, sampler: &mut Sampler) -> QueryPoll {
         let is_batch_open = self.batch_deadline.is_some_and(|deadline| now < deadline);
         if is_batch_open && !self.pending_peers.is_empty() {
             return QueryPoll::Pending;
+        }
+        let no_beacon_count = self.reports.values().filter(|report| report.lacks_beacon()).count();
+        if let Some(roles) = self.beacon_roles.take_if(|_| 2 * no_beacon_count > self.reports.len())
+        {
+            (self.steps, self.is_beacon_lost) = (vec![(PauseReason::Beacon, roles)], true);
         }
         let recipients = self.select_recipients(sampler);
         if recipients.is_empty() {
@@ -105,34 +128,60 @@ impl Query {
         }
     }
 
-    /// Returns the tally of `step` as of `view`, if a collector has answered for it.
+    /// Returns the step that the validators wait for, if this node waits for `local_step` in `view`.
     ///
-    /// A signer that was asked and has not answered counts as absent, and so does a voter that cannot vote.
+    /// A validator that has signed a later step may be unable to sign an earlier one: it casts no
+    /// commit vote after a skip vote, and signs no old proposal. The tally of the earlier step would
+    /// list it as absent, so the result is the first step that lacks no signer of a later step.
+    pub fn find_waiting_step(&self, local_step: PauseReason, view: View) -> PauseReason {
+        if self.is_beacon_lost && self.view == view {
+            return PauseReason::Beacon;
+        }
+        let partitions: Vec<_> = (self.steps.iter())
+            .skip_while(|(step, _)| *step != local_step)
+            .map(|(step, roles)| (*step, self.sort_answers(*step, roles, view), roles))
+            .take_while(|(_, answers, _)| !answers.is_empty())
+            .map(|(step, answers, roles)| (step, self.partition_signers(&answers, roles)))
+            .collect();
+        for (index, (step, SignerPartition { absent_ids, .. })) in partitions.iter().enumerate() {
+            let later_partitions = &partitions[index + 1..];
+            if later_partitions.iter().all(|(_, later)| later.seen_ids.is_disjoint(absent_ids)) {
+                return *step;
+            }
+        }
+        local_step
+    }
+
+    /// Returns the tally of `step` as of `view`, if a collector has answered for it.
     pub fn compute_tally(&self, step: PauseReason, view: View) -> Option<Tally> {
         let (_, roles) = self.steps.iter().find(|(asked_step, _)| *asked_step == step)?;
-        let is_vote = roles.group_id.is_none();
         let answers = self.sort_answers(step, roles, view);
-        let signers = combine_answers(&answers, roles);
-        let has_stopped = |id| {
-            self.pending_peers.contains(&id)
-                || self.reports.get(&id).is_some_and(|report| is_vote && !report.can_vote())
-        };
-        let mut absent_validators: Vec<_> = (roles.signers.iter().enumerate())
-            .filter_map(|(position, &id)| {
-                (!signers.contains(position) || has_stopped(id)).then_some(id)
-            })
-            .collect();
-        let seen_count = (roles.signers.len() - absent_validators.len()) as u32;
-        absent_validators.sort_unstable();
-        absent_validators.truncate(MAX_ABSENT_VALIDATOR_COUNT);
+        let SignerPartition { seen_ids, absent_ids } = self.partition_signers(&answers, roles);
+        let seen_count = seen_ids.len() as u32;
         Some(Tally {
             seen_count,
             missing_count: (roles.required_count as u32).saturating_sub(seen_count),
             min_seen_count: answers.first()?.0.min(seen_count),
             max_seen_count: answers.last()?.0.max(seen_count),
             collector_count: answers.len() as u32,
-            absent_validators,
+            absent_validators: absent_ids.into_iter().take(MAX_ABSENT_VALIDATOR_COUNT).collect(),
         })
+    }
+
+    /// A signer that was asked and has not answered counts as absent, and so does a voter that cannot vote.
+    fn partition_signers(&self, answers: &[(u32, &Bitmap)], roles: &StepRoles) -> SignerPartition {
+        let is_vote = roles.group_id.is_none();
+        let has_stopped = |id: &ValidatorId| {
+            self.pending_peers.contains(id)
+                || self.reports.get(id).is_some_and(|report| is_vote && !report.can_vote())
+        };
+        let seen_ids: BTreeSet<_> = (combine_answers(answers, roles).iter_positions())
+            .map(|position| roles.signers[position])
+            .filter(|id| !has_stopped(id))
+            .collect();
+        let absent_ids =
+            roles.signers.iter().copied().filter(|id| !seen_ids.contains(id)).collect();
+        SignerPartition { seen_ids, absent_ids }
     }
 
     /// Returns the collectors' bitmaps for `step` with their counts, in ascending order.
@@ -146,6 +195,7 @@ impl Query {
         let mut answers: Vec<_> = (roles.collectors.iter())
             .filter_map(|collector| self.reports.get(collector))
             .filter(|report| !is_vote || (report.get_view() == view && self.view == view))
+            .filter(|report| step == PauseReason::Beacon || !report.lacks_beacon())
             .filter_map(|report| select_signers(report, step))
             .filter(|signers| signers.is_bounded_by(roles.signers.len()))
             .map(|signers| (signers.count_positions() as u32, signers))
@@ -154,12 +204,12 @@ impl Query {
         answers
     }
 
-    /// Returns a random sample of each step's signers, and in the first batch its collectors.
+    /// Returns a random sample of each step's signers, and its collectors that were not asked.
     fn select_recipients(&self, sampler: &mut Sampler) -> BTreeSet<ValidatorId> {
         let mut recipients = BTreeSet::new();
         for (step, roles) in &self.steps {
+            recipients.extend(roles.collectors.iter().filter(|id| !self.is_asked(id)));
             let candidates = if self.batch_deadline.is_none() {
-                recipients.extend(&roles.collectors);
                 roles.signers.clone()
             } else {
                 self.list_unconfirmed_signers(*step, roles)
@@ -179,9 +229,13 @@ impl Query {
         let answers = self.sort_answers(step, roles, self.view);
         let signers = combine_answers(&answers, roles);
         (signers.iter_positions().map(|position| roles.signers[position]))
-            .filter(|id| !self.pending_peers.contains(id) && !self.reports.contains_key(id))
+            .filter(|id| !self.is_asked(id))
             .filter(|&id| !self.link_scores.is_available(id))
             .collect()
+    }
+
+    fn is_asked(&self, id: &ValidatorId) -> bool {
+        self.pending_peers.contains(id) || self.reports.contains_key(id)
     }
 }
 

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRoles};
@@ -30,7 +32,7 @@ fn create_progress(participation: Participation) -> RoundProgress {
         local_id: ValidatorId(5),
         height: HEIGHT,
         view: View(0),
-        step: PauseReason::Beacon,
+        step: PauseReason::Prepare,
         is_view_new: false,
         is_skip_overdue: false,
         is_live: false,
@@ -144,6 +146,73 @@ fn simulate_query(
         }
     }
     (query.compute_tally(PauseReason::Skip, View(0)).unwrap(), connection_count)
+}
+
+/// Returns the roles of a step with signers 0 to 299, of which 201 are required.
+fn create_roles(group_id: Option<GroupId>, collector_ids: Range<u32>) -> StepRoles {
+    let signers = (0..300).map(ValidatorId).collect();
+    let collectors = collector_ids.map(ValidatorId).collect();
+    StepRoles { group_id, signers, required_count: 201, collectors }
+}
+
+/// Runs a query about commit, prepare and skip votes to its end. Validators 0 to 15 collect the
+/// votes, and 16 to 31 the beacon shares.
+fn complete_vote_query(get_report: impl Fn(u32) -> CollectorReport) -> Query {
+    let steps = [PauseReason::Commit, PauseReason::Prepare, PauseReason::Skip]
+        .map(|step| (step, create_roles(None, 0..16)));
+    let mut query = Query::new(HEIGHT, View(0), steps.into(), [].into(), Duration::ZERO)
+        .with_beacon_roles(Some(create_roles(Some(GroupId(0)), 16..32)));
+    let (mut sampler, mut asked_ids) = (Sampler::new(Hash::ZERO), BTreeSet::new());
+    while let QueryPoll::Send { recipients, .. } = query.poll_batch(Duration::ZERO, &mut sampler) {
+        for id in recipients {
+            assert!(asked_ids.insert(id), "validator {id} gets a second query");
+            if id.0 < 200 {
+                query.add_report(id, get_report(id.0));
+            }
+        }
+    }
+    query
+}
+
+#[test]
+fn waiting_step_is_the_first_that_lacks_no_signer_of_a_later_step() {
+    for (signer_counts, expected_step) in [
+        ([200, 200, 200], PauseReason::Commit),
+        ([200, 0, 0], PauseReason::Commit),
+        // Validator 200 has stopped.
+        ([200, 201, 201], PauseReason::Commit),
+        ([1, 200, 0], PauseReason::Prepare),
+        ([1, 200, 200], PauseReason::Prepare),
+        ([1, 0, 200], PauseReason::Skip),
+    ] {
+        let [commit, prepare, skip] = signer_counts.map(|count| (0..count).collect());
+        let signatures = HeldSignatures { commit, prepare, skip, ..HeldSignatures::default() };
+        let report = CollectorReport { signatures, ..create_report(0, 0) };
+        let query = complete_vote_query(|_| report.clone());
+        let step = query.find_waiting_step(PauseReason::Commit, View(0));
+        assert_eq!(step, expected_step, "signer_counts is {signer_counts:?}");
+        assert_eq!(query.find_waiting_step(PauseReason::Commit, View(1)), PauseReason::Commit);
+    }
+}
+
+#[test]
+fn counts_beacon_shares_only_if_most_answers_lack_the_beacon() {
+    let progress =
+        RoundProgress { step: PauseReason::Beacon, ..create_progress(Participation::Voting) };
+    let create_restarted_report = |id| {
+        let beacon = (0..if (16..32).contains(&id) { 200 } else { 0 }).collect();
+        CollectorReport::from_progress(&progress, HeldSignatures { beacon, ..Default::default() })
+    };
+    for (restarted_count, expected_step) in [(60, PauseReason::Commit), (200, PauseReason::Beacon)]
+    {
+        let query = complete_vote_query(|id| match (1..=restarted_count).contains(&id) {
+            true => create_restarted_report(id),
+            false => create_report(0, 200),
+        });
+        assert_eq!(query.find_waiting_step(PauseReason::Commit, View(0)), expected_step);
+        let tally = query.compute_tally(expected_step, View(0)).unwrap();
+        assert_eq!(tally.absent_validators, Vec::from_iter((200..300).map(ValidatorId)));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::NodeClient;
 use dervanta_devnet::testing::{find_events, wait_until};
-use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason};
+use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason, Shortfall};
 use dervanta_types::{GroupId, ValidatorId};
 
 use crate::support::*;
@@ -36,14 +36,37 @@ async fn wait_for_shortfall(
     missing_count: u32,
     absent_indices: &[usize],
 ) -> DiagnosisResponse {
-    let absent_ids: Vec<_> = absent_indices.iter().map(|&id| ValidatorId(id as u32)).collect();
     wait_for_diagnosis(node, |diagnosis| {
         let shortfall = diagnosis.shortfalls.iter().find(|shortfall| shortfall.step == step);
-        shortfall.and_then(|shortfall| shortfall.tally.as_ref()).is_some_and(|tally| {
-            tally.missing_count == missing_count && tally.absent_validators == absent_ids
-        })
+        shortfall.is_some_and(|shortfall| has_tally(shortfall, missing_count, absent_indices))
     })
     .await
+}
+
+fn has_tally(shortfall: &Shortfall, missing_count: u32, absent_indices: &[usize]) -> bool {
+    let absent_ids: Vec<_> = absent_indices.iter().map(|&id| ValidatorId(id as u32)).collect();
+    shortfall.tally.as_ref().is_some_and(|tally| {
+        tally.missing_count == missing_count && tally.absent_validators == absent_ids
+    })
+}
+
+/// Waits until skip votes are overdue, and each shortfall lacks one of exactly `absent_indices`.
+async fn wait_for_one_missing_vote(node: &NodeClient, absent_indices: &[usize]) {
+    wait_for_diagnosis(node, |DiagnosisResponse { shortfalls, .. }| {
+        shortfalls.last().is_some_and(|shortfall| shortfall.step == PauseReason::Skip)
+            && shortfalls.iter().all(|shortfall| has_tally(shortfall, 1, absent_indices))
+    })
+    .await;
+}
+
+/// Stops validators 8 to 12 between a beacon and its proposal, and waits until the others have voted
+/// skip.
+async fn pause_before_proposal(network: &mut TestNetwork, observer: &NodeClient) {
+    let height = wait_for_status(observer, |status| status.synced).await.height;
+    wait_for_value(async || observer.get_beacon(height.get_next().get_next()).await, |_| true)
+        .await;
+    (8..NODE_COUNT).for_each(|index| network.devnet.kill_node(index));
+    wait_for_one_missing_vote(observer, &[8, 9, 10, 11, 12]).await;
 }
 
 async fn fetch_metrics(network: &TestNetwork, index: usize) -> String {
@@ -75,7 +98,9 @@ async fn observer_counts_the_votes_below_the_quorum() {
     let sentence = "It needs skip votes from 9 of 13 validators: 7 seen, 2 missing.";
     assert!(diagnosis.message.contains(sentence), "{}", diagnosis.message);
     let output = network.run_command(&observer.api, 0, "status").unwrap();
-    assert_eq!(output["diagnosis"]["shortfalls"][1]["tally"]["missing_count"], 2);
+    let shortfall = output["diagnosis"]["shortfalls"].as_array().unwrap().last().unwrap();
+    assert_eq!(shortfall["step"], "skip");
+    assert_eq!(shortfall["tally"]["missing_count"], 2);
     let read_metrics = async || Ok::<_, ()>(fetch_metrics(&network, 0).await);
     let sample = "dervanta_missing_signatures{step=\"skip\"} 2\n";
     let metrics = wait_for_value(read_metrics, |metrics| metrics.contains(sample)).await;
@@ -97,6 +122,40 @@ async fn observer_counts_the_votes_below_the_quorum() {
     .await;
     network.devnet.kill_nodes();
     wait_for_diagnosis(&observer.api, |diagnosis| diagnosis.state == NodeState::Disconnected).await;
+}
+
+#[tokio::test]
+async fn validators_that_voted_skip_are_not_absent_after_a_late_prepare_certificate() {
+    let mut network = start_network(NODE_COUNT as u16, Duration::from_secs(3)).await;
+    let mut observer = network.create_node();
+    observer.start_process(&["--seed", &network.get_genesis_seed(0)]);
+    pause_before_proposal(&mut network, &observer.api).await;
+
+    // The collectors keep the prepare vote of validator 7, so that of validator 8 makes a quorum.
+    network.devnet.kill_node(7);
+    network.devnet.restart_node(8).unwrap();
+    for node in [&observer.api, &network.get_genesis_node(0), &network.get_genesis_node(8)] {
+        wait_for_one_missing_vote(node, &[7, 9, 10, 11, 12]).await;
+    }
+}
+
+#[tokio::test]
+async fn observer_reports_the_step_of_restarted_validators() {
+    let mut network = start_network(NODE_COUNT as u16, Duration::from_secs(3)).await;
+    let mut observer = network.create_node();
+    observer.start_process(&["--seed", &network.get_genesis_seed(0)]);
+    pause_before_proposal(&mut network, &observer.api).await;
+
+    network.devnet.kill_nodes();
+    (0..6).for_each(|index| network.devnet.restart_node(index).unwrap());
+    let absent_indices = Vec::from_iter(6..NODE_COUNT);
+    let diagnosis =
+        wait_for_shortfall(&observer.api, PauseReason::Beacon, 1, &absent_indices).await;
+    assert_eq!((diagnosis.reason, diagnosis.shortfalls.len()), (Some(PauseReason::Beacon), 1));
+
+    // The group signs the beacon again, but only the observer has the notarization.
+    (6..8).for_each(|index| network.devnet.restart_node(index).unwrap());
+    wait_for_one_missing_vote(&observer.api, &absent_indices[2..]).await;
 }
 
 #[tokio::test]
