@@ -376,4 +376,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [long-and-large-runs-of-version-3](long-and-large-runs-of-version-3.md): 440 processes under faults, and 24 for two hours.
 - [slow-finality-confirmed-no-correction](slow-finality-confirmed-no-correction.md): Any block from after a correction confirms it.
 - [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.
-- [diagnosis-after-restarts](diagnosis-after-restarts.md): Two open cases in which running validators count as absent.
+- [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.

@@ -6,7 +6,7 @@ A model testing the operator's tools found two cases on 13 processes. A variant 
 | --- | --- | --- |
 | One validator stops, and another returns | `commit`, 8 missing instead of 1 | The returning one completes a prepare certificate. The others have voted skip in that view, and never commit. |
 | All stop, and 6 start | At an observer, `prepare` with all absent | They have lost the beacon, and collect no votes. Their empty bitmaps counted as answers. |
-| All stop, and 8 start | `prepare` with all absent, also at validators | They sign the beacon again, but the collectors get no prepare vote for the view's notarized block. |
+| All stop, and 8 start | `prepare` with all absent, also at validators | They sign the beacon again, but by reading the aggregators forward no prepare vote for a block whose notarization they have lost. |
 
 ## Fix
 
