@@ -20,8 +20,8 @@ use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
 use crate::wallet_state::{
-    advance_listing_sequence, demote_superseded_listing, load_listing_sequence,
-    store_item_sequences_or_warn, store_start_time,
+    advance_listing_sequence, check_start_times, load_listing_sequence, select_account_steps,
+    store_item_sequences_or_warn, store_start_times_or_warn,
 };
 
 #[derive(clap::Args)]
@@ -112,7 +112,18 @@ impl TransactionOptions {
             self.new_wallet_path.as_ref().map(|path| unlock_wallet(options, path)).transpose()?;
 
         let chain_id = client.get_chain_id();
+        let wallet_steps: Vec<_> = (wallet.iter().chain(&cosigners))
+            .map(|wallet| select_account_steps(builder.iter_signed_steps(), wallet.get_account()))
+            .zip(self.list_signer_paths(options))
+            .collect();
+        // Either this command sees a later one, or it has its sequence number before that one.
+        for (steps, path) in &wallet_steps {
+            store_start_times_or_warn(path, &chain_id, steps, self.start_time_ms);
+        }
         let mut transaction = self.build_transaction(options, client, builder).await?;
+        for (steps, path) in &wallet_steps {
+            check_start_times(path, &chain_id, steps, self.start_time_ms)?;
+        }
         if let Some(wallet) = wallet {
             wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
         }
@@ -217,18 +228,6 @@ impl TransactionOptions {
             builder = builder.with_validity(validity);
         }
         let chain_id = client.get_chain_id();
-        let listed_items = builder.get_listed_items().unwrap_or_default();
-        if self.from.is_none()
-            && let Err(error) = (listed_items.iter().chain(&builder.get_cancelled_items()))
-                .try_for_each(|&item| {
-                    store_start_time(&options.wallet, &chain_id, item, self.start_time_ms)
-                })
-        {
-            eprintln!(
-                "warning: cannot store the command's start time beside {:?}: {error}",
-                options.wallet
-            );
-        }
         // A command that starts while this one waits for a state must keep the higher number.
         let last_sequence = load_listing_sequence(&options.wallet, &chain_id);
         let (mut transaction, quote) = match client.prepare_quoted_transaction(builder).await {
@@ -249,15 +248,6 @@ impl TransactionOptions {
             eprintln!(
                 "warning: cannot store the listing's sequence number beside {:?}: {error}",
                 options.wallet
-            );
-        }
-        if self.from.is_none() {
-            demote_superseded_listing(
-                &options.wallet,
-                &chain_id,
-                &listed_items,
-                self.start_time_ms,
-                &mut transaction.body,
             );
         }
         if !options.json {

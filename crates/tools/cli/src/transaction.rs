@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    Client, ClientError, SendOutcome, TransactionBuilder, TransactionFileError, load_transaction,
-    replace_signatures, save_transaction,
+    Client, ClientError, SendOutcome, TransactionBuilder, TransactionFileError, iter_steps,
+    load_transaction, replace_signatures, save_transaction,
 };
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::json_file::read_json_file;
 use dervanta_types::api::ErrorCode;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{
     Amount, ChainId, Cosigner, Height, MAX_GROUP_LENGTH, Operation, Transaction, TransactionBody,
 };
@@ -26,7 +27,10 @@ use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
 use crate::transaction_review::{check_effects, check_revocation, print_review};
 use crate::wallet::unlock_wallet;
-use crate::wallet_state::{check_item_sequences, store_item_sequences_or_warn};
+use crate::wallet_state::{
+    check_item_sequences, select_account_steps, store_item_sequences_or_warn,
+    store_start_times_or_warn,
+};
 
 #[derive(clap::Subcommand)]
 pub enum TransactionCommand {
@@ -144,6 +148,10 @@ impl SignArguments {
         }
         store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
         store_item_sequences_or_warn(&options.wallet, &chain_id, &transaction.body);
+        let body = &transaction.body;
+        let steps = iter_steps(body).map(|step| (body.get_signer(step.signer_index), step));
+        let steps = select_account_steps(steps, account);
+        store_start_times_or_warn(&options.wallet, &chain_id, &steps, get_unix_time_ms());
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.
             Err(TransactionFileError::ConflictingSignature {

@@ -83,8 +83,43 @@ fn has_later_start_time(path: &Path, start_time_ms: u64) -> bool {
         .is_some_and(|time_ms| start_time_ms < time_ms && time_ms <= get_unix_time_ms())
 }
 
-/// Stores the `start_time_ms` of a command that lists or cancels `item`, unless a later one is stored.
-pub fn store_start_time(
+/// Returns the existing item that `step` lists or cancels.
+fn get_listing_item(step: &GroupOperation) -> Option<ItemId> {
+    let (Operation::ListItem { item, .. } | Operation::CancelListing { item }) = step.operation
+    else {
+        return None;
+    };
+    (step.reference_mask == 0).then_some(item)
+}
+
+/// Returns `steps` without those of accounts other than `account`, such as the ones that it only
+/// sponsors. A key can stand for any account, and so can a wallet that records none.
+pub fn select_account_steps(
+    steps: impl Iterator<Item = (Option<Cosigner>, GroupOperation)>,
+    account: Option<AccountId>,
+) -> Vec<GroupOperation> {
+    let own_steps = steps.filter(|(signer, _)| {
+        let accounts = signer.and_then(Cosigner::get_account).zip(account);
+        accounts.is_none_or(|(step_account, account)| step_account == account)
+    });
+    own_steps.map(|(_, step)| step).collect()
+}
+
+/// Stores the `start_time_ms` of a command for each item that `steps` list or cancel, unless a later
+/// one is stored.
+pub fn store_start_times_or_warn(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    steps: &[GroupOperation],
+    start_time_ms: u64,
+) {
+    let store_item = |item| store_start_time(wallet_path, chain_id, item, start_time_ms);
+    if let Err(error) = steps.iter().filter_map(get_listing_item).try_for_each(store_item) {
+        eprintln!("warning: cannot store the command's start time beside {wallet_path:?}: {error}");
+    }
+}
+
+fn store_start_time(
     wallet_path: &Path,
     chain_id: &ChainId,
     item: ItemId,
@@ -99,25 +134,29 @@ pub fn store_start_time(
     write_public_file(&path, format!("{start_time_ms}\n").as_bytes(), true)
 }
 
-/// Gives the unsigned `body` the number of height 0 if a command that started after `start_time_ms`
-/// lists or cancels one of its `listed_items`. It then cannot replace that command's result.
-pub fn demote_superseded_listing(
+/// Fails if a command that started after `start_time_ms` lists or cancels an item that `steps` list.
+///
+/// A lower sequence number is no alternative: if the later command is never sent, the listing could
+/// apply with that number, and an earlier one could then replace it.
+pub fn check_start_times(
     wallet_path: &Path,
     chain_id: &ChainId,
-    listed_items: &[ItemId],
+    steps: &[GroupOperation],
     start_time_ms: u64,
-    body: &mut TransactionBody,
-) {
-    let is_superseded = listed_items.iter().any(|&item| {
-        let path =
-            get_state_directory(wallet_path, chain_id).join(format_start_time_file_name(item));
-        has_later_start_time(&path, start_time_ms)
-    });
-    if is_superseded
-        && let Some(TransactionExtension::ListingSequence(sequence)) = body.extensions.first_mut()
+) -> anyhow::Result<()> {
+    let directory = get_state_directory(wallet_path, chain_id);
+    for item in steps.iter().filter(|step| is_listing(&step.operation)).filter_map(get_listing_item)
     {
-        *sequence = get_first_listing_sequence(Height(0));
+        ensure!(
+            !has_later_start_time(
+                &directory.join(format_start_time_file_name(item)),
+                start_time_ms
+            ),
+            "a later command of the wallet {wallet_path:?} lists or cancels item {item}, and this \
+             listing could replace its result; nothing was signed"
+        );
     }
+    Ok(())
 }
 
 /// Returns the file for the number of the wallet's last listing of the existing item that `step`
@@ -127,13 +166,8 @@ fn get_item_sequence_path(
     chain_id: &ChainId,
     step: &GroupOperation,
 ) -> Option<PathBuf> {
-    let (Operation::ListItem { item, .. } | Operation::CancelListing { item }) = step.operation
-    else {
-        return None;
-    };
-    (step.reference_mask == 0).then(|| {
-        get_state_directory(wallet_path, chain_id).join(format!("listing-sequence-{item}"))
-    })
+    let item = get_listing_item(step)?;
+    Some(get_state_directory(wallet_path, chain_id).join(format!("listing-sequence-{item}")))
 }
 
 /// Stores the sequence number of the signed `body` for each item that it lists.

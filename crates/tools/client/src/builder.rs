@@ -121,6 +121,19 @@ impl TransactionBuilder {
         items.collect()
     }
 
+    /// Returns all steps, each with the party that requests it.
+    pub fn iter_signed_steps(&self) -> impl Iterator<Item = (Option<Cosigner>, GroupOperation)> {
+        let operation = self.operation.clone();
+        let first_step = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
+        std::iter::once(first_step).chain(self.group.operations.iter().cloned()).map(|step| {
+            let signer = match usize::from(step.signer_index).checked_sub(1) {
+                Some(index) => self.group.cosigners.get(index).copied(),
+                None => Some(Cosigner::Account(self.sender)),
+            };
+            (signer, step)
+        })
+    }
+
     fn iter_independent_operations(&self) -> impl Iterator<Item = &Operation> {
         let entries = self.group.operations.iter().filter(|entry| entry.reference_mask == 0);
         entries.map(|entry| &entry.operation).chain([&self.operation])

@@ -1,6 +1,6 @@
 //! Listings and cancellations that are signed in another order than they were created.
 
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use dervanta_types::get_first_listing_sequence;
@@ -56,60 +56,102 @@ fn waiting_command_does_not_outrank_a_later_one() {
         std::thread::sleep(Duration::from_millis(10));
     }
     produce_block(100);
-    fixture.run_command(&format!("{command} second.json"), 0);
+    // A later command for item 0 would make the first one fail.
+    fixture.run_command("item list 1 --price 5 --no-precheck --output second.json", 0);
     assert!(first_process.wait().unwrap().success());
     assert!(load_sequence(&fixture, "first.json") < load_sequence(&fixture, "second.json"));
 }
 
+const LISTING: &str = "item list 0 --price 5";
+const CANCELLATION: &str = "item cancel 0";
+
 #[test]
 fn command_with_a_slow_connection_does_not_outrank_a_later_one() {
-    let listing = "item list 0 --price 5";
-    assert_slow_commands_keep_order(&[
-        (listing, "item cancel 0"),
-        (listing, "item list 0 --price 900"),
-    ]);
+    let cosigned_group = "transaction group steps.json --wallet 2.json --cosigner wallet.json";
+    for (slow_command, later_commands) in [
+        (LISTING, &[CANCELLATION][..]),
+        (LISTING, &["item list 0 --price 900"]),
+        (LISTING, &["item cancel 0 --from 1 --cosigner wallet.json"]),
+        (LISTING, &["item cancel 0 --from 1", "transaction sign later.json"]),
+        (LISTING, &[cosigned_group]),
+        ("item list 0 --price 5 --from 1 --cosigner wallet.json", &[CANCELLATION]),
+        (cosigned_group, &[CANCELLATION]),
+    ] {
+        let (fixture, output) = run_overlapping_commands(slow_command, later_commands);
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{slow_command:?} outranks {later_commands:?}");
+        assert!(message.contains("lists or cancels item 0"), "{message}");
+        assert!(!fixture.directory.path().join("slow.json").exists());
+        fixture.run_command(&format!("{slow_command} --no-precheck --output last.json"), 0);
+        assert_current_sequence(&fixture, "last.json");
+    }
 }
 
 #[test]
-#[should_panic(expected = " outranks ")]
-fn known_issue_slow_listing_outranks_a_cosigned_cancellation() {
-    assert_slow_commands_keep_order(&[(
-        "item list 0 --price 5",
-        "item cancel 0 --from 1 --cosigner wallet.json",
-    )]);
+fn later_command_affects_only_listings_of_its_account_and_item() {
+    let sponsored_listing = "item list 0 --price 5 --sponsor 2 --cosigner 2.json";
+    let sponsor_signature = "transaction sign later.json --wallet 2.json";
+    for (slow_command, later_commands) in [
+        (sponsored_listing, &["item list 0 --price 1 --from 1 --sponsor 2", sponsor_signature][..]),
+        (sponsored_listing, &["item cancel 0 --wallet 3.json --sponsor 2 --cosigner 2.json"]),
+        (sponsored_listing, &["item cancel 0 --wallet 2.json"]),
+        (LISTING, &["item cancel 0 --wallet 2.json --sponsor 1 --cosigner wallet.json"]),
+        (LISTING, &["item cancel 0 --from 2 --sponsor 1", "transaction sign later.json"]),
+        (LISTING, &["item cancel 0 --from 1"]),
+        (LISTING, &["item cancel 1"]),
+    ] {
+        let (fixture, output) = run_overlapping_commands(slow_command, later_commands);
+        assert!(output.status.success(), "{slow_command:?}, {later_commands:?}: {output:?}");
+        assert_current_sequence(&fixture, "slow.json");
+    }
 }
 
-fn assert_slow_commands_keep_order(cases: &[(&str, &str)]) {
-    for (slow_command, later_command) in cases {
-        let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(600_000));
-        let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-        let command = "item list 0 --price 5 --no-precheck --output";
-        let mut first_command =
-            fixture.create_command(&format!("{slow_command} --no-precheck --output first.json"));
-        first_command
-            .env("DERVANTA_ENDPOINT", format!("http://{}", listener.local_addr().unwrap()));
-        let mut first_process = first_command.stdout(Stdio::null()).spawn().unwrap();
-        let mut stream = fixture.runtime.block_on(listener.accept()).unwrap().0;
-        fixture.run_command(&format!("{later_command} --no-precheck --output later.json"), 0);
-        let later_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
-        fixture.chain.lock().produce_block(&[]);
-        let address = fixture.endpoint.replace("http://", "");
-        fixture.runtime.spawn(async move {
-            loop {
-                let mut upstream = TcpStream::connect(&address).await.unwrap();
-                tokio::spawn(async move { copy_bidirectional(&mut stream, &mut upstream).await });
-                stream = listener.accept().await.unwrap().0;
-            }
-        });
-        assert!(first_process.wait().unwrap().success());
-        fixture.run_command(&format!("{command} last.json"), 0);
-        assert!(
-            load_sequence(&fixture, "first.json") < later_sequence,
-            "{slow_command:?} outranks {later_command:?}"
-        );
-        let min_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
-        assert!(load_sequence(&fixture, "last.json") >= min_sequence);
+#[test]
+fn later_listing_does_not_block_a_slow_cancellation() {
+    let output = run_overlapping_commands(CANCELLATION, &[LISTING]).1;
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// Blocks the first connection of `slow_command` until `later_commands` have ended and a block is
+/// final, and returns its output. The transaction files are `slow.json` and `later.json`.
+fn run_overlapping_commands(slow_command: &str, later_commands: &[&str]) -> (Fixture, Output) {
+    let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(600_000));
+    (2..=3).for_each(|index| fixture.save_wallet(index));
+    let steps = json!([
+        { "operation": { "transfer": { "recipient": 3, "amount": "1" } } },
+        { "signer": { "account": 1 }, "operation": { "list_item": { "item": 0, "price": "5" } } },
+    ]);
+    fixture.write_file("steps.json", &steps.to_string());
+    let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let process = fixture
+        .create_command(&format!("{slow_command} --no-precheck --output slow.json"))
+        .env("DERVANTA_ENDPOINT", format!("http://{}", listener.local_addr().unwrap()))
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut stream = fixture.runtime.block_on(listener.accept()).unwrap().0;
+    for command in later_commands {
+        let output_option =
+            if command.starts_with("transaction sign") { "" } else { " --output later.json" };
+        fixture.run_command(&format!("{command} --no-precheck{output_option}"), 0);
     }
+    fixture.chain.lock().produce_block(&[]);
+    let address = fixture.endpoint.replace("http://", "");
+    fixture.runtime.spawn(async move {
+        loop {
+            let mut upstream = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut stream, &mut upstream).await });
+            stream = listener.accept().await.unwrap().0;
+        }
+    });
+    let output = process.wait_with_output().unwrap();
+    (fixture, output)
+}
+
+fn assert_current_sequence(fixture: &Fixture, file_name: &str) {
+    let min_sequence = get_first_listing_sequence(fixture.chain.lock().get_height());
+    assert!(load_sequence(fixture, file_name) >= min_sequence);
 }
 
 fn load_sequence(fixture: &Fixture, file_name: &str) -> u64 {
