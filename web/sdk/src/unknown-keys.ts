@@ -23,6 +23,16 @@ export function checkOptions<T extends object>(
   convertField('options', () => checkKeys(options, [...Object.keys(keys), 'signal']));
 }
 
+/** Performs {@link checkOptions}, and returns a shallow copy that also has the inherited values. */
+export function copyOptions<T extends object>(
+  options: T,
+  keys: NoInfer<Record<Exclude<keyof T, 'signal'>, true>>,
+): T {
+  checkOptions(options, keys);
+  const knownKeys = [...Object.keys(keys), 'signal'] as (keyof T)[];
+  return Object.fromEntries(knownKeys.map((key) => [key, options[key]])) as T;
+}
+
 /** Fails if `value` has a key, at any depth, that its encoding omits and `decodedValue` thus lacks. */
 export function checkEncodedKeys(value: unknown, decodedValue: unknown): void {
   if (typeof decodedValue !== 'object' || decodedValue === null) return;

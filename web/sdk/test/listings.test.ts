@@ -4,6 +4,7 @@ import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { assert, expect, onTestFinished, test, vi } from 'vitest';
+import { Reader } from '../src/calls/reader.js';
 import { describeBody, type GroupStep, type Transaction } from '../src/index.js';
 import { getFirstSequence } from '../src/transaction/listing-order.js';
 import { describeCollection, startFixture, TRANSFER } from './support/fixture.js';
@@ -172,6 +173,42 @@ test('a listing with a slow first read does not replace a later cancellation', a
   await slowClient.executeOperation(seller, { type: 'cancel_listing', item });
   releaseRead();
   expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
+});
+
+test('a listing with a slow first read does not replace an offline cancellation that its client sends', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Club' });
+  const { slowClient, listing, releaseRead } = await startBlockedListing(item, 'request');
+  const expiry = client.highestHeight + 1000;
+  const cancellation = seller.signOperation(chainId, expiry, { type: 'cancel_listing', item });
+  expect(await slowClient.sendTransaction(cancellation)).toMatchObject({ status: 'applied' });
+  releaseRead();
+  expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
+});
+
+test('a slow first read raises the number of a later listing only for the same item', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Spear' });
+  const { slowClient, listing, releaseRead } = await startBlockedListing(0, 'request');
+  const signListing = (item: number) =>
+    slowClient.signOperation(
+      seller,
+      { type: 'list_item', item, price: 9n },
+      { validForMs: 3_600_000 },
+    );
+  const getState = vi.spyOn(Reader.prototype, 'getState');
+  onTestFinished(() => getState.mockRestore());
+  const [sameItemListing, otherItemListing] = [signListing(0), signListing(item)];
+  await vi.waitUntil(
+    () => getState.mock.settledResults.filter(({ type }) => type === 'fulfilled').length >= 2,
+    { timeout: 60_000 },
+  );
+  await connectIdleClient();
+  await applyOperation(seller, { type: 'list_item', item, price: 5000n });
+  await applyOperation(seller, TRANSFER);
+  releaseRead();
+  expect(getSequence(await listing)).toBeLessThan(getSequence(await sameItemListing));
+  expect(await client.sendTransaction(await otherItemListing)).toMatchObject({
+    failure: 'stale_listing',
+  });
 });
 
 test('a listing finds the block of its start in the history', async () => {

@@ -5,6 +5,7 @@ import { join } from 'node:path';
 import { describe, expect, onTestFinished, test, vi } from 'vitest';
 import {
   type BodyOptions,
+  describeBody,
   FormatError,
   type Operation,
   parseBondRequest,
@@ -286,6 +287,35 @@ test('rejects another chain ID, and names an invalid argument', async () => {
   await expect(
     client.executeOperation(seller, { type: 'mint_item', name: '\ud800' }),
   ).rejects.toThrow('operation.name: expected well-formed text');
+});
+
+test('uses the operations and options that a call had at its start', async () => {
+  const [operation, options] = [{ ...TRANSFER }, { memo: '' }];
+  const steps = [{ signer: seller, operation }];
+  const calls = [1n, 2n].flatMap((amount) => {
+    [operation.amount, options.memo] = [amount, `payment of ${amount}`];
+    return [
+      client.signOperation(seller, operation, options),
+      client.executeGroup(steps, options).then(({ transaction }) => transaction),
+    ];
+  });
+  const draw = describeDraw(10);
+  const expectedDraw = structuredClone(draw);
+  const [expectedQuote, quote] = [
+    client.quoteOperation(seller.account, expectedDraw),
+    client.quoteOperation(seller.account, draw),
+  ];
+  const creation = client.signOperation(seller, draw);
+  draw.prizes.push(...Array.from({ length: 20 }, () => ({ type: 'coins', amount: 1n }) as const));
+  steps.length = 0;
+  expect((await Promise.all(calls)).map(({ body }) => describeBody(body))).toMatchObject(
+    [1n, 1n, 2n, 2n].map((amount) => ({
+      steps: [{ operation: { amount } }],
+      memo: `payment of ${amount}`,
+    })),
+  );
+  expect((await creation).body.operation).toEqual(expectedDraw);
+  expect(await quote).toEqual(await expectedQuote);
 });
 
 test('exchanges encrypted wallet files with the CLI', async () => {

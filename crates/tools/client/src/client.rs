@@ -45,8 +45,8 @@ pub struct Client {
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
-    /// One more than the sequence number of the client's last listing.
-    pub(crate) min_listing_sequence: Arc<tokio::sync::Mutex<u64>>,
+    /// Held by the listing that is selecting its sequence number.
+    pub(crate) listing_mutex: Arc<tokio::sync::Mutex<()>>,
     pub(crate) pending_listings: Arc<PendingListings>,
     /// The timestamps that listings have read from the history.
     pub(crate) block_timestamps: Arc<Mutex<BTreeMap<Height, u64>>>,
@@ -85,7 +85,7 @@ impl Client {
                 checkpoint_store,
                 pacing,
                 highest_state: Arc::default(),
-                min_listing_sequence: Arc::default(),
+                listing_mutex: Arc::default(),
                 pending_listings: Arc::default(),
                 block_timestamps: Arc::default(),
                 height_store,

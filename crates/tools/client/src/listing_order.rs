@@ -3,6 +3,7 @@
 //! The call may wait for a lagging node. A number from the end of that wait would outrank the
 //! listings and cancellations of calls that started during it.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dervanta_types::clock::get_unix_time_ms;
@@ -24,16 +25,16 @@ impl Client {
         let start_height = self.get_highest_height();
         let listing = self.pending_listings.register_listing(items);
         let deadline = Instant::now() + self.config.read_timeout;
-        // The mutex is fair, so concurrent calls get their numbers in the order of their starts.
-        let (mut min_sequence, state) =
-            tokio::join!(self.min_listing_sequence.lock(), self.get_state());
+        // The mutex is fair, so concurrent calls select their numbers in the order of their starts.
+        let (guard, state) = tokio::join!(self.listing_mutex.lock(), self.get_state());
         let first_block = *state?.value.get_statement();
         let (height, timestamp_ms) =
             self.find_block_at_time(&first_block, start_time_ms, deadline).await?;
         let elapsed_ms = start_time_ms.saturating_sub(timestamp_ms);
-        let sequence = compute_sequence(height, elapsed_ms, last_sequence).max(*min_sequence);
-        *min_sequence = sequence + 1;
-        drop(min_sequence);
+        let min_sequence = listing.min_sequence.load(Ordering::SeqCst);
+        let sequence = compute_sequence(height, elapsed_ms, last_sequence).max(min_sequence);
+        self.pending_listings.record_sequence(items, sequence);
+        drop(guard);
 
         // A slow first read can already include the block of a later call's cancellation.
         let cancelled_items = listing.cancelled_items.lock().clone();

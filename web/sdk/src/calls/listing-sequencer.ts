@@ -21,14 +21,22 @@ function getItems({ steps }: Plan, type: 'list_item' | 'cancel_listing'): number
   );
 }
 
+/** A call that is selecting a number. */
+interface PendingListing {
+  items: number[];
+  /** The subset of `items` that later calls cancel. */
+  cancelledItems: Set<number>;
+  /** Above the numbers that the client selected before this call, or since then for one of `items`. */
+  minSequence: number;
+}
+
 export class ListingSequencer {
-  /** Concurrent calls get their numbers in the order of their starts. */
+  /** Concurrent calls select their numbers in the order of their starts. */
   readonly #mutex = new Semaphore(1);
   #minSequence = 0;
   /** The timestamps that listings have read from the history, by height. */
   readonly #blockTimestamps = new Map<number, number>();
-  /** The calls that are selecting a number, each with those of its `items` that later calls cancel. */
-  readonly #pendingListings = new Set<{ items: number[]; cancelledItems: Set<number> }>();
+  readonly #pendingListings = new Set<PendingListing>();
 
   /** With `isStored`, the last number is kept between runs. */
   constructor(
@@ -37,7 +45,7 @@ export class ListingSequencer {
     private readonly isStored: boolean,
   ) {}
 
-  /** Records the start of a call that signs `plan`. */
+  /** Records the start of a call that signs or sends `plan`. */
   recordCancellations(plan: Plan): void {
     for (const item of getItems(plan, 'cancel_listing')) {
       for (const { items, cancelledItems } of this.#pendingListings)
@@ -48,9 +56,13 @@ export class ListingSequencer {
   /** Returns the number of `plan`, which has a listing. */
   async selectSequence(plan: Plan, options: CallOptions): Promise<number> {
     const startHeight = this.reader.view.highestStatement?.height ?? 0;
-    const listing = { items: getItems(plan, 'list_item'), cancelledItems: new Set<number>() };
+    const listing: PendingListing = {
+      items: getItems(plan, 'list_item'),
+      cancelledItems: new Set(),
+      minSequence: this.#minSequence,
+    };
     this.#pendingListings.add(listing);
-    const sequence = await this.#selectSequenceByTime(listing.items, options).finally(() =>
+    const sequence = await this.#selectSequenceByTime(listing, options).finally(() =>
       this.#pendingListings.delete(listing),
     );
     // A slow first read can already include the block of a later call's cancellation.
@@ -62,7 +74,7 @@ export class ListingSequencer {
     return isRevoked ? getFirstSequence(startHeight) : sequence;
   }
 
-  async #selectSequenceByTime(items: number[], options: CallOptions): Promise<number> {
+  async #selectSequenceByTime(listing: PendingListing, options: CallOptions): Promise<number> {
     const { view, roundIntervalMs } = this.reader;
     const [chainTimeMs, startTimeMs] = [view.nowMs, performance.now()];
     const generateSequence = createSequenceGenerator(view.keys.chainId, this.isStored);
@@ -78,8 +90,8 @@ export class ListingSequencer {
         options,
       );
       const block = await this.#findBlockAtTime(firstBlock, lastBlock, chainTimeMs, options);
-      sequence = generateSequence({ ...block, roundIntervalMs }, this.#minSequence);
-      this.#minSequence = sequence + 1;
+      sequence = generateSequence({ ...block, roundIntervalMs }, listing.minSequence);
+      this.#recordSequence(listing.items, sequence);
     } finally {
       void mutexPermit.then(
         (releasePermit) => releasePermit(),
@@ -89,8 +101,17 @@ export class ListingSequencer {
     // With a fast local clock, a block above `firstBlock` can hold a later call's cancellation.
     const isRevoked =
       sequence >= getFirstSequence(firstBlock.height + 1) &&
-      (await this.#hasCancellationAbove(items, firstBlock.height, options));
+      (await this.#hasCancellationAbove(listing.items, firstBlock.height, options));
     return isRevoked ? getFirstSequence(firstBlock.height) : sequence;
+  }
+
+  /** A slow first read raises `sequence`, so pending calls for other `items` must not inherit it. */
+  #recordSequence(items: number[], sequence: number): void {
+    this.#minSequence = Math.max(this.#minSequence, sequence + 1);
+    for (const listing of this.#pendingListings) {
+      if (listing.items.some((item) => items.includes(item)))
+        listing.minSequence = Math.max(listing.minSequence, sequence + 1);
+    }
   }
 
   /** Returns the last block up to `lastBlock` with a timestamp of at most `timeMs`, or else `firstBlock`. */

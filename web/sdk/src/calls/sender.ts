@@ -10,11 +10,17 @@ import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { getDefaultExpiryDistance, type Quote, quoteBody } from '../transaction/fees.js';
-import { createUnsignedTransaction, listSigners } from '../transaction/group.js';
+import {
+  createUnsignedTransaction,
+  describeBody,
+  listSigners,
+  type Plan,
+} from '../transaction/group.js';
 import {
   createPlan,
   type GroupStep,
   listParties,
+  type Party,
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
@@ -28,7 +34,7 @@ import {
 } from '../transaction/listing-order.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
-import { checkOptions } from '../unknown-keys.js';
+import { copyOptions } from '../unknown-keys.js';
 import { ListingSequencer } from './listing-sequencer.js';
 import {
   needsSimulation,
@@ -86,13 +92,11 @@ export class Sender {
 
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
     // A caller can quote a transaction with the options that will execute it.
-    checkOptions(options, EXECUTE_OPTION_KEYS);
+    options = copyOptions(options, EXECUTE_OPTION_KEYS);
+    const plan = createPlan(steps, options);
     const context = await this.#getContext(options);
     const listingSequence = getFirstSequence(context.height);
-    return quoteBody(
-      createBody(createPlan(steps, options), { ...context, listingSequence }, options),
-      context,
-    );
+    return quoteBody(createBody(plan, { ...context, listingSequence }, options), context);
   }
 
   /** `isReplacementChecked` ends a caller's loop that signs again after each expiry. */
@@ -101,14 +105,15 @@ export class Sender {
     options: SignOptions,
     isReplacementChecked = false,
   ): Promise<Transaction> {
-    checkOptions(options, SIGN_OPTION_KEYS);
-    const { body, context } = await this.#createBody(steps, options);
+    options = copyOptions(options, SIGN_OPTION_KEYS);
+    const [plan, parties] = [createPlan(steps, options), listParties(steps, options)];
+    const { body, context } = await this.#createBody(plan, options);
     if (isReplacementChecked && this.#refusedSenders.has(body.sender)) {
-      const failure = await this.#findPersistentFailure(body, steps, options, false);
+      const failure = await this.#findPersistentFailure(body, parties, options, false);
       if (failure) throw new RefusalError(failure.code, failure.message);
       this.#refusedSenders.delete(body.sender);
     }
-    return this.#signBody(body, context, steps, options);
+    return this.#signBody(body, context, parties, options);
   }
 
   predictFailure(
@@ -129,6 +134,8 @@ export class Sender {
       { view, endpoints, pacing: this.#pacing },
       transactions,
       options,
+      // A cancellation may have been signed without this client.
+      ({ body }) => this.#sequencer.recordCancellations(describeBody(body)),
     );
     for (const result of results) {
       if (result.status !== 'expired' || !result.cause) continue;
@@ -144,11 +151,12 @@ export class Sender {
   }
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
-    checkOptions(options, EXECUTE_OPTION_KEYS);
-    const { body, context } = await this.#createBody(steps, options);
+    options = copyOptions(options, EXECUTE_OPTION_KEYS);
+    const [plan, parties] = [createPlan(steps, options), listParties(steps, options)];
+    const { body, context } = await this.#createBody(plan, options);
     // The precheck reads the draws, whose close times then limit the expiry.
-    const error = await this.#findPersistentFailure(body, steps, options);
-    const transaction = await this.#signBody(body, context, steps, options);
+    const error = await this.#findPersistentFailure(body, parties, options);
+    const transaction = await this.#signBody(body, context, parties, options);
     if (!error) return this.sendTransaction(transaction, options);
     const id = computeTransactionId(this.reader.view.keys.chainId, transaction.body);
     return { id, transaction, status: 'refused', error };
@@ -162,8 +170,7 @@ export class Sender {
     return { ...context, ...(options.salt !== undefined && { fixedPrices: basePrices }) };
   }
 
-  async #createBody(steps: readonly GroupStep[], options: SignOptions) {
-    const plan = createPlan(steps, options);
+  async #createBody(plan: Plan, options: SignOptions) {
     const isOrdered = needsSigningHeight(plan) || hasOperation(plan, 'cancel_listing');
     if (options.salt !== undefined && options.expiry === undefined) {
       throw new FormatError(
@@ -199,33 +206,29 @@ export class Sender {
             cancellationSequence: selectCancellationSequence(context),
           }
         : { listingSequence: deriveRepeatableSequence(plan, context, options.expiry) };
-    // The caller may change its operations during the precheck.
-    return {
-      body: structuredClone(createBody(plan, { ...context, ...sequences }, options)),
-      context,
-    };
+    return { body: createBody(plan, { ...context, ...sequences }, options), context };
   }
 
   #signBody(
     body: TransactionBody,
     statement: StateStatement,
-    steps: readonly GroupStep[],
+    parties: readonly Party[],
     options: SignOptions,
   ): Promise<Transaction> {
     const { view, closeTimes } = this.reader;
     const finalBody =
       options.expiry === undefined ? closeTimes.limitExpiry(body, statement, view.nowMs) : body;
-    return signAsParties(view.keys.chainId, createUnsignedTransaction(finalBody), steps, options);
+    return signAsParties(view.keys.chainId, createUnsignedTransaction(finalBody), parties);
   }
 
   async #findPersistentFailure(
     body: TransactionBody,
-    steps: readonly GroupStep[],
+    parties: readonly Party[],
     options: ExecuteOptions,
     isSimulated = options.precheck,
   ) {
     if (options.precheck === false || options.salt !== undefined) return undefined;
-    const [signers, parties] = [listSigners(body), listParties(steps, options)];
+    const signers = listSigners(body);
     const checkKey: KeyCheck = (signerIndex, publicKey) => {
       const signer = signers[signerIndex];
       const account = signer?.type === 'account' ? signer.id : undefined;

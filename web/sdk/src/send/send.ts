@@ -27,14 +27,19 @@ export interface SendOptions {
   signal?: AbortSignal;
 }
 
-/** Sends `transactions` until each has an outcome, and returns the results in the same order. */
+/**
+ * Sends `transactions` until each has an outcome, and returns the results in the same order. Before
+ * any request, it calls `onSend` for each well-formed one.
+ */
 export async function sendTransactions(
   context: SendContext,
   transactions: readonly Transaction[],
   { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: SendOptions,
+  onSend?: (transaction: Transaction) => void,
 ): Promise<SendResult[]> {
   checkDuration('timeoutMs', timeoutMs);
   const entries = transactions.map((value) => new Entry(context.view.keys.chainId, value));
+  for (const entry of entries) if (!entry.isResolved) onSend?.(entry.transaction);
   const sends: Promise<void>[] = [];
   for (let index = 0; index < entries.length; index += MAX_CHUNK_LENGTH) {
     const chunk = new Chunk(context, entries.slice(index, index + MAX_CHUNK_LENGTH));

@@ -29,6 +29,10 @@ export interface PartyOptions {
   cosigners?: readonly (Wallet | Hex)[];
 }
 
+/** A party whose key is present, or its account index or public key. */
+export type Party = GroupStep['signer'] | undefined;
+
+/** Returns a plan that shares no object with `steps`, which the caller may change during a read. */
 export function createPlan(
   steps: readonly GroupStep[],
   { sponsor, cosigners = [] }: PartyOptions,
@@ -41,21 +45,36 @@ export function createPlan(
   return {
     steps: steps.map(({ signer, operation }) => {
       convertField('operation', () => checkObject(operation));
-      return { signer: identifySigner(resolveWallet(signer)), operation };
+      return { signer: identifySigner(resolveWallet(signer)), operation: copyData(operation) };
     }),
     sponsor: sponsor === undefined ? undefined : getAccount('sponsor', sponsor),
     cosignerKeys: cosigners.map((cosigner) => getPublicKey('cosigners', cosigner)),
   };
 }
 
+/** Unlike `structuredClone`, it accepts proxies and functions, so validation names an invalid field. */
+function copyData<T>(value: T, copies = new Map<object, object>()): T {
+  if (typeof value !== 'object' || value === null) return value;
+  let copy = copies.get(value);
+  if (!copy) {
+    copy = Array.isArray(value) ? new Array<unknown>(value.length) : {};
+    copies.set(value, copy);
+    for (const [key, field] of Object.entries(value)) {
+      // An assignment to the key `__proto__` would hide it from validation.
+      const descriptor = { writable: true, enumerable: true, configurable: true };
+      Object.defineProperty(copy, key, { ...descriptor, value: copyData(field, copies) });
+    }
+  }
+  return copy as T;
+}
+
 /** Returns `transaction` with the signature of each party whose key is present. */
 export async function signAsParties(
   chainId: Hex,
   transaction: Transaction,
-  steps: readonly GroupStep[],
-  options: PartyOptions,
+  parties: readonly Party[],
 ): Promise<Transaction> {
-  for (const party of listParties(steps, options)) {
+  for (const party of parties) {
     if (party instanceof Signer) transaction = await party.signTransaction(chainId, transaction);
     if (party instanceof Wallet) transaction = await party.cosignTransaction(chainId, transaction);
   }
@@ -66,7 +85,7 @@ export async function signAsParties(
 export function listParties(
   steps: readonly GroupStep[],
   { sponsor, cosigners = [] }: PartyOptions,
-) {
+): Party[] {
   return [...new Set([...steps.map(({ signer }) => resolveWallet(signer)), sponsor, ...cosigners])];
 }
 

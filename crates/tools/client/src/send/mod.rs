@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use self::chunk::Chunk;
 use self::entry::Entry;
-use crate::Client;
+use crate::{Client, iter_steps};
 
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
 /// encoding takes 1 MiB.
@@ -135,6 +135,7 @@ impl Client {
     ) {
         let mut entries = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
+            self.record_sent_cancellations(&transaction.body);
             match self.resolve_locally(transaction) {
                 Some(outcome) => {
                     on_event(SendEvent::Resolved { index, outcome, last_refusal: None })
@@ -150,6 +151,15 @@ impl Client {
             chunks.push(Chunk::send_entries(self, entries, options, &on_event));
         }
         join_all(chunks).await;
+    }
+
+    /// A cancellation in `body` may have been signed without this client.
+    fn record_sent_cancellations(&self, body: &TransactionBody) {
+        for step in iter_steps(body).filter(|step| step.reference_mask == 0) {
+            if let Operation::CancelListing { item } = step.operation {
+                self.pending_listings.record_cancellations(&[item]);
+            }
+        }
     }
 
     /// Returns the outcome of a transaction whose ID no block can include. A missing signature is

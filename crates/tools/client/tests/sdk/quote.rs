@@ -1,10 +1,17 @@
 //! The maximum fee, the expiry and the sequence number of new transactions.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use dervanta_client::{Client, ClientConfig, ClientError, Quote, TransactionBuilder, Wallet};
+use dervanta_client::{
+    Client, ClientConfig, ClientError, Quote, SendOptions, TransactionBuilder, Wallet,
+};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Barrier;
 
 use crate::mock::*;
 use crate::send::TRANSFER;
@@ -352,6 +359,113 @@ async fn execute_listing_with_slow_first_read(is_same_client: bool) -> Option<Am
 #[tokio::test]
 async fn slow_first_read_does_not_replace_a_later_cancellation() {
     assert_eq!(execute_listing_with_slow_first_read(true).await, None);
+}
+
+/// Starts a listing of item 0, whose first request a proxy blocks until a wait on the returned barrier.
+async fn start_blocked_listing(
+    chain: &SharedChain,
+) -> (Client, tokio::task::JoinHandle<Transaction>, Arc<Barrier>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = ClientConfig {
+        endpoints: vec![format!("http://{}", listener.local_addr().unwrap())],
+        request_timeout: Duration::from_secs(120),
+        read_timeout: Duration::from_secs(120),
+        ..create_config(chain, &[]).await
+    };
+    let node_address = start_node(chain, Fault::Honest).await.replace("http://", "");
+    let (is_blocking, barrier) = (Arc::new(AtomicBool::new(false)), Arc::new(Barrier::new(2)));
+    let proxy_state = (is_blocking.clone(), barrier.clone());
+    tokio::spawn(async move {
+        loop {
+            let (mut reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+            let (mut node_reader, mut node_writer) =
+                TcpStream::connect(&node_address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut writer).await });
+            let (is_blocking, barrier) = proxy_state.clone();
+            tokio::spawn(async move {
+                let mut buffer = [0; 4096];
+                while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
+                    if is_blocking.swap(false, Ordering::SeqCst) {
+                        barrier.wait().await;
+                        barrier.wait().await;
+                    }
+                    node_writer.write_all(&buffer[..byte_count]).await.unwrap();
+                }
+            });
+        }
+    });
+    let client = Client::connect(config).await.unwrap();
+    client.get_state().await.unwrap();
+    is_blocking.store(true, Ordering::SeqCst);
+    let task = spawn_listing(&client, ItemId(0));
+    barrier.wait().await;
+    (client, task, barrier)
+}
+
+fn spawn_listing(client: &Client, item: ItemId) -> tokio::task::JoinHandle<Transaction> {
+    let (client, listing) = (client.clone(), Operation::ListItem { item, price: Amount(5) });
+    tokio::spawn(async move { client.sign_operation(&create_signer(1), listing).await.unwrap() })
+}
+
+#[tokio::test]
+async fn slow_first_read_raises_the_number_of_a_later_listing_only_for_the_same_item() {
+    let chain = create_chain(600_000);
+    let (client, slow_task, barrier) = start_blocked_listing(&chain).await;
+    let start_listing = async |item| {
+        chain.lock().produce_block(&[]);
+        let (task, height) = (spawn_listing(&client, item), chain.lock().get_height());
+        while client.get_highest_height() < height {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        (task, height)
+    };
+    let (same_item_task, _) = start_listing(ItemId(0)).await;
+    let (other_item_task, expected_height) = start_listing(ItemId(1)).await;
+    chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 1);
+    (0..2).for_each(|_| chain.lock().produce_block(&[]));
+    barrier.wait().await;
+    let get_sequence = async |task: tokio::task::JoinHandle<Transaction>| {
+        task.await.unwrap().body.get_listing_sequence()
+    };
+    assert!(get_sequence(slow_task).await < get_sequence(same_item_task).await);
+    assert_eq!(get_signing_height(get_sequence(other_item_task).await), expected_height);
+}
+
+#[tokio::test]
+async fn slow_first_read_does_not_replace_an_offline_cancellation_that_its_client_sends() {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let chain_id = chain.lock().chain_id;
+    let [mint, cancellation] =
+        [Operation::MintItem { name: String::new() }, Operation::CancelListing { item }]
+            .map(|operation| signer.sign_operation(&chain_id, Height(9), operation));
+    chain.lock().produce_block(&[mint]);
+    let (client, task, barrier) = start_blocked_listing(&chain).await;
+    let options = SendOptions { timeout: Duration::ZERO, first_endpoint_index: None };
+    client.send_transaction(&cancellation, options).await;
+    chain.lock().produce_block(&[cancellation]);
+    barrier.wait().await;
+    let listing = task.await.unwrap();
+    chain.lock().produce_block(&[listing]);
+    assert_eq!(client.get_item(item).await.unwrap().value.price, None);
+}
+
+/// With a slow local clock, the blocks of an earlier listing seem to follow the start of the call, as
+/// those of `known_issue_slow_cancellation_removes_a_later_listing` do.
+#[tokio::test]
+async fn cancellation_with_a_slow_clock_removes_an_earlier_listing() {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let mint = client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+    chain.lock().produce_block(&[mint.unwrap()]);
+    chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 60_000);
+    (0..10).for_each(|_| chain.lock().produce_block(&[]));
+    let expiry = Height(chain.lock().get_height().0 + 1 + MAX_EXPIRY_DISTANCE);
+    let listing = Operation::ListItem { item, price: Amount(5) };
+    chain.lock().produce_block(&[signer.sign_operation(&client.get_chain_id(), expiry, listing)]);
+    let cancellation = client.sign_operation(&signer, Operation::CancelListing { item }).await;
+    assert_eq!(client.get_item(item).await.unwrap().value.price, Some(Amount(5)));
+    chain.lock().produce_block(&[cancellation.unwrap()]);
+    assert_eq!(client.get_item(item).await.unwrap().value.price, None);
 }
 
 #[tokio::test]
