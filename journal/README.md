@@ -215,7 +215,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [mint-missing-from-the-effects](mint-missing-from-the-effects.md): An issuer sees the editions that it mints for another account.
 - [pending-recovery-to-an-unlinked-wallet](pending-recovery-to-an-unlinked-wallet.md): The new wallet of a pending recovery was told that it has no account.
 - [slow-listing-of-a-cosigner](slow-listing-of-a-cosigner.md): A cosigner's wallet stored no start time.
-- [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Three open cases of a slow first read.
+- [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
+- [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.
+- [operation-changed-after-the-call](operation-changed-after-the-call.md): TypeScript copies the arguments of a call before its first read.
 
 ### Ledger rules
 
