@@ -15,7 +15,7 @@ use std::path::Path;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
 pub use self::repair::HeightSet;
-use self::segment::Segment;
+use self::segment::{MAX_SEGMENT_HEIGHTS, Segment};
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, HeightDirectory};
 use crate::record::{Payload, RecordReader, validate_payload_size};
@@ -105,18 +105,48 @@ impl HeightLog {
     ///
     /// A damaged or lost record is a [`StorageError::Corrupt`]; see [`repair`](Self::repair).
     pub fn read(&self, height: u64) -> Result<Option<Vec<u8>>> {
-        let index = self.index.read();
-        let Some(first_height) = index.find_segment(height) else { return Ok(None) };
-        let result = self.load_segment(index, first_height).and_then(|file| file.read(height));
+        let Some(result) = self.read_from_segments(height, Segment::read) else { return Ok(None) };
         self.record_read(height, &result);
         result.map(Some)
     }
 
     /// Opens the record of `height` for partial reads, or returns `None` if `height` is outside the range.
     pub fn open_record(&self, height: u64) -> Result<Option<RecordReader>> {
+        self.read_from_segments(height, Segment::open_record).transpose()
+    }
+
+    /// Applies `read` to the segment that covers `height`, or returns `None` if there is none. If the
+    /// record is corrupt there, an overlapping segment may supply it.
+    fn read_from_segments<T>(
+        &self,
+        height: u64,
+        read: impl Fn(&Segment, u64) -> Result<T>,
+    ) -> Option<Result<T>> {
         let index = self.index.read();
-        let Some(first_height) = index.find_segment(height) else { return Ok(None) };
-        self.load_segment(index, first_height)?.open_record(height).map(Some)
+        let first_height = index.find_segment(height)?;
+        match self.load_segment(index, first_height).and_then(|segment| read(&segment, height)) {
+            Err(error) if error.is_corruption() => {
+                let mut segments = self.iter_overlapping_segments(first_height, height);
+                Some(segments.find_map(|segment| read(&segment, height).ok()).ok_or(error))
+            }
+            result => Some(result),
+        }
+    }
+
+    /// Returns the readable segments that start below `first_height` and yet reach `height`. They exist
+    /// only in a directory that was copied over an earlier copy with other segment boundaries.
+    fn iter_overlapping_segments(
+        &self,
+        first_height: u64,
+        height: u64,
+    ) -> impl Iterator<Item = Segment> {
+        let min_height = height.saturating_sub(MAX_SEGMENT_HEIGHTS as u64 - 1).min(first_height);
+        let heights = Vec::from_iter(
+            self.index.read().first_heights.range(min_height..first_height).copied(),
+        );
+        (heights.into_iter())
+            .filter_map(|first_height| self.load_segment(self.index.read(), first_height).ok())
+            .filter(move |segment| segment.get_last_height() >= height)
     }
 
     /// Appends `record`, which is durable after the next [`sync`](Self::sync).
@@ -183,6 +213,9 @@ impl HeightLog {
                 // The file that held `height` is lost, but the range must still end there.
                 _ => self.create_segment::<[u8]>(height, None)?,
             };
+            for segment in self.iter_overlapping_segments(segment.get_first_height(), height + 1) {
+                segment.rewrite(height, None)?;
+            }
             let removed_heights = {
                 let mut index = self.index.write();
                 index.first_heights.insert(segment.get_first_height());

@@ -47,6 +47,9 @@ impl HeightLog {
                 self.mark_lost_records(&segment);
                 if let Some(next_height) = next_height {
                     self.mark_damaged(segment.get_last_height() + 1..=next_height - 1);
+                    // A read updates the mark of a height that two segments cover.
+                    (next_height..=segment.get_last_height())
+                        .for_each(|height| _ = self.read(height));
                 }
             }
         }

@@ -248,3 +248,35 @@ fn unknown_version_is_an_error_and_not_corruption() {
     let result = HeightLog::open(fixture.directory.path());
     assert!(matches!(result, Err(StorageError::UnsupportedVersion { version: 2, .. })));
 }
+
+/// Returns heights 0 to 100, with a partial segment of 40 to 45 from an earlier copy of the log.
+fn create_overlapping_segments() -> Fixture {
+    let fixture = Fixture::create(100, 100, 10);
+    let earlier_directory = tempdir().unwrap();
+    let earlier_log = HeightLog::open(earlier_directory.path()).unwrap();
+    append_heights(&earlier_log, 40..=45, 10);
+    earlier_log.sync().unwrap();
+    for path in list_files(earlier_directory.path()) {
+        fs::copy(&path, fixture.directory.path().join(path.file_name().unwrap())).unwrap();
+    }
+    fixture
+}
+
+#[test]
+fn partial_segment_of_an_earlier_copy_hides_no_record() {
+    let fixture = create_overlapping_segments();
+    let log = fixture.open_log();
+    log.find_lost_records();
+    assert_eq!(Vec::from_iter(log.get_damaged_heights()), []);
+    assert_heights(&log, 0..=100, 10);
+    assert!(log.open_record(63).unwrap().is_some());
+}
+
+#[test]
+fn truncation_removes_the_records_of_overlapping_segments() {
+    let fixture = create_overlapping_segments();
+    let log = fixture.open_log();
+    log.truncate_after(50).unwrap();
+    log.extend_range(55).unwrap();
+    assert_eq!(find_corrupt_heights(&fixture.open_log(), 10), [51, 52, 53, 54, 55]);
+}
