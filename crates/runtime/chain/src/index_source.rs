@@ -56,6 +56,10 @@ impl ChainSource for Chain {
         }
     }
 
+    fn is_height_unverified(&self, height: Height) -> bool {
+        self.get_expired_height().is_some_and(|expired_height| expired_height < height)
+    }
+
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
         let tip = Some(self.read_state()).filter(|state| state.tip.height <= height);
         let state = tip

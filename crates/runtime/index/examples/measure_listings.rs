@@ -55,6 +55,10 @@ impl ChainSource for StaticChain {
         None
     }
 
+    fn is_height_unverified(&self, _: Height) -> bool {
+        false
+    }
+
     fn start_replay(self: Arc<Self>, _: Height) -> Option<Box<dyn Replay>> {
         None
     }

@@ -51,6 +51,9 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the ID of the final block of `height`, if the node has a record of it.
     fn find_block_id(&self, height: Height) -> Option<BlockId>;
 
+    /// Returns whether the block of `height` would extend an expired tip, and so may be forged.
+    fn is_height_unverified(&self, height: Height) -> bool;
+
     /// Starts a replay at the tip if that is at or below `height`, or else at the state of
     /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>>;

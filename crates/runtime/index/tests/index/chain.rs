@@ -28,6 +28,8 @@ pub struct Availability {
     pub damaged_height: Option<Height>,
     /// The height whose block ID differs from the one that the index has stored.
     pub replaced_height: Option<Height>,
+    /// The blocks above this height are unverified.
+    pub expired_height: Option<Height>,
     pub pending_id: Option<TransactionId>,
     /// Whether a replay panics at its next block.
     pub is_replay_faulty: bool,
@@ -42,6 +44,8 @@ pub struct TestChain {
     pub retention_height: Mutex<Option<Height>>,
     /// Each attempt to open the store asks for the chain ID.
     pub id_request_count: AtomicUsize,
+    /// Each comparison of the store with the chain asks for a block ID.
+    pub comparison_count: AtomicUsize,
     workload: Mutex<Workload>,
     marketplace_workload: Mutex<MarketplaceWorkload>,
 }
@@ -61,6 +65,7 @@ impl TestChain {
             availability: Mutex::default(),
             retention_height: Mutex::default(),
             id_request_count: AtomicUsize::new(0),
+            comparison_count: AtomicUsize::new(0),
             workload: Mutex::new(Workload::new(seed)),
             marketplace_workload: Mutex::new(MarketplaceWorkload::new(seed)),
         })
@@ -121,8 +126,13 @@ impl ChainSource for TestChain {
     }
 
     fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        self.comparison_count.fetch_add(1, Ordering::Relaxed);
         let is_replaced = self.availability.lock().replaced_height == Some(height);
         (height <= self.get_height()).then_some(BlockId([is_replaced.into(); 32]))
+    }
+
+    fn is_height_unverified(&self, height: Height) -> bool {
+        self.availability.lock().expired_height.is_some_and(|expired| expired < height)
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {

@@ -328,6 +328,10 @@ fn withholds_a_block_above_an_expired_tip_until_a_current_checkpoint_verifies_it
         let (piece, _) = BlockCache::default().answer_request(chain, Duration::ZERO, request);
         assert_eq!(matches!(piece, BlockPiece::Unavailable(_)), expected);
         assert_eq!(chain.has_unverified_blocks(), expected);
+        assert_eq!(
+            [1, 2].map(|height| chain.is_height_unverified(Height(height))),
+            [false, expected]
+        );
     };
     check_withholding(&fixture, true);
     let fixture = fixture.restart_node(|_| {});
