@@ -316,6 +316,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [snapshot-verified-forged-descendants](snapshot-verified-forged-descendants.md): Stored blocks above a snapshot stay unverified.
 - [quarantine-loop](quarantine-loop.md): Retention recreated the empty partition that a differing tip removed.
 - [pause-postponed-a-link](pause-postponed-a-link.md): A link by signature is repeated until the tip is current.
+- [reused-backup-hid-blocks](reused-backup-hid-blocks.md): A partial segment of an earlier backup hid intact blocks.
+- [unverified-blocks-removed-an-index](unverified-blocks-removed-an-index.md): Forged blocks made a node quarantine its true history.
 
 ### Reads and proofs
 
