@@ -60,6 +60,7 @@ def replace_file(path: Path, text: str) -> None:
 class Cluster:
     def __init__(self, manifest: Json, byzantine_executable: Path, record: Record) -> None:
         self._nodes = manifest["nodes"]
+        self._enabled_behaviours: dict[int, set[str]] = {}
         self._byzantine_executable = byzantine_executable
         self._record = record
         self._children: dict[int, subprocess.Popen[bytes]] = {}
@@ -153,10 +154,21 @@ class Cluster:
             replace_file(self._get_partition_path(node), json.dumps(unreachable))
 
     def set_behaviours(self, behaviours: str, nodes: list[int] | None = None) -> None:
-        for name in set(behaviours.split()) - {"none"}:
+        names = set(behaviours.split()) - {"none"}
+        for name in names:
             self._record.behaviour_counts.setdefault(name, 0)
         for node in nodes or self._record.byzantine_nodes:
+            self._enabled_behaviours[node] = names
             replace_file(self._get_directory(node) / "keys/behaviours", behaviours)
+
+    def list_unused_behaviours(self) -> list[str]:
+        """Returns the behaviours that are enabled now, and have not acted in any process."""
+        return [
+            name
+            for names in self._enabled_behaviours.values()
+            for name in names
+            if not self._record.behaviour_counts[name] and not self.count_actions(name)
+        ]
 
     def restore_nodes(self) -> None:
         """Ends the partition, continues the stopped nodes and starts the killed ones."""

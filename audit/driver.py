@@ -175,12 +175,9 @@ class Driver:
         await self.measure_wait("Until each index has served every statement", reads)
 
     async def wait_for_actions(self) -> None:
-        """Waits until each behaviour that was enabled has acted. One that needs a role may not get
+        """Waits until each behaviour that is enabled has acted. One that needs a role may not get
         it in time, which makes the record incomplete, and is no failure of liveness."""
-        counts = self.record.behaviour_counts
-        actions = wait_until(
-            lambda: all(count or self.cluster.count_actions(name) for name, count in counts.items())
-        )
+        actions = wait_until(lambda: not self.cluster.list_unused_behaviours())
         with suppress(TimeoutError):
             await asyncio.wait_for(actions, self.timeout_s)
 

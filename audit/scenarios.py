@@ -59,6 +59,8 @@ async def run_byzantine_schedule(driver: Driver) -> None:
         await driver.wait_for_actions()
         await driver.wait_for_receipt(behaviours, driver.cluster.correct_nodes)
 
+    # Beside `drop-relay` and `drop-transactions`, a node rarely holds a dealing to discard.
+    await run_behaviours("dkg-censor")
     await run_behaviours("censor")
     await driver.wait_for_producers(BYZANTINE_NODES)
     await run_behaviours("invalid-lane-batch")
