@@ -218,6 +218,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
 - [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.
 - [operation-changed-after-the-call](operation-changed-after-the-call.md): TypeScript copies the arguments of a call before its first read.
+- [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Three open cases of a slow first read.
+- [unlinked-wallet-hid-its-key-change](unlinked-wallet-hid-its-key-change.md): An offline wallet passed for current while its key change could execute.
+- [new-wallet-inherited-a-key-change](new-wallet-inherited-a-key-change.md): The state directory of an earlier wallet made a new key count as replaced.
 
 ### Ledger rules
 
@@ -280,7 +283,6 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slashed-members](slashed-members.md): A slashed validator stays a peer for as long as it has duties.
 - [private-chain-sample](private-chain-sample.md): Only the validator set decides whether internal addresses are dialed.
 - [departed-guests](departed-guests.md): A subscription that followed its guest's disconnection was never removed.
-- [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial gets 5 s whatever the network delay is.
 - [groups-in-an-overload](groups-in-an-overload.md): Admission of atomic groups beyond the budget of the blocks.
 - [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial got 5 s whatever the network delay was.
 

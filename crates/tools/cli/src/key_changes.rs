@@ -8,7 +8,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use dervanta_client::{Client, WalletFile, iter_steps, load_transaction, save_transaction};
+use dervanta_client::{
+    Client, WalletFile, is_signed_by_key, iter_steps, load_transaction, save_transaction,
+};
 use dervanta_types::Operation::{ChangeKey, RecoverAccount, SetRecoveryKey};
 use dervanta_types::*;
 
@@ -133,9 +135,11 @@ pub async fn check_key_is_settled(wallet_path: &Path, client: &Client) -> Result
     for change in load_all_changes(wallet_path, &client.get_chain_id())? {
         let account = change.account;
         if let Some(key) = change.operation.get_assigned_key()
-            && wallet.account.map_or(key == wallet.get_public_key(), |own| own == account)
+            && wallet.account.is_none_or(|own| own == account)
             && !is_marked_applied(&[wallet_path], &client.get_chain_id(), &change.body)
-            && client.get_account(account).await?.value.public_key != key
+            && let current_key = client.get_account(account).await?.value.public_key
+            && current_key != key
+            && (wallet.account.is_some() || [key, current_key].contains(&wallet.get_public_key()))
             && is_unresolved(client, &change.body).await
         {
             bail!(
@@ -161,7 +165,7 @@ pub async fn check_key_change_order(
             let (wallet, changes) =
                 (WalletFile::read(path)?, load_changes(path, chain_id, account)?);
             if operation.get_assigned_key() == Some(wallet.get_public_key())
-                && may_be_replaced_key(client, account, &wallet, &changes).await?
+                && may_be_replaced_key(chain_id, client, account, &wallet, &changes).await?
             {
                 bail!(
                     "account {account} may have recently replaced the key of {path:?}, and a change back \
@@ -247,14 +251,19 @@ fn can_undo_step(
 /// Returns whether `account` may have had the key of `wallet` so recently that a transaction of that
 /// key can still be valid. `changes` are those beside `wallet`, which a recovery is not among.
 async fn may_be_replaced_key(
+    chain_id: &ChainId,
     client: Option<&Client>,
     account: AccountId,
     wallet: &WalletFile,
     changes: &[StoredChange],
 ) -> Result<bool> {
     let key = wallet.get_public_key();
-    let has_signed_replacement = (changes.iter())
-        .any(|change| matches!(change.operation, ChangeKey { public_key } if public_key != key));
+    let mut has_signed_replacement = false;
+    for change in changes {
+        // The state directory can be that of an earlier wallet at the same path.
+        has_signed_replacement |= matches!(change.operation, ChangeKey { public_key } if public_key != key)
+            && is_signed_by_key(chain_id, &load_transaction(&change.path, chain_id)?, &key);
+    }
     if wallet.account != Some(account) && !has_signed_replacement {
         return Ok(false);
     }
@@ -273,7 +282,7 @@ async fn may_be_replaced_key(
     let mut is_new_wallet = false;
     for StoredChange { body, operation, .. } in changes {
         if operation.get_assigned_key() == Some(key) {
-            let id = body.compute_id(&client.get_chain_id());
+            let id = body.compute_id(chain_id);
             match client.get_receipt(id, Some(body.expiry)).await.map(|receipt| receipt.value) {
                 Ok(Outcome::Applied(_)) => return Ok(true),
                 _ => is_new_wallet |= body.expiry >= change_height,

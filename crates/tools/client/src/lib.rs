@@ -76,7 +76,7 @@ pub use files::{lock_file, write_public_file};
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
-pub use signer::{Quote, Signer, SigningError, is_listing, list_missing_signers};
+pub use signer::{Quote, Signer, SigningError, is_listing, is_signed_by_key, list_missing_signers};
 pub use signing_height::{
     check_signing_height, get_listing_height, get_recovery_height, iter_steps,
 };

@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use dervanta_crypto::Ed25519Signature;
-use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::ed25519::{SigningKey, verify_signature};
+use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
@@ -45,6 +45,28 @@ pub fn list_missing_signers(transaction: &Transaction) -> Vec<Cosigner> {
     iter_signatures(transaction)
         .filter_map(|(signer, signature)| (signature == MISSING_SIGNATURE).then_some(signer))
         .collect()
+}
+
+/// Returns whether `key` has signed `transaction` in any role.
+pub fn is_signed_by_key(
+    chain_id: &ChainId,
+    transaction: &Transaction,
+    key: &Ed25519PublicKey,
+) -> bool {
+    let id = transaction.body.compute_id(chain_id);
+    (0..).zip(iter_signatures(transaction)).any(|(signer_index, (_, signature))| {
+        is_valid_signature(&id, signer_index, key, &signature)
+    })
+}
+
+pub(crate) fn is_valid_signature(
+    id: &TransactionId,
+    signer_index: u8,
+    key: &Ed25519PublicKey,
+    signature: &Ed25519Signature,
+) -> bool {
+    let payload = SignerPayload::new(id, signer_index);
+    verify_signature(key, TRANSACTION_NAMESPACE, payload.as_bytes(), signature)
 }
 
 /// Returns each party of `transaction` with its signature, in the order of their indices.

@@ -253,3 +253,33 @@ fn keeps_an_unlinked_wallet_while_a_recovery_may_assign_its_key() {
     let command = format!("account show --wallet new.json --endpoint {endpoint}");
     fixture.assert_error(&command, 1, "keep both wallets");
 }
+
+#[test]
+fn names_no_unlinked_wallet_as_current_while_its_key_change_may_execute() {
+    let fixture = Fixture::new();
+    let [old_key, _] = ["old", "new"].map(|name| create_wallet(&fixture, name));
+    let created = fixture.run_json(&format!("account create {old_key} --amount 10000"), 0);
+    let account = &created["account"];
+    let flags = format!("--from {account} --valid-for 1h --output change.json");
+    fixture.run_command(&format!("account change-key new.json {flags}"), 0);
+    let signer = format!("--wallet old.json --account {account}");
+    fixture.run_command(&format!("transaction sign change.json {signer}"), 0);
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    let command = format!("account show --wallet old.json --endpoint {endpoint}");
+    fixture.assert_error(&command, 1, "keep both wallets");
+
+    fixture.run_command("transaction send change.json", 0);
+    fixture.assert_error("account change-key old.json --wallet new.json", 1, "would revive");
+}
+
+#[test]
+fn accepts_a_new_key_at_the_path_of_an_earlier_wallet() {
+    let fixture = Fixture::new();
+    let directory = fixture.directory.path();
+    for _ in 0..2 {
+        let key = create_wallet(&fixture, "new");
+        fixture.run_command("account change-key new.json", 0);
+        std::fs::rename(directory.join("new.json"), directory.join("wallet.json")).unwrap();
+        assert_eq!(fixture.run_json("account show", 0)["public_key"], key);
+    }
+}

@@ -1,13 +1,12 @@
 //! Predicts a node's refusal of a signed transaction from copies of the records that it names.
 
-use dervanta_crypto::ed25519::verify_signature;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::{ApiError, ErrorCode};
 use dervanta_types::*;
 
 use super::simulation::{Records, iter_independent_operations};
 use crate::Quote;
-use crate::signer::{MISSING_SIGNATURE, iter_signatures};
+use crate::signer::{MISSING_SIGNATURE, is_valid_signature, iter_signatures};
 
 /// A code, and a message with the values that cause it.
 type Refusal = (ErrorCode, String);
@@ -45,8 +44,7 @@ fn check_signatures(
         if signature == MISSING_SIGNATURE {
             return Err((InvalidSignature, format!("{signer} has not signed")));
         }
-        let payload = SignerPayload::new(&id, signer_index);
-        if !verify_signature(&key, TRANSACTION_NAMESPACE, payload.as_bytes(), &signature) {
+        if !is_valid_signature(&id, signer_index, &key, &signature) {
             return Err((InvalidSignature, format!("the signature of {signer} is not by {key}")));
         }
     }
