@@ -144,6 +144,8 @@ class Workload:
                 if "receipt_proof" in result:
                     return result["receipt_proof"]["receipt"]["leaf"]["outcome"]
                 if result["status"] == "expired":
+                    # No reader updates the height after the end of the load.
+                    self.height = max(self.height, response["height"])
                     transaction = self.sign_operation(sender, operation, expiry_distance=40)
             await asyncio.sleep(0.1)
 
