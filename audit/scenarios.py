@@ -91,6 +91,7 @@ async def run_byzantine_schedule(driver: Driver) -> None:
     driver.cluster.set_behaviours("false-api sign-everything equivocate dkg-bad-shares")
     # Both sides notarize only if a faulty node proposes, and each side has a group majority.
     await driver.partition_nodes(3, LONG_PARTITION_S)
+    await driver.wait_for_actions()
 
 
 async def run_slashing_schedule(driver: Driver) -> None:
