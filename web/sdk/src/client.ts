@@ -47,7 +47,7 @@ import type { CallOptions } from './timing.js';
 import type { AccountEffect } from './transaction/effects.js';
 import { computeTransactionId } from './transaction/encoding.js';
 import type { Quote } from './transaction/fees.js';
-import type { GroupStep } from './transaction/parties.js';
+import { copyData, type GroupStep } from './transaction/parties.js';
 import type { Signer } from './transaction/signer.js';
 import type { Checkpoint } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';
@@ -331,22 +331,17 @@ export class Client {
     // A transaction's body can serve as `options`, since it has the expiry.
     checkOptions<Partial<TransactionBody>>(options, BODY_KEYS);
     checkArgument('id', HASH, id);
-    return this.#reader.readWithFailover(
-      (attempt) => fetchReceipt(attempt, id, options.expiry),
-      options,
-    );
+    const { expiry } = options;
+    return this.#reader.readWithFailover((attempt) => fetchReceipt(attempt, id, expiry), options);
   }
 
   /** Fails unless a node proves that no block includes the transaction with `body`. It sends nothing. */
   async verifyExpiry(body: TransactionBody, options: CallOptions = {}): Promise<void> {
     checkOptions(options, {});
-    const id = computeTransactionId(this.chainId, body);
+    const [id, expiry] = [computeTransactionId(this.chainId, body), body.expiry];
     // Genesis holds no transactions, and has no history entry to prove that.
-    if (body.expiry === 0) return;
-    await this.#reader.readWithFailover(
-      (attempt) => checkExpiry(attempt, id, body.expiry),
-      options,
-    );
+    if (expiry === 0) return;
+    await this.#reader.readWithFailover((attempt) => checkExpiry(attempt, id, expiry), options);
   }
 
   /** Recomputes the winners of a closed or settled draw from its ticket list and its beacon. */
@@ -466,7 +461,7 @@ export class Client {
     options: CallOptions = {},
   ): Promise<PredictedFailure | undefined> {
     checkOptions(options, {});
-    return this.#sender.predictFailure(transaction, options);
+    return this.#sender.predictFailure(copyData(transaction), options);
   }
 
   /**
@@ -480,7 +475,7 @@ export class Client {
     options: CallOptions = {},
   ): Promise<AccountEffect | undefined> {
     checkOptions(options, {});
-    return predictEffect(this.#reader, body, account, options);
+    return predictEffect(this.#reader, copyData(body), account, options);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */

@@ -59,7 +59,7 @@ import {
   type Validator,
 } from './schema/views.js';
 import type { CallOptions } from './timing.js';
-import { checkOptions } from './unknown-keys.js';
+import { checkOptions, copyOptions } from './unknown-keys.js';
 
 const WINNERS_RESPONSE = defineRecord({
   beaconHeight: U53,
@@ -234,7 +234,7 @@ export class UnverifiedReader {
     account: number,
     options: ListOptions & StatementPeriod = {},
   ): PagedList<StatementRow> {
-    checkOptions(options, { limit: true, fromHeight: true, toHeight: true });
+    options = copyOptions(options, { limit: true, fromHeight: true, toHeight: true });
     checkArgument('account', U32, account);
     return new PagedList((cursor) =>
       this.endpoints.readWithFailover(

@@ -25,7 +25,7 @@ export async function getBalances(
   accounts: readonly number[],
   { height, signal }: CallOptions & { height?: number | undefined },
 ): Promise<Verified<bigint[]>> {
-  checkArgument('accounts', ACCOUNTS, accounts);
+  accounts = checkArgument('accounts', ACCOUNTS, accounts);
   const { certificate, summary } = await reader.getState({ signal });
   const currentHeight = certificate.statement.height;
   const unknownAccount = accounts.find((account) => account >= summary.ledger.accountCount);
@@ -75,6 +75,7 @@ export async function getStatements(
   accounts: readonly number[],
   { fromHeight, toHeight, signal }: StatementPeriod & CallOptions,
 ): Promise<Statement[]> {
+  accounts = checkArgument('accounts', ACCOUNTS, accounts);
   if (toHeight !== undefined) checkArgument('toHeight', U53, toHeight);
   const closing = await getBalances(reader, accounts, { height: toHeight, signal });
   let openingBalances: bigint[] = [];
