@@ -26,3 +26,13 @@ In `restart-all` with 10 nodes and 300 transactions a second, 1,632 of 13,487 ex
 
 One run of the audit on a loaded machine ended as incomplete, because its random writers had caused no refund of a paid ticket. A run of CI's length has about 8 refunded draws and 12 royalties.
 A further writer now causes both every few seconds. No existing writer, check or required case has changed.
+
+## Why `byzantine` was sometimes incomplete
+
+Of two runs on one build, one passed in 6 minutes, and the other took over 20 and was incomplete.
+
+- Once one behaviour had missed its step, every later step waited 60 s for it, although it was disabled. The faulty nodes then had time to be slashed for bad shares before they could equivocate. A step now waits only for the enabled behaviours. The verdict still requires all of them.
+- By reading, `drop-relay` discards most dealings before `dkg-censor` sees them. It now also has a step of its own, in which it acted within 6 s.
+- After the load had ended, the client's height stood still. If the statements took over 40 blocks, it signed only expired transactions, and reported a liveness timeout of a running chain.
+
+`invalid-shares` needs a connected member of the selected group, so it can still miss its step.

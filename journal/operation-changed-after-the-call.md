@@ -6,6 +6,8 @@ A model reading the SDK suspected it, and a test on a devnet confirmed it. A loo
 
 **Fix.** A call that quotes, signs or executes copies its operations, options and parties before its first `await`. The copy is not `structuredClone`, which would reject a function or a proxy before validation could name the field.
 
+A model testing the clients found the same bug independently: three payments went to the last recipient. It also showed it in reads. `verifyExpiry` proved that an applied transaction had expired, and `getBalances` returned another account's balance. Those calls, the predictions, `getReceipt` and statements now copy their arguments too.
+
 **Cost.** None; the copy replaces the later one.
 
-**Test.** `uses the operations and options that a call had at its start`.
+**Tests.** `uses the operations and options that a call had at its start`, and `changed-arguments.test.ts`.

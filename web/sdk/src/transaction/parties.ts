@@ -53,7 +53,7 @@ export function createPlan(
 }
 
 /** Unlike `structuredClone`, it accepts proxies and functions, so validation names an invalid field. */
-function copyData<T>(value: T, copies = new Map<object, object>()): T {
+export function copyData<T>(value: T, copies = new Map<object, object>()): T {
   if (typeof value !== 'object' || value === null) return value;
   let copy = copies.get(value);
   if (!copy) {
