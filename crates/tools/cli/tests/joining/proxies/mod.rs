@@ -23,6 +23,8 @@ use crate::support::*;
 const MAX_BODY_BYTES: usize = 2 << 20;
 const NODE_STREAM_LIMIT: usize = 2048;
 const PROXY_REQUEST_LIMIT: usize = 512;
+/// The default of both SDKs.
+const CLIENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const FILE_DESCRIPTOR_COUNT: u64 = 16_384;
 
 #[tokio::test]
@@ -51,6 +53,7 @@ async fn check_proxy(kind: ProxyKind) {
     wait_for_status(&node.api, |status| !status.synced).await;
     let proxy = Proxy::start(kind, &mut network, &[&node.api_address]).await;
     check_failover(kind, &mut network, &node.api_address).await;
+    check_unresponsive_node(kind, &mut network).await;
     check_unsynced_node(&proxy).await;
     check_stopped_first_node(kind, &mut network, &node.api_address).await;
     check_lost_submission(kind, &mut network).await;
@@ -87,6 +90,26 @@ async fn check_failover(kind: ProxyKind, network: &mut TestNetwork, unsynced_add
     let send_requests = async || {
         for _ in 0..10 {
             client.get(&url).send().await?.error_for_status()?;
+        }
+        reqwest::Result::Ok(())
+    };
+    wait_for_value(send_requests, |()| true).await;
+    check_transfer(&proxy, network).await;
+}
+
+/// Like a stopped process, the first node completes TCP handshakes and answers no request.
+async fn check_unresponsive_node(kind: ProxyKind, network: &mut TestNetwork) {
+    let synced_address = network.devnet.get_manifest().nodes[0].api_url.replace("http://", "");
+    let unresponsive_address = network.allocate_address();
+    let _listener = TcpListener::bind(&unresponsive_address).await.unwrap();
+    let proxy = Proxy::start(kind, network, &[&unresponsive_address, &synced_address]).await;
+    let (client, body) =
+        (proxy.create_client(2), json!({ "queries": [{ "id": "07".repeat(32) }] }));
+    let send_requests = async || {
+        let reads = (0..15).map(|_| client.get(format!("{}/v1/status", proxy.url)));
+        let polls = (0..15).map(|_| client.post(format!("{}/v1/receipts", proxy.url)).json(&body));
+        for request in reads.chain(polls) {
+            request.timeout(CLIENT_REQUEST_TIMEOUT).send().await?.error_for_status()?;
         }
         reqwest::Result::Ok(())
     };
@@ -140,9 +163,12 @@ async fn check_lost_submission(kind: ProxyKind, network: &mut TestNetwork) {
         });
     }
     let proxy = Proxy::start(kind, network, &[&addresses[0], &addresses[1]]).await;
-    let request = proxy.create_client(2).post(format!("{}/v1/transactions", proxy.url)).body("{}");
-    assert_eq!(request.send().await.unwrap().status(), 502);
-    assert_eq!(submission_count.load(Ordering::SeqCst), 1);
+    // After two submissions nginx skips both nodes, and must still pass on the next.
+    for expected_count in 1..=4 {
+        let request = proxy.create_client(2).post(format!("{}/v1/transactions", proxy.url));
+        assert_eq!(request.body("{}").send().await.unwrap().status(), 502);
+        assert_eq!(submission_count.load(Ordering::SeqCst), expected_count);
+    }
 }
 
 /// The command succeeds only with a verified receipt.
