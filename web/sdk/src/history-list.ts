@@ -57,8 +57,8 @@ class HistoryTraversal<T extends { height: number }> {
     const freeCount = limit - page.entries.length;
     const query = { limit: Math.max(freeCount, 1), cursor: olderCursor };
     const older = await this.#findOlderPage(node, query, maxHeight);
-    if (older && freeCount <= 0) return { ...page, nextCursor: olderCursor };
     if (!older) return page;
+    if (freeCount <= 0 && older.entries.length > 0) return { ...page, nextCursor: olderCursor };
     return joinPages(page, older);
   }
 
@@ -81,6 +81,8 @@ class HistoryTraversal<T extends { height: number }> {
       const completePages = pages.filter((page) => getLowerBound(page) <= 1);
       return completePages.length >= endpoints.confirmationCount || completePages.some(isValid);
     };
+    // Only the proxy that served the first page may state that the range below it has no entries.
+    let emptyPage: Page<T> | undefined;
     const { results, isTimedOut } = await endpoints.surveyOtherIndexes(
       firstNode,
       async (node, signal) => {
@@ -91,6 +93,7 @@ class HistoryTraversal<T extends { height: number }> {
           throw error;
         });
         if (!wasComplete || getFirstHeight(page) === 1) this.#firstHeights.delete(node);
+        if (node === firstNode && isEmptyUpTo(page, maxHeight)) emptyPage = page;
         return page;
       },
       isSufficient,
@@ -112,7 +115,7 @@ class HistoryTraversal<T extends { height: number }> {
       const message = `a node listed the heights from ${minFirstHeight} for an earlier page, but none that answers now lists those below ${lowerBound}`;
       throw new NodeError('pruned', message);
     }
-    return older;
+    return older ?? emptyPage;
   }
 
   /**
@@ -148,6 +151,12 @@ class HistoryTraversal<T extends { height: number }> {
 /** Returns the highest height below the range of a last `page`. It is positive only if one exists. */
 function getMaxOmittedHeight(page: Page<unknown>): number {
   return Math.min(getLowerBound(page) - 1, page.height);
+}
+
+/** Returns whether `page` is a last page without entries whose range includes `maxHeight`. */
+function isEmptyUpTo(page: Page<unknown>, maxHeight: number): boolean {
+  const isEmpty = page.entries.length === 0 && page.nextCursor === null;
+  return isEmpty && getFirstHeight(page) <= maxHeight && maxHeight <= page.height;
 }
 
 /** A cursor of a history is a height, followed by 32 bits for the position in its block. */

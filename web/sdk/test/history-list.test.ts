@@ -79,6 +79,21 @@ test.each([1, 2, 3, 4, 50])(
   },
 );
 
+test.each([5, 50])('a proxy states the range of its archive with a limit of %i', async (limit) => {
+  const headers = new Headers({ 'dervanta-node-count': '2' });
+  let requestCount = 0;
+  const fetchPage = (node: Endpoint, query: Query, signal: AbortSignal) => {
+    node.repeats.recordHeaders(headers);
+    return createIndex(requestCount++ === 0 ? 5 : 1)(query, signal);
+  };
+  expect(await createHistoryList(createEndpoints(1), fetchPage, { limit }).getPage()).toEqual({
+    height: 100,
+    firstHeight: 1,
+    entries: HEIGHTS.map((height) => ({ height })),
+    nextCursor: null,
+  });
+});
+
 test.each([[[]], [[99, 98, 97, 96]]])(
   'the entries %j of other nodes do not replace a page',
   async (heights) => {

@@ -160,9 +160,13 @@ impl Client {
         list: &List<T>,
         options: ListOptions,
     ) -> Result<ListPage<T>, ClientError> {
-        let fetch_page =
-            |node| NodeClient::get_list_page(node, list, options, self.get_read_options());
-        let mut page = self.endpoints.read_from_index(fetch_page).await?;
+        let fetch_page = |node| async move {
+            Ok((
+                node,
+                NodeClient::get_list_page(node, list, options, self.get_read_options()).await?,
+            ))
+        };
+        let (first_node, mut page) = self.endpoints.read_from_index(fetch_page).await?;
         let (Some(get_entry_height), Some((max_height, cursor))) =
             (list.get_entry_height, find_omitted_range(&page, options))
         else {
@@ -170,18 +174,21 @@ impl Client {
         };
         let free_count = options.limit.saturating_sub(page.entries.len());
         let older_options = ListOptions { cursor: Some(cursor), limit: free_count.max(1) };
-        let is_valid = |older: &ListPage<T>| {
-            (1..=older_options.limit).contains(&older.entries.len())
+        let is_valid = |node: &NodeClient, older: &ListPage<T>| {
+            // Only the proxy that served `page` may state that the range below it has no entries.
+            if older.entries.is_empty() {
+                return node.get_endpoint() == first_node.get_endpoint()
+                    && node.get_other_node_count() > 0
+                    && older.next_cursor.is_none()
+                    && older.first_height <= Some(max_height)
+                    && older.height >= max_height;
+            }
+            older.entries.len() <= older_options.limit
                 && older.entries.iter().all(|entry| get_entry_height(entry) <= max_height)
                 && older.next_cursor.is_none_or(|next_cursor| next_cursor.0 < cursor.0)
         };
-        match self.find_older_page(list, older_options, is_valid).await? {
-            None => {}
-            Some(_) if free_count == 0 => page.next_cursor = Some(cursor),
-            Some(older) => {
-                page.entries.extend(older.entries);
-                (page.first_height, page.next_cursor) = (older.first_height, older.next_cursor);
-            }
+        if let Some(older) = self.find_older_page(list, older_options, is_valid).await? {
+            append_older_page(&mut page, older, cursor, free_count);
         }
         Ok(page)
     }
@@ -192,29 +199,33 @@ impl Client {
         &self,
         list: &List<T>,
         options: ListOptions,
-        is_valid: impl Fn(&ListPage<T>) -> bool,
+        is_valid: impl Fn(&NodeClient, &ListPage<T>) -> bool,
     ) -> Result<Option<ListPage<T>>, ClientError> {
-        let is_complete = |page: &&ListPage<T>| {
-            page.next_cursor.is_some() || page.first_height <= Some(Height(1))
-        };
-        let is_sufficient = |pages: &[&ListPage<T>]| {
-            let mut complete_pages = pages.iter().copied().filter(is_complete);
+        let is_sufficient = |results: &[&(&NodeClient, ListPage<T>)]| {
+            let mut complete_pages = results.iter().filter(|(_, page)| {
+                page.next_cursor.is_some() || page.first_height <= Some(Height(1))
+            });
             complete_pages.clone().count() >= self.endpoints.get_confirmation_count()
-                || complete_pages.any(&is_valid)
+                || complete_pages
+                    .any(|(node, page)| !page.entries.is_empty() && is_valid(node, page))
         };
         let fetch_page = |node| async move {
             let deadline = tokio::time::Instant::now() + self.config.request_timeout;
             let fetch_page =
                 |options| NodeClient::get_list_page(node, list, options, self.get_read_options());
             let page = fetch_page(options).await?;
-            Ok(join_older_pages(page, options, node.get_other_node_count(), deadline, fetch_page)
-                .await)
+            let other_node_count = node.get_other_node_count();
+            Ok((
+                node,
+                join_older_pages(page, options, other_node_count, deadline, fetch_page).await,
+            ))
         };
         let survey = self.endpoints.survey_indexes(fetch_page, is_sufficient).await;
         if survey.is_timed_out {
             return Err(ClientError::Timeout(self.config.read_timeout));
         }
-        Ok(survey.results.into_iter().filter(&is_valid).max_by_key(|page| {
+        let valid_results = survey.results.into_iter().filter(|(node, page)| is_valid(node, page));
+        Ok(valid_results.map(|(_, page)| page).max_by_key(|page| {
             (page.entries.len(), page.next_cursor.is_some(), Reverse(page.first_height))
         }))
     }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use dervanta_client::{Client, ClientConfig, create_http_client_builder};
+use dervanta_client::{Client, ClientConfig, List, create_http_client_builder};
+use dervanta_types::marketplace::ListOptions;
 use dervanta_types::*;
+use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -19,24 +21,40 @@ async fn connect_through_proxy(
     headers: &'static str,
     mut first_error_delay: Duration,
 ) -> Client {
+    let mut is_forwarded = false;
+    connect_with_handler(chain, headers, move |_| {
+        is_forwarded = !is_forwarded;
+        let body = format!(r#"{{"code":"{code}","message":"set by the test","height":0}}"#);
+        (!is_forwarded).then(|| (status, body, std::mem::take(&mut first_error_delay)))
+    })
+    .await
+}
+
+/// Connects through a proxy that forwards a request unless `handle_path` returns the status, the
+/// body and the delay of a response. Each response has the lines of `headers`.
+async fn connect_with_handler(
+    chain: &SharedChain,
+    headers: &'static str,
+    mut handle_path: impl FnMut(&str) -> Option<(u16, String, Duration)> + Send + 'static,
+) -> Client {
     let config = create_config(chain, &[Fault::Honest]).await;
     let node_url = config.endpoints[0].clone();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
     let http_client = create_http_client_builder().build().unwrap();
     tokio::spawn(async move {
-        for is_forwarded in [true, false].into_iter().cycle() {
+        loop {
             let (mut socket, _) = listener.accept().await.unwrap();
             let mut lines = BufReader::new(&mut socket).lines();
             let Ok(Some(request_line)) = lines.next_line().await else { continue };
             while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
-            let (status, body) = if is_forwarded {
-                let path = request_line.split(' ').nth(1).unwrap();
+            let path = request_line.split(' ').nth(1).unwrap();
+            let (status, body) = if let Some((status, body, delay)) = handle_path(path) {
+                tokio::time::sleep(delay).await;
+                (status, body)
+            } else {
                 let response = http_client.get(format!("{node_url}{path}")).send().await.unwrap();
                 (response.status().as_u16(), response.text().await.unwrap())
-            } else {
-                tokio::time::sleep(std::mem::take(&mut first_error_delay)).await;
-                (status, format!(r#"{{"code":"{code}","message":"set by the test","height":0}}"#))
             };
             let response =
                 format!("HTTP/1.1 {status} \r\nconnection: close\r\n{headers}\r\n{body}");
@@ -72,4 +90,31 @@ async fn does_not_take_one_slow_node_for_all_nodes_of_a_proxy() {
     let (error, headers) = ((410, "pruned"), "dervanta-node-count: 2\r\n");
     let client = connect_through_proxy(&chain, error, headers, REQUEST_TIMEOUT / 2).await;
     assert_eq!(client.verify_draw(DrawId(0)).await.err(), None);
+}
+
+#[tokio::test]
+async fn history_states_the_range_of_an_archive_behind_the_same_url() {
+    let chain = create_chain(60_000);
+    for (headers, archive_height, expected_first_height) in [
+        ("dervanta-node-count: 2\r\n", 100, 1),
+        ("dervanta-node-count: 2\r\n", 48, 50),
+        ("", 100, 50),
+    ] {
+        let client = connect_with_handler(&chain, headers, move |path| {
+            let (height, first_height) =
+                if path.contains("cursor=") { (archive_height, 1) } else { (100, 50) };
+            let page = json!({
+                "height": height, "first_height": first_height, "entries": [], "next_cursor": null
+            });
+            path.contains("/history?").then(|| (200, page.to_string(), Duration::ZERO))
+        })
+        .await;
+        let list = List::for_history(AccountId(0));
+        let page = client.get_unverified_list(&list, ListOptions::default()).await.unwrap();
+        assert_eq!(
+            (page.first_height, page.next_cursor),
+            (Some(Height(expected_first_height)), None),
+            "headers {headers:?}, archive_height {archive_height}"
+        );
+    }
 }
