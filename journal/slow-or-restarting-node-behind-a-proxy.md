@@ -12,4 +12,6 @@ So it takes one answer that used a quarter of the time. With round trips above 6
 
 **A start during the restart.** A model testing the proxy started streams while the only archive was down, and they threw `exhausted`. A stream now retries a proxy's `pruned` and `not_indexed` for `readTimeoutMs`. Any URL that has stated a node count is a proxy, since HAProxy states 1 while one of two nodes is down. The test is `a stream waits for the archive`. A true `pruned` now takes 30 s behind a proxy. Rust's subscription keeps its position after an error, so it is unchanged.
 
+**A suspected omission.** After an outage of 7 s, a model's TypeScript streams had 22 to 41 of 75 events when it aborted them at 18 s. None was omitted: five streams shared one process, which verifies every beacon, and replayed about 3 heights per second each, also without an outage or a proxy. Without that abort, both proxies delivered the archive's exact list. So did `dervanta events`, which exits with an error during the outage and resumes with `--last-event-id`.
+
 **Open.** In a longer outage the proxy answers exactly as one without any archive, for which a stream must throw, since it would otherwise wait forever. `known_issue_stream_does_not_outlast_a_long_archive_outage` records it.
