@@ -354,6 +354,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [typescript-exported-an-unreadable-proof](typescript-exported-an-unreadable-proof.md): TypeScript's parser of proof files accepted more than Rust's.
 - [slow-or-restarting-node-behind-a-proxy](slow-or-restarting-node-behind-a-proxy.md): One node no longer makes a whole URL count as unindexed.
 - [unequal-indexes-behind-a-proxy](unequal-indexes-behind-a-proxy.md): A history continues at the longer indexes behind one URL.
+- [complete-history-stated-a-later-start](complete-history-stated-a-later-start.md): An archive's answer without entries was discarded with its range.
 
 ### Operation
 
@@ -383,3 +384,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-finality-confirmed-no-correction](slow-finality-confirmed-no-correction.md): Any block from after a correction confirms it.
 - [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.
 - [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.
+- [unresponsive-node-behind-nginx](unresponsive-node-behind-nginx.md): Clients aborted before nginx reached the next node.
