@@ -19,3 +19,10 @@ The first start after the upgrade executes one more snapshot interval of blocks.
 
 `proves_a_snapshot_after_an_upgrade_at_a_snapshot_height`. The first attempt failed it: if the last header had no signature, it recovered the certificate but not the ledger for stale reads.
 In the tester's script the chain was still paused after 120 s, and with the fix it resumed after 2 s (one run each).
+
+## Open: no header has a signature
+
+A model testing the core repeated this with rounds of 50 ms and a snapshot interval of 2. Most headers then lack a state signature, and none above the older snapshot had one. The chain stayed paused. With an interval of 8 it resumed, in two runs.
+
+No stored signature covers either snapshot, so no recovery can produce a proof. Only [signing the state again](stored-state-certificates.md) in the pause could, which is a change of the protocol, and was not attempted.
+The test is `known_issue_upgrade_in_a_pause_proves_no_snapshot_above_the_last_state_signature`.

@@ -107,24 +107,40 @@ async fn proves_stale_reads_after_a_restart_at_an_uncertified_snapshot_height() 
     }
 }
 
-/// Release d33159a wrote no `state-certificates`.
+/// Returns a node of height 20 whose headers certify only `certified_height`, restarted without the
+/// `state-certificates` that release d33159a did not write.
+async fn start_upgraded_node(fixture: &Fixture, certified_height: u64) -> Node {
+    let mut node = fixture.start_node().await;
+    for parent_height in 0..20 {
+        let mut block = node.build_block(&[], get_unix_time_ms());
+        Arc::make_mut(&mut block.block.header).parent_state_signature =
+            (parent_height == certified_height).then(|| create_beacon(0));
+        node.apply_block(&block);
+    }
+    let statement = node.get_statement();
+    node.stop_node().await;
+    fs::remove_file(fixture.get_data_path("state-certificates")).unwrap();
+
+    let node = fixture.start_node().await;
+    assert_eq!(node.get_statement(), statement);
+    node
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no snapshot has a proof")]
+async fn known_issue_upgrade_in_a_pause_proves_no_snapshot_above_the_last_state_signature() {
+    let fixture = create_fixture();
+    let node = start_upgraded_node(&fixture, 8).await;
+    assert_eq!(node.chain.list_snapshot_heights(), [Height(10), Height(20)]);
+    assert!(!list_proven_offers(&node).is_empty(), "known issue: no snapshot has a proof");
+}
+
 #[tokio::test]
 async fn proves_a_snapshot_after_an_upgrade_at_a_snapshot_height() {
     for certified_height in [19, 17] {
         let fixture = create_fixture();
-        let mut node = fixture.start_node().await;
-        for parent_height in 0..20 {
-            let mut block = node.build_block(&[], get_unix_time_ms());
-            Arc::make_mut(&mut block.block.header).parent_state_signature =
-                (parent_height == certified_height).then(|| create_beacon(0));
-            node.apply_block(&block);
-        }
-        let statement = node.get_statement();
-        node.stop_node().await;
-        fs::remove_file(fixture.get_data_path("state-certificates")).unwrap();
-
-        let node = fixture.start_node().await;
-        assert_eq!((node.get_statement(), list_proven_offers(&node)), (statement, vec![10]));
+        let node = start_upgraded_node(&fixture, certified_height).await;
+        assert_eq!(list_proven_offers(&node), [10]);
         let account: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
         assert_eq!(account.proof.unwrap().state.get_height(), Height(certified_height));
     }
