@@ -272,6 +272,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [old-backups-of-the-safety-log](old-backups-of-the-safety-log.md): A large block postponed the rewrite, and the previous release stores no identity.
 - [aggregator-falsified-the-diagnosis](aggregator-falsified-the-diagnosis.md): A stalled collector verifies the aggregates that it reports.
 - [paused-chain-without-a-snapshot](paused-chain-without-a-snapshot.md): A needed validator refused every snapshot below its stored blocks.
+- [snapshot-below-unverified-logs](snapshot-below-unverified-logs.md): A checkpoint proves the logs above an older snapshot.
 
 ### Peers and lanes
 

@@ -20,3 +20,9 @@ It still catches up, because [a snapshot needs no proof of them](unprovable-tip.
 `upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_pinned`.
 On five processes, an archive of `d33159a` followed a second chain, and was upgraded. Before the fix it served a block of that chain while synced. After it, the archive synced and answered 503 for those blocks and index rows, also after a restart.
 After an honest outage beyond its peers' retention, it linked its blocks by their history records and served them (one run each).
+
+## An attempt without a checkpoint
+
+A later build counted those blocks as unverified at the first start, even without a checkpoint. It broke the ordinary upgrade: two of four validators of an honest `d33159a` chain were archives, and after their upgrade both answered 503 and stopped voting, so the chain paused. With the present rule it kept running (one run each).
+
+No narrower rule exists. The forged blocks have valid certificates of the validators that the stored state names, and the forgers choose their timestamps. Files that were written long after their blocks also result from an honest catch-up or a restored backup. Peers cannot decide it either, since the node knows only the forged chain's validators. Only a checkpoint adds information, so `known_issue_upgraded_node_trusts_forged_blocks_without_a_checkpoint` stays.

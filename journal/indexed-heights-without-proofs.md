@@ -19,3 +19,9 @@ One header and one history record for each indexed height, which `index_retentio
 ## Tests
 
 `pruning_node_proves_every_height_that_it_indexes`. `index_survives_kills_deletion_and_snapshot_sync` prunes again. With only a real pruning indexed node, all four commands of the original report succeeded (one run).
+
+## Blocks that an earlier release pruned
+
+The node cannot rebuild their descriptions. A pruning indexed node of `d33159a` indexed a transfer and pruned its block. A search of every file in its data directory found the transaction's ID, but not the block's ID, its parent's ID, beacon, certificate, state root or state signature. Neither the signatures nor the hashes follow from the index's rows.
+
+Only an archive can supply them. A download of old headers and history records into the index would be a new synchronization protocol, and was not built. A client can ask that archive itself, so `known_issue_upgraded_index_describes_no_block_that_was_pruned` stays.
