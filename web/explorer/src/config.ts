@@ -2,6 +2,7 @@ import { type Checkpoint, type Hex, parseCheckpoint } from '@dervanta/sdk';
 
 const CONFIG_VERSION = 1;
 const MAX_ENDPOINT_COUNT = 256;
+const RECHECK_TIMEOUT_MS = 4000;
 
 /** The content of `/config.json`. `chainId`, `checkpoint` and `checkpointUrl` are the only trusted inputs. */
 export interface Config {
@@ -15,11 +16,17 @@ export interface Config {
 }
 
 /** Downloads and validates the site's configuration. */
-export async function fetchConfig(): Promise<Config> {
-  const response = await fetch('/config.json', { cache: 'no-cache' });
+export async function fetchConfig(signal?: AbortSignal): Promise<Config> {
+  const response = await fetch('/config.json', { cache: 'no-cache', signal });
   if (!response.ok) throw new Error(`the request for /config.json has status ${response.status}`);
   const json: unknown = await response.json().catch(() => undefined);
   return parseConfig(json, location.origin);
+}
+
+/** Returns the chain ID that the site configures now, or `undefined` if the download fails. */
+export async function fetchConfiguredChainId(): Promise<Hex | undefined> {
+  const config = await fetchConfig(AbortSignal.timeout(RECHECK_TIMEOUT_MS)).catch(() => undefined);
+  return config?.chainId;
 }
 
 /** Validates `json`, and resolves its relative URLs against `origin`. */
@@ -59,8 +66,8 @@ export function parseConfig(json: unknown, origin: string): Config {
 }
 
 /**
- * Limits requests to the configured origins. The policy in `index.html` cannot name them, and a
- * browser enforces the intersection of both policies.
+ * Limits requests to the site's own origin and the configured ones. The policy in `index.html`
+ * cannot name them, and a browser enforces the intersection of both policies.
  */
 export function restrictConnections({ endpoints, faucetUrl, checkpointUrl }: Config): void {
   const urls = [...endpoints, faucetUrl, checkpointUrl].filter((url) => url !== undefined);
@@ -70,7 +77,7 @@ export function restrictConnections({ endpoints, faucetUrl, checkpointUrl }: Con
     .map((url) => (url.hostname.startsWith('[') ? url.protocol : url.origin));
   const policy = document.createElement('meta');
   policy.httpEquiv = 'Content-Security-Policy';
-  policy.content = `connect-src ${[...new Set(sources)].join(' ')}`;
+  policy.content = `connect-src 'self' ${[...new Set(sources)].join(' ')}`;
   document.head.append(policy);
 }
 

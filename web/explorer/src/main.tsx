@@ -12,7 +12,7 @@ import { ChainMonitor } from './chain/monitor.js';
 import { Page } from './components/layout.js';
 import { FailureNotice } from './components/query-view.js';
 import { LoadingState, Notice } from './components/status.js';
-import { type Config, fetchConfig, restrictConnections } from './config.js';
+import { type Config, fetchConfig, fetchConfiguredChainId, restrictConnections } from './config.js';
 import { getErrorMessage } from './text/sanitize.js';
 import { waitForDelay } from './timing.js';
 import { Player } from './wallet/player.js';
@@ -47,6 +47,9 @@ async function connectMonitor(config: Config): Promise<ChainMonitor> {
         ),
       );
       await waitForDelay(RECONNECT_DELAY_MS);
+      // After a relaunch no attempt can succeed. This page has no input that a reload would lose.
+      const chainId = await fetchConfiguredChainId();
+      if (chainId !== undefined && chainId !== config.chainId) location.reload();
     }
   }
 }

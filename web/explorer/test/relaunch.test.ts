@@ -60,6 +60,44 @@ async function createUnsignedPayment() {
   return { wallet, transaction: await client.signGroup(steps, { validForMs: 3_600_000 }) };
 }
 
+test('a wallet of the previous chain is adopted once a node proves its account', async () => {
+  const [visitor, wallet] = await Promise.all([Visitor.create(site), createWallet(site.devnet)]);
+  const { page } = visitor;
+  visitor.allowsFailedRequests = true;
+  await page.goto('/');
+  const entries = { [`dervanta/wallet/${PREVIOUS_CHAIN_ID}`]: await wallet.exportFile() };
+  await page.evaluate((entries) => void Object.assign(localStorage, entries), entries);
+  // With one endpoint, a read fails after 6 requests.
+  await visitor.overrideConfig({ endpoints: site.devnet.endpoints.slice(0, 1) });
+  let requestCount = 0;
+  await page.route(`**/v1/accounts/${wallet.account}*`, (route) =>
+    ++requestCount > 6 ? route.continue() : route.abort(),
+  );
+  await page.goto('/wallet');
+  await visitor.expectContent('(you)', '1,000 coins');
+});
+
+test('an open tab reports that the site now serves another chain', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  // Without a faucet, no configured URL has the site's own origin.
+  const fields = { faucet_url: null, checkpoint_url: null };
+  await visitor.overrideConfig(fields);
+  await visitor.page.goto('/');
+  await visitor.expectSection('Ledger', 'Verified');
+  await visitor.page.route('**/v1/**', (route) => route.abort());
+  await visitor.expectSection('Network status', 'No node answers');
+  await visitor.overrideConfig({ ...fields, chain_id: '33'.repeat(32) });
+  await visitor.expectSection('Network status', 'This site now serves another chain');
+  expect(await visitor.getSection('Network status').innerText()).not.toContain('No node');
+  await Promise.all([visitor.page.waitForEvent('load'), visitor.clickButton('Reload the page')]);
+  // The startup page cannot connect to that chain, and reloads itself at the next change.
+  await visitor.expectContent('No node answers');
+  await visitor.page.unroute('**/v1/**');
+  await visitor.overrideConfig({});
+  await visitor.expectSection('Ledger', 'Verified');
+});
+
 test('a request is called expired only if its link or a signature names this chain', async () => {
   const { chainId } = site.devnet;
   const [visitor, client] = await Promise.all([Visitor.create(site), connectClient(site.devnet)]);

@@ -135,6 +135,13 @@ describe('verifyDrawProof', () => {
     }).toThrow("the proof's beacon is not that of height");
   });
 
+  test('reads a close time above 2^53 with white space around its colon', async () => {
+    const savedText = text.replace(/: "(18446744073709551615)"/, ' \t\r\n:\n$1');
+    expect(savedText).not.toBe(text);
+    const { draw } = await verifyDrawProof(savedText, { chainId });
+    expect(draw.terms.closeTimeMs).toBe(2n ** 64n - 1n);
+  });
+
   test('reads a file with a byte order mark and CRLF, and reports each stage', async () => {
     const stages: DrawProgress[] = [];
     const savedText = `\ufeff${text.replaceAll('\n', '\r\n')}`;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_types::{ChainId, Checkpoint, GenesisHeader, ParseCheckpointError, TrustError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use reqwest::StatusCode;
+use reqwest::{StatusCode, Url};
 
 use crate::{RequestError, create_http_client_builder, read_body_within};
 
@@ -55,6 +55,11 @@ fn find_checkpoint_chain(text: &str) -> Option<ChainId> {
     let object: serde_json::Value =
         serde_json::from_str(text.trim_start_matches('\u{feff}')).ok()?;
     object["chain_id"].as_str()?.parse().ok()
+}
+
+/// Returns whether `url` is an absolute HTTP or HTTPS URL. Every request to another one fails.
+pub fn is_http_url(url: &str) -> bool {
+    Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
 }
 
 /// Requests all of the trusted `urls` at once, and returns the first checkpoint to arrive that has

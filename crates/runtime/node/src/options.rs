@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clap::{Arg, ArgAction};
 use dervanta_api::TrustedProxy;
 use dervanta_chain::Rules;
+use dervanta_http_client::is_http_url;
 use dervanta_network::{Peer, parse_address};
 use dervanta_sync::PinnedBlock;
 use dervanta_types::{ChainId, Checkpoint, Parameters, REGION_COUNT};
@@ -121,6 +122,17 @@ impl NodeOptions {
             version <= supported_version,
             "signal_version is {version}, but this release supports at most {supported_version}"
         );
+        Ok(())
+    }
+
+    /// Fails if one of `checkpoint_urls` is malformed. The error omits it, since it may hold a password.
+    pub fn check_checkpoint_urls(&self) -> Result<()> {
+        for (url, position) in self.checkpoint_urls.iter().zip(1..) {
+            anyhow::ensure!(
+                is_http_url(url),
+                "URL {position} of checkpoint_urls is malformed; expected an http:// or https:// URL"
+            );
+        }
         Ok(())
     }
 

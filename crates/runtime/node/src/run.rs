@@ -59,6 +59,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let rules = extension.get_rules();
     options.check_signal_version(&rules)?;
+    // The other URLs may work, and a node with a recent tip needs none.
+    if let Err(error) = options.check_checkpoint_urls() {
+        tracing::warn!(event = "checkpoint_url_malformed", %error, "cannot use --checkpoint-url");
+    }
     let pool_sizes = options.get_pool_sizes();
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     let keys = KeyDirectory::open(&options.key_directory)?;

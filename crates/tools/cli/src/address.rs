@@ -18,6 +18,7 @@ impl FromStr for AccountArgument {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
         match (text.parse(), AccountId::parse_address(text, &ChainId([0; 32]))) {
             (Ok(index), _) => Ok(Self::Index(index)),
             (_, Err(error @ AddressError::Malformed)) => {

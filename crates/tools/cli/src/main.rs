@@ -47,6 +47,7 @@ mod wallet_state;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use dervanta_devnet::{DevnetOptions, run_devnet};
 use dervanta_faults::FaultOptions;
@@ -153,7 +154,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, options } = Arguments::parse();
+    let Arguments { command, options } = parse_arguments();
     if !matches!(command, Command::Node(_)) {
         start_logging(LogFormat::Text);
     }
@@ -166,6 +167,20 @@ fn main() -> ExitCode {
             exit::report_error(&error, options.json)
         }
     }
+}
+
+/// Exits after a usage error. A terminal does not show a carriage return in the refused value.
+fn parse_arguments() -> Arguments {
+    Arguments::try_parse().unwrap_or_else(|error| {
+        if let Some(ContextValue::String(value)) = error.get(ContextKind::InvalidValue)
+            && value.contains('\r')
+        {
+            eprintln!(
+                "note: {value:?} contains a carriage return, as from a file with CRLF line ends"
+            );
+        }
+        error.exit()
+    })
 }
 
 fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {

@@ -54,6 +54,7 @@ impl NodeCommand {
 /// Writes nothing, locks nothing and opens no socket.
 fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
     node.check_signal_version(&Rules::default())?;
+    node.check_checkpoint_urls()?;
     let genesis = Genesis::open(&node.genesis)?;
     genesis.check_files()?;
     let keys = KeyDirectory::open(&node.key_directory)?;

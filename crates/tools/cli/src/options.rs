@@ -1,14 +1,16 @@
 //! Options that every command takes.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientConfig, EndpointUrl, get_default_checkpoint_directory};
 use dervanta_devnet::DevnetManifest;
 use dervanta_node::json_file::read_json_file;
-use dervanta_node::{CheckpointOption, read_checkpoint_file};
+use dervanta_node::{CheckpointOption, check_checkpoint_file, read_checkpoint_file};
 use dervanta_types::{ChainId, Checkpoint, ParseCheckpointError};
 use serde_json::Value;
+use zeroize::Zeroizing;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -47,6 +49,9 @@ pub struct GlobalOptions {
     /// File whose first line is the wallet's password; the default is a terminal prompt
     #[arg(long, global = true, env = "DERVANTA_PASSWORD_FILE", value_name = "FILE")]
     pub password_file: Option<PathBuf>,
+    /// The password in `password_file`, which may be a pipe that can be read only once.
+    #[arg(skip)]
+    pub cached_password: OnceLock<Zeroizing<String>>,
     /// Accept verified state of any age, also from nodes that are not synced
     #[arg(long, global = true)]
     pub allow_stale: bool,
@@ -70,7 +75,7 @@ impl GlobalOptions {
     }
 
     pub fn resolve_chain_id(&self) -> Result<Option<ChainId>> {
-        self.read_checkpoint()?;
+        self.select_checkpoint()?;
         let read_chain_id =
             |path| read_json_file::<Value>(path).ok()?["chain_id"].as_str()?.parse().ok();
         match self.chain_id.or(self.checkpoint_file.as_deref().and_then(read_chain_id)) {
@@ -107,9 +112,19 @@ impl GlobalOptions {
         !self.endpoint.is_empty() || self.devnet.is_some()
     }
 
+    /// Returns the trusted checkpoint. It fails if that is from a file of another chain than --chain-id.
+    pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        let checkpoint = self.select_checkpoint()?;
+        let is_inline = matches!(self.checkpoint, Some(CheckpointOption::Root(inline)) if Some(inline) == checkpoint);
+        if !is_inline && let (Some(path), Some(chain_id)) = (&self.checkpoint_file, self.chain_id) {
+            check_checkpoint_file(path, chain_id).context("--checkpoint-file")?;
+        }
+        Ok(checkpoint)
+    }
+
     /// Returns the checkpoint of --checkpoint, or else of --checkpoint-file. A newer file outranks
     /// a checkpoint that comes from the environment.
-    pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
+    fn select_checkpoint(&self) -> Result<Option<Checkpoint>> {
         let read_file = || self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose();
         let variable = std::env::var("DERVANTA_CHECKPOINT").ok().and_then(|text| text.parse().ok());
         match self.checkpoint {

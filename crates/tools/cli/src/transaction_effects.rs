@@ -87,6 +87,12 @@ impl Effects {
         Ok(())
     }
 
+    /// Returns whether a step buys an item whose seller is unknown. The buyer may be that seller, or
+    /// may receive the royalty.
+    pub fn has_open_purchase(&self) -> bool {
+        !self.open_purchases.is_empty()
+    }
+
     /// Returns one entry for each account that requests a step.
     pub fn describe_effects(&self) -> Vec<Value> {
         let accounts: BTreeSet<_> = self.requesters.iter().map(|&(_, account)| account).collect();
@@ -211,6 +217,9 @@ impl Effects {
         self.update_item(item, seller, Some(buyer), None);
         let Some(seller) = seller else {
             self.add_coins(buyer, -i128::from(price.0));
+            self.accounts.entry(buyer).or_default().exclusions.push(format!(
+                "the share of the price that returns if the account is the owner or issuer of item {item}"
+            ));
             return self.open_purchases.push((item, buyer));
         };
         self.transfer_coins(buyer, seller, price);

@@ -12,7 +12,8 @@ use crate::transaction_description::describe_transaction;
 use crate::transaction_effects::Effects;
 
 /// Prints `transaction` with its effects, and returns those. It contacts a node only if they depend
-/// on records. Unless `is_read_required`, a failed read leaves them unknown.
+/// on records. Unless `is_read_required`, a failed read leaves them unknown. The buyer of a public
+/// listing needs no read, since the price bounds its cost.
 pub async fn print_review(
     options: &GlobalOptions,
     chain_id: &ChainId,
@@ -21,12 +22,15 @@ pub async fn print_review(
 ) -> Result<Effects> {
     let body = &transaction.body;
     let mut effects = Effects::compute_effects(body, KnownRecords::default());
-    if effects.check_completeness(None).is_err() && options.has_endpoints() {
+    let is_incomplete = effects.check_completeness(None).is_err();
+    if (is_incomplete || (is_read_required && effects.has_open_purchase()))
+        && options.has_endpoints()
+    {
         let read_records =
             async { KnownRecords::read_records(&options.connect_client().await?, body).await };
         match read_records.await {
             Ok(records) => effects = Effects::compute_effects(body, records),
-            Err(error) if is_read_required => return Err(error),
+            Err(error) if is_read_required && is_incomplete => return Err(error),
             Err(error) => eprintln!("warning: cannot read the transaction's records: {error:#}"),
         }
     }

@@ -9,6 +9,7 @@ use dervanta_client::{Client, ClientError, Wallet, WalletError, WalletFile};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_devnet::derive_account_seed;
 use dervanta_types::AccountId;
+use encoding_rs::{Encoding, UTF_8};
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -186,11 +187,24 @@ fn read_password(options: &GlobalOptions, prompt: &str) -> Result<Zeroizing<Stri
         return (rpassword::prompt_password(prompt).map(Zeroizing::new))
             .context("cannot prompt for the wallet's password; pass --password-file");
     };
-    let mut text = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES + 1));
+    if let Some(password) = options.cached_password.get() {
+        return Ok(password.clone());
+    }
+    let password = read_password_file(path)?;
+    Ok(options.cached_password.get_or_init(|| password).clone())
+}
+
+/// Returns the first line of `path`, with its byte order mark, which selects UTF-8 or UTF-16.
+fn read_password_file(path: &Path) -> Result<Zeroizing<String>> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_PASSWORD_BYTES + 1));
     File::open(path)
-        .and_then(|file| file.take(MAX_PASSWORD_BYTES as u64 + 1).read_to_string(&mut text))
+        .and_then(|file| file.take(MAX_PASSWORD_BYTES as u64 + 1).read_to_end(&mut bytes))
         .with_context(|| format!("cannot read --password-file {path:?}"))?;
-    ensure!(text.len() <= MAX_PASSWORD_BYTES, "{path:?} exceeds {MAX_PASSWORD_BYTES} bytes");
+    ensure!(bytes.len() <= MAX_PASSWORD_BYTES, "{path:?} exceeds {MAX_PASSWORD_BYTES} bytes");
+    let encoding = Encoding::for_bom(&bytes).map_or(UTF_8, |(encoding, _)| encoding);
+    let text = (encoding.decode_without_bom_handling_and_without_replacement(&bytes))
+        .map(|text| Zeroizing::new(text.into_owned()))
+        .with_context(|| format!("--password-file {path:?} is not valid {}", encoding.name()))?;
     Ok(Zeroizing::new(text.lines().next().unwrap_or_default().to_owned()))
 }
 

@@ -8,7 +8,7 @@ import {
 } from '@dervanta/sdk';
 import { computed, type Signal, signal } from '@preact/signals';
 
-import type { Config } from '../config.js';
+import { type Config, fetchConfiguredChainId } from '../config.js';
 import { waitForDelay } from '../timing.js';
 import { classifyFailure, isFalseAnswer } from './failure.js';
 import {
@@ -24,6 +24,7 @@ import { loadVerifiedHeight, storeVerifiedHeight } from './verified-height.js';
 const FEED_LENGTH = 6;
 const CHECK_INTERVAL_MS = 1000;
 const RESTORE_CHECK_INTERVAL_MS = 5000;
+const CONFIG_CHECK_INTERVAL_MS = 5000;
 /** The chain counts as stalled after this many round intervals without a block. */
 const STALL_ROUND_COUNT = 3;
 const STALL_MARGIN_MS = 2000;
@@ -61,6 +62,8 @@ export class ChainMonitor {
   readonly clockLagMs = signal<number | undefined>(undefined);
   /** The error by which the root of trust or the device's clock prevents every verification. */
   readonly trustFailure = signal<unknown>(undefined);
+  /** Whether `/config.json` named another chain when it was last read, as after a relaunch. */
+  readonly isChainReplaced = signal(false);
   /** Values of `performance.now()`: when `state` last changed, and when that last showed progress. */
   #arrivalTimeMs = 0;
   #progressTimeMs = -Infinity;
@@ -185,6 +188,7 @@ export class ChainMonitor {
       controller = new AbortController();
       void this.#followEvents(controller.signal);
       void this.#watchHealth(controller.signal);
+      void this.#watchConfig(controller.signal);
     };
     document.addEventListener('visibilitychange', updateTasks);
     updateTasks();
@@ -236,6 +240,16 @@ export class ChainMonitor {
       if (signal.aborted) return;
       if (!this.#isCurrent) await this.#diagnoseStall();
       else this.#wasLagging = false;
+    }
+  }
+
+  /** The nodes of a new chain look like lagging ones, and only the site is trusted to name its chain. */
+  async #watchConfig(signal: AbortSignal): Promise<void> {
+    for (;;) {
+      await waitForDelay(CONFIG_CHECK_INTERVAL_MS);
+      if (signal.aborted) return;
+      const chainId = this.#isCurrent ? this.client.chainId : await fetchConfiguredChainId();
+      if (chainId !== undefined) this.isChainReplaced.value = chainId !== this.client.chainId;
     }
   }
 

@@ -24,7 +24,14 @@ export function ChainNotice() {
   const error = monitor.trustFailure.value;
   return (
     <section class="chain-notice container" aria-label="Network status" aria-live="polite">
-      {error === undefined ? (
+      {monitor.isChainReplaced.value ? (
+        <Notice tone="warning" title="This site now serves another chain">
+          <p>The data and the addresses on this page belong to the previous chain.</p>
+          <p>
+            <button onClick={() => location.reload()}>Reload the page</button>
+          </p>
+        </Notice>
+      ) : error === undefined ? (
         <HealthNotice />
       ) : (
         <FailureNotice error={error} onRetry={() => location.reload()} />

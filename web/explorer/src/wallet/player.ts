@@ -24,6 +24,8 @@ const HEIGHT_POLL_INTERVAL_MS = 250;
 /** A lookup of a key's accounts must not hold up the faucet for long. */
 const LOOKUP_TIMEOUT_MS = 10_000;
 
+const ADOPTION_RETRY_INTERVAL_MS = 5000;
+
 /** The visitor's key and account. */
 export class Player {
   readonly #wallet = signal<Wallet | undefined>(undefined);
@@ -225,16 +227,24 @@ export class Player {
 
   /**
    * A relaunch keeps accounts and keys under a new chain ID, so this stores each wallet of another
-   * chain that has its account's key on this one, and that account's earlier keys. The next visit
-   * repeats a failed attempt.
+   * chain that has its account's key on this one, and that account's earlier keys. It repeats
+   * failed reads, since no node proves an account before the new chain's first block.
    */
   async #adoptRelaunchedWallets(): Promise<void> {
+    while ((await this.#adoptProvenWallets()) > 0) await waitForDelay(ADOPTION_RETRY_INTERVAL_MS);
+  }
+
+  /** Makes one attempt of {@link #adoptRelaunchedWallets}, and returns the number of failed reads. */
+  async #adoptProvenWallets(): Promise<number> {
     const { client } = this.monitor;
+    let failureCount = 0;
     for (const { wallets } of this.otherChains) {
       for (const wallet of wallets) {
         const { account, publicKey } = wallet;
         if (account === null || (await this.store.loadWallet(account, publicKey))) continue;
-        const record = await client.getAccount(account).catch(() => undefined);
+        const record = await client.getAccount(account).catch((error: unknown) => {
+          if (classifyFailure(error) !== 'absent') failureCount++;
+        });
         if (record?.value.publicKey === publicKey && !(await this.store.storeFirstWallet(wallet)))
           await this.store.storeWallet(wallet, { isActive: false });
       }
@@ -246,6 +256,7 @@ export class Player {
           await this.store.storeWallet(wallet, { isActive: false });
       }
     }
+    return failureCount;
   }
 
   /** Stores `wallet` for each account with its key. Returns their number, or `undefined` if no node tells. */

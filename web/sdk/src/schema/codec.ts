@@ -64,10 +64,10 @@ export function parseJson<T>(parser: Parser<T>, text: string): T {
 
 /**
  * Quotes each field value that `JSON.parse` would round, since a user can choose any u64 as a close
- * time. A quote between a word character and a colon ends a key, and is never inside a string.
+ * time. A quote after a word character ends a string, which is a key if a colon follows.
  */
 function quoteLargeIntegers(text: string): string {
-  return text.replace(/(\w":\s*)(\d{16,})/g, (field, key: string, digits: string) =>
+  return text.replace(/(\w"\s*:\s*)(\d{16,})/g, (field, key: string, digits: string) =>
     Number.isSafeInteger(Number(digits)) ? field : `${key}"${digits}"`,
   );
 }

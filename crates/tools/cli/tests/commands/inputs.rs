@@ -1,8 +1,10 @@
 //! Inputs that are valid in form and would give a wrong result: wallets, clocks and endpoints.
 
+use std::io::Write;
+
 use dervanta_client::Wallet;
-use dervanta_types::AccountId;
 use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::{AccountId, Checkpoint};
 
 use crate::Fixture;
 
@@ -172,4 +174,49 @@ fn newer_checkpoint_file_outranks_the_checkpoint_in_the_environment() {
     assert!(output.status.success(), "{output:?}");
     let confirmation = fixture.read_file("keys/confirmed-checkpoint.json");
     assert!(!confirmation.contains(&"11".repeat(32)), "{confirmation}");
+}
+
+#[test]
+fn unlocks_two_wallets_with_a_piped_password_or_a_utf_16_file() {
+    let fixture = Fixture::new();
+    fixture.write_file("password", "contrase\u{f1}a\n");
+    let [key, ..] = ["first", "second", "third"].map(|name| {
+        let arguments = format!("wallet new --wallet {name}.json --password-file password");
+        fixture.run_json(&arguments, 0)["public_key"].as_str().unwrap().to_owned()
+    });
+    fixture.run_command(&format!("account create {key} --amount 1000"), 0);
+
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(fixture.read_file("password").as_bytes()).unwrap();
+    drop(writer);
+    let arguments = "account change-key second.json --wallet first.json --password-file /dev/stdin";
+    let output = fixture.create_command(arguments).stdin(reader).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    let path = fixture.directory.path().join("password");
+    let arguments = "account change-key third.json --wallet second.json --password-file password";
+    std::fs::write(&path, b"contrase\xf1a").unwrap();
+    fixture.assert_error(arguments, 1, "is not valid UTF-8");
+    let units = "\u{feff}contrase\u{f1}a\r\n".encode_utf16();
+    std::fs::write(&path, Vec::from_iter(units.flat_map(u16::to_le_bytes))).unwrap();
+    fixture.run_command(arguments, 0);
+}
+
+#[test]
+fn accepts_or_reports_a_carriage_return_in_an_argument() {
+    let fixture = Fixture::new();
+    assert_eq!(fixture.run_json("account show 2\r", 0)["account"], 2);
+    fixture.assert_error("item show 0\r", 2, r#""0\r" contains a carriage return"#);
+}
+
+#[test]
+fn refuses_the_checkpoint_file_of_another_chain() {
+    let fixture = Fixture::new();
+    let mut file = fixture.run_json("checkpoint", 0);
+    let checkpoint: Checkpoint = serde_json::from_value(file.clone()).unwrap();
+    file["chain_id"] = "11".repeat(32).into();
+    fixture.write_file("other.json", &file.to_string());
+    let arguments = "account show 1 --checkpoint-file other.json";
+    fixture.assert_error(arguments, 1, "the checkpoint has chain_id 1111");
+    fixture.run_command(&format!("{arguments} --checkpoint {checkpoint}"), 0);
 }

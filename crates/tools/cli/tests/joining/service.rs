@@ -36,6 +36,20 @@ async fn configured_node_logs_json_and_ends_on_sigterm() {
     assert_eq!(report["chain_id"], json!(manifest.chain_id));
     assert!(output.status.success() && !node.get_path("data").exists());
 
+    for (url, is_valid) in [
+        ("HTTPS://user:secret@node.example/checkpoint?key=1#reports-pause", true),
+        ("user:secret@node.example/v1/checkpoint", false),
+        ("node.example/v1/checkpoint", false),
+        ("", false),
+    ] {
+        let output =
+            create_command().args(["--check", "--checkpoint-url", url]).output().await.unwrap();
+        let text = format!("{output:?}");
+        assert_eq!(output.status.success(), is_valid, "{url}: {text}");
+        assert!(is_valid || text.contains("URL 1 of checkpoint_urls"), "{text}");
+        assert!(!text.contains("secret"), "{text}");
+    }
+
     let log_file = File::create(node.get_path("log")).unwrap();
     let mut process = create_command().stderr(log_file).spawn().unwrap();
     wait_until("the sync", async || node.has_logged("chain_followed")).await;
