@@ -210,6 +210,8 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [resend-after-relaunch](resend-after-relaunch.md): Binding printed transaction bytes to their chain.
 - [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
 - [explorer-after-relaunch](explorer-after-relaunch.md): Finding the previous chain's wallets.
+- [explorer-tabs-across-a-relaunch](explorer-tabs-across-a-relaunch.md): An open tab never noticed the new chain, or its wallet.
+- [misread-client-inputs](misread-client-inputs.md): Seven inputs that were misread or misreported, and a gap of the precheck.
 - [rust-cosigner-had-no-height-check](rust-cosigner-had-no-height-check.md): The check of a signing height moved to the Rust SDK.
 - [resend-advice-named-the-wrong-chain](resend-advice-named-the-wrong-chain.md): A timeout no longer adds the connected chain to bare bytes.
 - [mint-missing-from-the-effects](mint-missing-from-the-effects.md): An issuer sees the editions that it mints for another account.
@@ -218,7 +220,6 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
 - [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.
 - [operation-changed-after-the-call](operation-changed-after-the-call.md): TypeScript copies the arguments of a call before its first read.
-- [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Three open cases of a slow first read.
 - [unlinked-wallet-hid-its-key-change](unlinked-wallet-hid-its-key-change.md): An offline wallet passed for current while its key change could execute.
 - [new-wallet-inherited-a-key-change](new-wallet-inherited-a-key-change.md): The state directory of an earlier wallet made a new key count as replaced.
 

@@ -17,4 +17,4 @@ The first version of the proof test passed without the fix, because its file had
 ## A failure that no precheck predicts
 
 A change back to a recently replaced key passes both prechecks, fails with `weak_public_key` and pays its fee. The [key histories](delayed-key-operations.md) are in a tree for which no route serves a proof,
-and the account's leaf holds only the current key. A prediction needs a new route and proof format, so the manuals list it with the other limits of the precheck.
+and the account's leaf holds only the current key. A prediction needs a new route and proof format, so no fix was attempted. `known_issue_precheck_misses_a_return_to_a_replaced_key` shows it.

@@ -255,3 +255,36 @@ async fn predicts_a_disguised_sale_only_under_version_3() {
         assert_eq!(prediction.map(|prediction| prediction.failure), expected_failure);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no node serves an account's key history")]
+async fn known_issue_precheck_misses_a_return_to_a_replaced_key() {
+    let chain = create_chain(600_000);
+    chain.lock().version = 3;
+    let client = connect_client(&chain, &[Honest]).await;
+    let (account, chain_id) = (AccountId(1), client.get_chain_id());
+    let wallets = [1, 100].map(|byte| Wallet::from_seed([byte; 32], Some(account)));
+    for (index, expected) in [(0, None), (1, Some(Failure::WeakPublicKey))] {
+        let (signer, new_wallet) = (wallets[index].create_signer().unwrap(), &wallets[1 - index]);
+        let public_key = new_wallet.get_public_key();
+        let builder = TransactionBuilder::new(account, Operation::ChangeKey { public_key });
+        let mut transaction = client.prepare_transaction(builder).await.unwrap();
+        signer.sign_transaction(&chain_id, &mut transaction).unwrap();
+        new_wallet.cosign_transaction(&chain_id, &mut transaction).unwrap();
+        let prediction = client.predict_failure(&transaction.body).await.unwrap();
+
+        let mut chain = chain.lock();
+        chain.produce_block(std::slice::from_ref(&transaction));
+        let proof = chain.prove_receipt(&transaction.body.compute_id(&chain_id)).unwrap();
+        let failure = match proof.receipt.leaf.outcome {
+            Outcome::Applied(_) => None,
+            Outcome::Failed(failure) => Some(failure),
+        };
+        assert_eq!(failure, expected);
+        assert_eq!(
+            prediction.map(|prediction| prediction.failure),
+            expected,
+            "known issue: no node serves an account's key history"
+        );
+    }
+}
