@@ -9,8 +9,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use dervanta_client::{
-    Client, WalletFile, is_signed_by_key, iter_steps, load_transaction, save_transaction,
+    Client, ClientError, WalletFile, is_signed_by_key, iter_steps, load_transaction,
+    save_transaction,
 };
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::Operation::{ChangeKey, RecoverAccount, SetRecoveryKey};
 use dervanta_types::*;
 
@@ -137,9 +139,10 @@ pub async fn check_key_is_settled(wallet_path: &Path, client: &Client) -> Result
         if let Some(key) = change.operation.get_assigned_key()
             && wallet.account.is_none_or(|own| own == account)
             && !is_marked_applied(&[wallet_path], &client.get_chain_id(), &change.body)
-            && let current_key = client.get_account(account).await?.value.public_key
-            && current_key != key
-            && (wallet.account.is_some() || [key, current_key].contains(&wallet.get_public_key()))
+            && let current_key = find_account_key(client, account).await?
+            && current_key != Some(key)
+            && (wallet.account.is_some()
+                || [Some(key), current_key].contains(&Some(wallet.get_public_key())))
             && is_unresolved(client, &change.body).await
         {
             bail!(
@@ -150,6 +153,14 @@ pub async fn check_key_is_settled(wallet_path: &Path, client: &Client) -> Result
         }
     }
     Ok(())
+}
+
+/// Returns `None` if `account` does not exist. An offline signer can name such an account.
+async fn find_account_key(client: &Client, account: AccountId) -> Result<Option<Ed25519PublicKey>> {
+    match client.get_account(account).await {
+        Err(ClientError::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?.value.public_key)),
+    }
 }
 
 /// Fails if a transaction that one of `wallet_paths` has signed could undo a key change in `body`,

@@ -283,3 +283,16 @@ fn accepts_a_new_key_at_the_path_of_an_earlier_wallet() {
         assert_eq!(fixture.run_json("account show", 0)["public_key"], key);
     }
 }
+
+#[test]
+fn shows_an_unlinked_wallet_that_signed_a_key_change_of_a_nonexistent_account() {
+    let fixture = Fixture::new();
+    let [old_key, _] = ["old", "new"].map(|name| create_wallet(&fixture, name));
+    let created = fixture.run_json(&format!("account create {old_key} --amount 10000"), 0);
+    let flags = "--from 999999 --no-precheck --valid-for 1h --output change.json";
+    fixture.run_command(&format!("account change-key new.json {flags}"), 0);
+    let command = "transaction sign change.json --wallet old.json --account 999999";
+    assert_eq!(fixture.run_offline(command), Some(0));
+    let shown = fixture.run_json("account show --wallet old.json", 0);
+    assert_eq!(shown["account"], created["account"]);
+}
