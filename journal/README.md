@@ -220,7 +220,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
 - [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.
 - [operation-changed-after-the-call](operation-changed-after-the-call.md): TypeScript copies the arguments of a call before its first read.
+- [copy-dropped-getters](copy-dropped-getters.md): That copy omitted the getters of a class instance.
 - [unlinked-wallet-hid-its-key-change](unlinked-wallet-hid-its-key-change.md): An offline wallet passed for current while its key change could execute.
+- [key-change-of-a-nonexistent-account](key-change-of-a-nonexistent-account.md): A stored change of a nonexistent account made `account show` fail.
 - [new-wallet-inherited-a-key-change](new-wallet-inherited-a-key-change.md): The state directory of an earlier wallet made a new key count as replaced.
 
 ### Ledger rules

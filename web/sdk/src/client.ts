@@ -44,10 +44,11 @@ import { ACCOUNT_TABLE, COLLECTION_TABLE, DRAW_TABLE, ITEM_TABLE } from './schem
 import type { Transaction, TransactionBody } from './schema/transaction.js';
 import type { SendOptions, SendResult } from './send/send.js';
 import type { CallOptions } from './timing.js';
+import { copyData } from './transaction/copy.js';
 import type { AccountEffect } from './transaction/effects.js';
 import { computeTransactionId } from './transaction/encoding.js';
 import type { Quote } from './transaction/fees.js';
-import { copyData, type GroupStep } from './transaction/parties.js';
+import type { GroupStep } from './transaction/parties.js';
 import type { Signer } from './transaction/signer.js';
 import type { Checkpoint } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';

@@ -12,6 +12,7 @@ import {
 import type { SignerId, Transaction } from '../schema/transaction.js';
 import { checkKeys } from '../unknown-keys.js';
 import { Wallet } from '../wallet.js';
+import { copyData } from './copy.js';
 import type { Plan, Step } from './group.js';
 import { Signer } from './signer.js';
 
@@ -50,22 +51,6 @@ export function createPlan(
     sponsor: sponsor === undefined ? undefined : getAccount('sponsor', sponsor),
     cosignerKeys: cosigners.map((cosigner) => getPublicKey('cosigners', cosigner)),
   };
-}
-
-/** Unlike `structuredClone`, it accepts proxies and functions, so validation names an invalid field. */
-export function copyData<T>(value: T, copies = new Map<object, object>()): T {
-  if (typeof value !== 'object' || value === null) return value;
-  let copy = copies.get(value);
-  if (!copy) {
-    copy = Array.isArray(value) ? new Array<unknown>(value.length) : {};
-    copies.set(value, copy);
-    for (const [key, field] of Object.entries(value)) {
-      // An assignment to the key `__proto__` would hide it from validation.
-      const descriptor = { writable: true, enumerable: true, configurable: true };
-      Object.defineProperty(copy, key, { ...descriptor, value: copyData(field, copies) });
-    }
-  }
-  return copy as T;
 }
 
 /** Returns `transaction` with the signature of each party whose key is present. */

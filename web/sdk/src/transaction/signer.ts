@@ -22,6 +22,7 @@ import {
 } from '../schema/transaction.js';
 import { checkEncodedKeys, checkOptions } from '../unknown-keys.js';
 import { type BodyOptions, createBody } from './body.js';
+import { copyData } from './copy.js';
 import { computeTransactionId, decodeTransaction, encodeTransaction } from './encoding.js';
 import {
   areSignersEqual,
@@ -101,7 +102,7 @@ export class Signer {
   signBody(chainId: Hex, body: TransactionBody): Transaction {
     checkBodyKeys(body);
     const signature = this.#key.signMessageSync(createMessage(chainId, body, 0));
-    return { ...createUnsignedTransaction(structuredClone(body)), signature };
+    return { ...createUnsignedTransaction(copyData(body)), signature };
   }
 
   /**
@@ -117,7 +118,7 @@ export class Signer {
     options: Omit<BodyOptions, 'expiry' | 'validForMs'> = {},
   ): Transaction {
     checkOptions(options, { maxFee: true, salt: true, memo: true });
-    const plan = { steps: [{ signer: this.#id, operation }] };
+    const plan = { steps: [{ signer: this.#id, operation: copyData(operation) }] };
     // An explicit salt requests the same body each time.
     const listingSequence =
       options.salt === undefined && hasOperation(plan, 'list_item')
@@ -141,7 +142,7 @@ export async function addCheckedSignature(
   checkOptions(options, { height: true });
   if (options.height !== undefined) checkArgument('height', U53, options.height);
   // The caller may change its transaction during a read.
-  const copy = structuredClone(transaction);
+  const copy = copyData(transaction);
   await checkSequence(chainId, copy.body, signer, options.height);
   return addSignature(chainId, copy, signer, key);
 }
@@ -153,7 +154,7 @@ export async function addSignature(
   signer: SignerId,
   key: SigningKey,
 ): Promise<Transaction> {
-  const copy = structuredClone(transaction);
+  const copy = copyData(transaction);
   checkBodyKeys(copy.body);
   const signerIndex = listSigners(copy.body).findIndex((other) => areSignersEqual(other, signer));
   if (signerIndex < 0) {
