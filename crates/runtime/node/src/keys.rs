@@ -102,7 +102,8 @@ impl KeyDirectory {
         // incomplete.
         write_file_atomically(identity_path, &bytes, 0o600)?;
         if history == SigningHistory::Unused {
-            SafetyLog::create(safety_log_path, &[])?;
+            // A backup of an unbound log would pass for current after the original has been used.
+            SafetyLog::create_bound(safety_log_path)?;
         }
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
     }

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow};
 use dervanta_consensus::{SafetyRecord, SafetyState};
@@ -46,6 +47,16 @@ impl SafetyJournal {
     /// Opens the log. A missing or corrupt one is replaced, and then it or a copy is marked
     /// incomplete.
     pub fn open(key_directory: &Path) -> Result<(Self, SafetyState)> {
+        Self::open_for_chain(key_directory, None)
+    }
+
+    /// Opens the log like [`open`](Self::open). An empty log of an earlier release also counts as
+    /// a copy if its file is newer than `genesis_timestamp_ms`: a genesis validator creates the
+    /// original before that time, and a later validator can wait for its restart fence.
+    pub fn open_for_chain(
+        key_directory: &Path,
+        genesis_timestamp_ms: Option<u64>,
+    ) -> Result<(Self, SafetyState)> {
         let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
         let lock = DirectoryLock::acquire(key_directory)?;
         let replace_log = |cause: &str| {
@@ -58,7 +69,14 @@ impl SafetyJournal {
             OpenedSafetyLog::Missing => replace_log("the file does not exist")?,
             OpenedSafetyLog::Corrupt { cause } => replace_log(&cause)?,
         };
-        if log.is_copy() {
+        let mut is_copy = log.is_copy();
+        if let Some(timestamp_ms) = genesis_timestamp_ms
+            && records.is_empty()
+            && !log.is_bound()?
+        {
+            is_copy |= is_file_newer(&path, timestamp_ms)?;
+        }
+        if is_copy {
             warn!(
                 event = "safety_log_copied",
                 path = %path.display(),
@@ -129,6 +147,15 @@ impl Drop for SafetyJournal {
     }
 }
 
+/// Returns whether the file at `path` was created or modified after `timestamp_ms`.
+fn is_file_newer(path: &Path, timestamp_ms: u64) -> Result<bool> {
+    let metadata = path.metadata().with_context(|| format!("cannot stat {}", path.display()))?;
+    Ok([metadata.created(), metadata.modified()]
+        .into_iter()
+        .filter_map(|time| time.ok()?.duration_since(UNIX_EPOCH).ok())
+        .any(|time| time.as_millis() > timestamp_ms.into()))
+}
+
 fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
     let (mut max_size_bytes, mut compacted_height) = (MIN_COMPACTION_BYTES, Height(0));
     for command in commands {
@@ -167,7 +194,7 @@ pub fn recover_safety_log(key_directory: &Path) -> Result<bool> {
     Ok(state.is_incomplete())
 }
 
-/// Returns whether a stopped node's safety log has been copied since the node last opened it.
+/// Returns whether a stopped node's safety log has been copied since it was created or last opened.
 pub fn is_safety_log_copy(key_directory: &Path) -> Result<bool> {
     let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
     let _lock = DirectoryLock::acquire(key_directory)?;
@@ -293,7 +320,7 @@ mod tests {
         let has_creation_time = std::env::temp_dir().metadata().unwrap().created().is_ok();
         let records = [SafetyRecord::Signed(Height(3))];
         assert_eq!(is_unbound_backup_recognized(&records, true), has_creation_time);
-        assert!(!is_unbound_backup_recognized(&[], true));
+        assert_eq!(is_unbound_backup_recognized(&[], true), has_creation_time);
     }
 
     #[test]
@@ -304,17 +331,68 @@ mod tests {
     }
 
     #[test]
-    fn accepts_a_renamed_directory_and_a_copy_of_an_unused_log() {
+    fn accepts_a_renamed_directory() {
         let directory = tempfile::tempdir().unwrap();
         let (key_directory, ..) = create_used_log(directory.path());
         let renamed_directory = directory.path().join("renamed");
         fs::rename(&key_directory, &renamed_directory).unwrap();
         assert!(!load_state(&renamed_directory).is_incomplete());
 
-        let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
-        fs::copy(&log_path, directory.path().join("copy")).unwrap();
-        fs::rename(directory.path().join("copy"), &log_path).unwrap();
-        assert!(!load_state(&key_directory).is_incomplete());
+        KeyDirectory::create(&key_directory).unwrap();
+        let unused_directory = directory.path().join("unused");
+        fs::rename(&key_directory, &unused_directory).unwrap();
+        let (_, state) = SafetyJournal::open_for_chain(&unused_directory, Some(0)).unwrap();
+        assert!(!state.is_incomplete());
+    }
+
+    #[test]
+    fn marks_a_backup_from_before_the_first_start_until_recovery() {
+        for is_overwritten in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let [key_directory, backup_path] =
+                ["keys", "backup"].map(|name| directory.path().join(name));
+            let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
+            fs::copy(&log_path, &backup_path).unwrap();
+            sign_at_height(&key_directory, Height(3));
+            if is_overwritten {
+                fs::copy(&backup_path, &log_path).unwrap();
+            } else {
+                fs::rename(&backup_path, &log_path).unwrap();
+            }
+            assert!(load_state(&key_directory).is_incomplete());
+            assert!(recover_safety_log(&key_directory).unwrap());
+            assert!(!load_state(&key_directory).is_incomplete());
+        }
+    }
+
+    #[test]
+    fn marks_an_empty_log_of_the_previous_release_that_is_newer_than_the_genesis() {
+        let used_records = [encode_versioned(&SafetyRecord::Signed(Height(3)))];
+        for (records, genesis_timestamp_ms, is_mark_expected) in
+            [(&[][..], 0, true), (&[], u64::MAX, false), (&used_records, 0, false)]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let log_path = KeyDirectory::create(directory.path()).unwrap().get_safety_log_path();
+            SafetyLog::create(log_path, records).unwrap();
+            SafetyJournal::open_for_chain(directory.path(), Some(genesis_timestamp_ms)).unwrap();
+            assert_eq!(load_state(directory.path()).is_incomplete(), is_mark_expected);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the original of a used copy passes for current")]
+    fn known_issue_original_of_a_used_copy_passes_for_current() {
+        let (original_directory, copy_directory) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        KeyDirectory::create(original_directory.path()).unwrap();
+        for name in ["identity.key", "safety.log"] {
+            fs::copy(original_directory.path().join(name), copy_directory.path().join(name))
+                .unwrap();
+        }
+        recover_safety_log(copy_directory.path()).unwrap();
+        sign_at_height(copy_directory.path(), Height(3));
+        let is_incomplete = load_state(original_directory.path()).is_incomplete();
+        assert!(is_incomplete, "known issue: the original of a used copy passes for current");
     }
 
     /// Only root can give the directory to another user, so any other user's stays its own.

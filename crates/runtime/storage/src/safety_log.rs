@@ -4,7 +4,7 @@
 //! exceeds what is durable. An invalid record below that size is corruption; an invalid record
 //! at or above it starts a torn tail.
 //!
-//! A log in use also holds the identity of its own file, by which a restored copy is recognized.
+//! A bound log also holds the identity of its own file, by which a restored copy is recognized.
 
 mod file_identity;
 
@@ -54,9 +54,14 @@ pub struct SafetyLog {
 
 impl SafetyLog {
     /// Atomically and durably replaces the file at `path` with a log of `records`, with mode 0600.
-    /// It may be copied until its first [`rewrite`](Self::rewrite).
+    /// Like a log of an earlier release, it is unbound until its first [`rewrite`](Self::rewrite).
     pub fn create(path: impl AsRef<Path>, records: &[Vec<u8>]) -> Result<Self> {
         LogFile::create(path.as_ref(), records, Binding::None).map(Self::new)
+    }
+
+    /// Creates an empty log like [`create`](Self::create), and binds it to its file.
+    pub fn create_bound(path: impl AsRef<Path>) -> Result<Self> {
+        LogFile::create(path.as_ref(), &[], Binding::OwnFile).map(Self::new)
     }
 
     /// Loads the log at `path` and discards a torn tail.
@@ -105,6 +110,11 @@ impl SafetyLog {
     /// Returns whether the log is bound to another file, which may have had later records.
     pub fn is_copy(&self) -> bool {
         self.log_file.is_copy
+    }
+
+    /// Returns whether the log stores the identity of a file.
+    pub fn is_bound(&self) -> Result<bool> {
+        Ok(FileIdentity::read_stored(&self.log_file.file)?.is_some())
     }
 
     /// Returns the size of the file, including the 4 KiB header and unsynced records.
@@ -161,8 +171,8 @@ impl LogFile {
         let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
         let identity = FileIdentity::inspect_file(file.get_path())?;
         let other_identity = match FileIdentity::read_stored(&file)? {
-            // Earlier releases store none. An empty log may be copied.
-            None if synced_bytes > DATA_OFFSET => FileIdentity::infer_original(file.get_path())?,
+            // Earlier releases store none.
+            None => FileIdentity::infer_original(file.get_path())?,
             stored => stored.filter(|stored| stored.contradicts(&identity)),
         };
         let mut log_file = Self { is_copy: other_identity.is_some(), ..Self::new_empty(file) };
