@@ -35,6 +35,8 @@ pub struct AdmissionLimit {
     pub(crate) has_sender_allowances: [bool; LIGHT_CLASS_COUNT],
     /// The payers that may add no atomic group that counts toward a block's budget.
     pub(crate) refused_group_payers: Arc<HashSet<u32>>,
+    /// Whether no payer may add such a group.
+    pub(crate) refuses_all_groups: bool,
 }
 
 impl AdmissionLimit {
@@ -46,7 +48,7 @@ impl AdmissionLimit {
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
         let (sender_index, size_bytes) =
             (transaction.body.get_payer().0, transaction.body.get_signed_size());
-        if self.refused_group_payers.contains(&sender_index)
+        if (self.refuses_all_groups || self.refused_group_payers.contains(&sender_index))
             && transaction.body.count_budgeted_operations() > 0
         {
             return false;

@@ -9,7 +9,7 @@ use dervanta_types::{
     ValidatorId,
 };
 
-use crate::{AdmissionLimit, LaneEvent, LaneRequest, Message, Topology};
+use crate::{AdmissionLimit, GroupUsage, LaneEvent, LaneRequest, Message, Topology};
 
 /// Identity keys, and the key changes of accounts. A simulator substitutes a cheap signature scheme.
 pub trait LaneKeys: Send + Sync {
@@ -125,6 +125,8 @@ pub enum Input {
         /// Whether a batch may hold the entry.
         is_valid: bool,
     },
+    /// The block of the next [`Input::Executed`] has spent its budget of atomic groups.
+    GroupBudgetSpent(GroupUsage),
     /// The host's state has advanced, by one block or from a snapshot.
     Executed {
         /// The new state.

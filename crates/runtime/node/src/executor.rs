@@ -7,6 +7,7 @@ use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::{HeightContext, Input};
 use dervanta_context::{ContextBuilder, TipBuilder};
+use dervanta_lanes::GroupUsage;
 use dervanta_sync::{PinnedBlock, RequiredCheckpoints};
 use dervanta_types::{Block, FinalBlock, TransactionId};
 use parking_lot::Mutex;
@@ -89,10 +90,18 @@ impl Executor {
             pinned_block.check_header(&block.block.header)?;
         }
         self.lanes.post_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
+        let group_budget = GroupUsage::compute_budget(self.chain.read_state().get_parameters());
         let results = self.writer.apply_block(block)?.results;
         self.required_checkpoints.check_chain(&*self.chain)?;
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
+        let chain_id = self.chain.get_genesis().chain_id;
+        let transactions = block.block.iter_identified_transactions(&chain_id);
+        if let Some(usage) =
+            GroupUsage::measure_block(group_budget, transactions, &results.receipts)
+        {
+            self.lanes.post_input(dervanta_lanes::Input::GroupBudgetSpent(usage));
+        }
         self.report_progress(included_ids)?;
         let now_ms = self.chain.get_clock().get_unix_time_ms();
         if now_ms.saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {

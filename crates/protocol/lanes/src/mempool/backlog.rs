@@ -125,7 +125,6 @@ impl Backlog {
 
     /// Finds the heavy senders. A flood that is spread over all nodes shows only in the lanes.
     pub fn record_batch(&mut self, env: &Environment, batch: &Batch) {
-        self.groups.record_batch(batch);
         if !self.is_limited() {
             return;
         }
@@ -171,10 +170,7 @@ impl Backlog {
         }
         self.limit_end.take_if(|end_time| *end_time <= now);
         let mut limit = self.is_limited().then(|| self.compute_limit(env));
-        if let Some(payers) = self.groups.find_refused_payers() {
-            limit.get_or_insert_with(AdmissionLimit::create_unlimited).refused_group_payers =
-                payers;
-        }
+        self.groups.restrict_limit(&mut limit);
         if std::mem::replace(&mut self.has_admission_limit, limit.is_some()) || limit.is_some() {
             env.actions.push(Action::SetAdmissionLimit(limit));
         }
@@ -224,6 +220,7 @@ impl Backlog {
             waiting_sender_count,
             has_sender_allowances: self.usage.find_crowded_classes().map(|is_crowded| !is_crowded),
             refused_group_payers: Arc::default(),
+            refuses_all_groups: false,
         }
     }
 

@@ -1,73 +1,60 @@
 //! Admission control for the atomic groups that count toward a block's budget. Blocks can exhaust
 //! that budget while the lanes are far from full.
+//!
+//! A *busy period* is a sequence of blocks that spend the budget and skip groups. A skipped group has
+//! no priority over a new one, so only the end of the period bounds its wait. The state derives from
+//! final blocks alone, so all nodes refuse together.
 
 use std::sync::Arc;
 
-use dervanta_types::{Batch, Entry, TransactionId};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 
 use crate::admission_limit::MAX_LIGHT_BYTES;
+use crate::{AdmissionLimit, GroupUsage};
 
-/// A group is overdue once this many blocks have skipped it. One skip follows any short burst.
-const OVERDUE_SKIP_COUNT: u32 = 2;
+/// Refusals start once the blocks of a busy period and the budgets that the newest of them has
+/// skipped reach this number. A shorter period follows any burst.
+const OVERLOAD_BLOCK_COUNT: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct GroupBacklog {
-    /// The number of blocks that have skipped each held group.
-    skip_counts: HashMap<TransactionId, u32>,
-    /// The highest skip count among the groups that the newest block has skipped, or 0.
-    max_skip_count: u32,
-    /// The size of each payer's groups in the lanes since that block.
-    lane_bytes: HashMap<u32, usize>,
-    /// The payers whose `lane_bytes` have exceeded [`MAX_LIGHT_BYTES`] since `max_skip_count` was 0.
+    /// The usage of the block that the host reports next, if that has spent its budget.
+    pub next_usage: Option<GroupUsage>,
+    /// The number of blocks in the current busy period.
+    busy_block_count: u64,
+    /// The payers with over [`MAX_LIGHT_BYTES`] of groups in one block of that period.
     heavy_payers: Arc<HashSet<u32>>,
+    is_overloaded: bool,
+    /// Whether light payers have spent most of the newest block's budget.
+    has_light_majority: bool,
 }
 
 impl GroupBacklog {
-    pub fn add_entry(&mut self, id: TransactionId, entry: &Entry) {
-        if let Entry::Account(transaction) = entry
-            && transaction.body.count_budgeted_operations() > 0
-        {
-            self.skip_counts.insert(id, 0);
-        }
-    }
-
-    pub fn remove_entry(&mut self, id: &TransactionId) {
-        self.skip_counts.remove(id);
-    }
-
-    /// Records a final block whose batches held `skipped_ids` without a receipt.
-    pub fn record_block(&mut self, skipped_ids: &[TransactionId]) {
-        (self.max_skip_count, self.lane_bytes) = Default::default();
-        for id in skipped_ids {
-            if let Some(skip_count) = self.skip_counts.get_mut(id) {
-                *skip_count += 1;
-                self.max_skip_count = self.max_skip_count.max(*skip_count);
+    /// Extends the busy period with `next_usage`, or ends it.
+    pub fn follow_tip(&mut self) {
+        let usage = self.next_usage.take().filter(|usage| usage.count_skipped_operations() > 0);
+        let Some(usage) = usage else { return *self = Self::default() };
+        let (heavy_payers, mut light_count) = (Arc::make_mut(&mut self.heavy_payers), 0);
+        for (&payer_index, payer) in &usage.payers {
+            if payer.size_bytes > MAX_LIGHT_BYTES {
+                heavy_payers.insert(payer_index);
+            } else if !heavy_payers.contains(&payer_index) {
+                light_count += payer.executed_operation_count;
             }
         }
-        if self.max_skip_count == 0 {
-            self.heavy_payers = Arc::default();
-        }
+        let executed_count = usage.count_executed_operations();
+        self.busy_block_count += 1;
+        self.is_overloaded |= usage.count_skipped_operations()
+            >= OVERLOAD_BLOCK_COUNT.saturating_sub(self.busy_block_count) * executed_count;
+        self.has_light_majority = 2 * light_count > executed_count;
     }
 
-    /// Finds the heavy payers. Those of the first lanes have no skipped group, but use up the budget.
-    pub fn record_batch(&mut self, batch: &Batch) {
-        if self.max_skip_count == 0 {
-            return;
+    /// Adds the refusals of an overload to `limit`.
+    pub fn restrict_limit(&self, limit: &mut Option<AdmissionLimit>) {
+        if self.is_overloaded {
+            let limit = limit.get_or_insert_with(AdmissionLimit::create_unlimited);
+            limit.refused_group_payers = self.heavy_payers.clone();
+            limit.refuses_all_groups = self.has_light_majority;
         }
-        let transactions = batch.iter_entries().filter_map(|entry| entry.into_transaction());
-        for group in transactions.filter(|group| group.body.count_budgeted_operations() > 0) {
-            let payer_index = group.body.get_payer().0;
-            let size_bytes = self.lane_bytes.entry(payer_index).or_default();
-            *size_bytes += group.body.get_signed_size();
-            if *size_bytes > MAX_LIGHT_BYTES && !self.heavy_payers.contains(&payer_index) {
-                Arc::make_mut(&mut self.heavy_payers).insert(payer_index);
-            }
-        }
-    }
-
-    /// Returns the payers whose further groups admission refuses, or `None` if it has no limit.
-    pub fn find_refused_payers(&self) -> Option<Arc<HashSet<u32>>> {
-        (self.max_skip_count >= OVERDUE_SKIP_COUNT).then(|| self.heavy_payers.clone())
     }
 }

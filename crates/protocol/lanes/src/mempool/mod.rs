@@ -29,7 +29,7 @@ use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
 use self::producer::Producer;
 use self::router::Router;
 use crate::environment::Environment;
-use crate::{Action, EntryVerdict, LaneEvent};
+use crate::{Action, EntryVerdict, GroupUsage, LaneEvent};
 
 /// Upper bound on the encoded length of a batch's entry count.
 const LIST_PREFIX_BYTES: usize = 3;
@@ -79,6 +79,10 @@ impl Mempool {
 
     pub fn set_execution_height(&mut self, height: Height) {
         self.execution_height = height;
+    }
+
+    pub fn set_group_usage(&mut self, usage: GroupUsage) {
+        self.router.backlog.groups.next_usage = Some(usage);
     }
 
     pub fn set_fence_height(&mut self, height: Height) {
@@ -138,7 +142,7 @@ impl Mempool {
         let skipped_ids = Vec::from_iter(
             published_ids.into_iter().filter(|id| !self.coverage.contains_entry(id)),
         );
-        self.router.backlog.groups.record_block(&skipped_ids);
+        self.router.backlog.groups.follow_tip();
         for id in skipped_ids {
             self.candidates.remove_entry(&id);
             self.router.restart_entry(env, id);

@@ -80,7 +80,6 @@ impl Router {
         }
         self.entries.entry(id).and_modify(|held| held.period = period).or_insert_with(|| {
             queue_entry(&mut self.new_ids, id, &entry);
-            self.backlog.groups.add_entry(id, &entry);
             if !coverage.covers_entry(env, &id) {
                 let (index, size_bytes) = (get_sender_index(&entry), get_encoded_size(&entry));
                 self.backlog.add_entry(env.get_time(), id, index, size_bytes);
@@ -98,7 +97,6 @@ impl Router {
     pub fn remove_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
         for id in ids {
             let Some(held) = self.entries.remove(id) else { continue };
-            self.backlog.groups.remove_entry(id);
             self.backlog.remove_entry(env.get_time(), id);
             if let Some(deadline) = held.deadline {
                 self.timers.remove(&(deadline, *id));

@@ -12,7 +12,9 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use crate::key_changes::ChangingKeys;
-use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry};
+use crate::node::{
+    CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry, create_group_receipt,
+};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
@@ -305,6 +307,9 @@ impl Network {
             is_executed.then_some(id)
         };
         let included_ids: Vec<_> = entries.filter_map(execute_entry).collect();
+        let group_usage = (group_ids.len() == self.max_group_count)
+            .then(|| measure_groups(&batches, &group_ids))
+            .flatten();
         self.final_bytes +=
             segments.iter().map(|segment| segment.size_bytes as usize).sum::<usize>();
         self.final_entry_count += included_ids.len();
@@ -328,10 +333,11 @@ impl Network {
                 tip: Box::new(self.create_tip(id)),
                 included_ids: included_ids.clone(),
             };
-            self.schedule_event(
-                self.time + self.nodes[&id].execution_delay,
-                Event::Input(id, input),
-            );
+            let time = self.time + self.nodes[&id].execution_delay;
+            if let Some(usage) = group_usage.clone() {
+                self.schedule_event(time, Event::Input(id, Input::GroupBudgetSpent(usage)));
+            }
+            self.schedule_event(time, Event::Input(id, input));
         }
     }
 
@@ -436,6 +442,24 @@ impl Network {
         self.event_count += 1;
         self.events.insert((time, self.event_count), event);
     }
+}
+
+/// Measures the block of `batches`, whose budget the groups of `executed_ids` have spent.
+fn measure_groups(
+    batches: &[Vec<Arc<LaneBatch>>],
+    executed_ids: &HashSet<TransactionId>,
+) -> Option<GroupUsage> {
+    let entries = batches
+        .iter()
+        .flatten()
+        .flat_map(|batch| batch.payload.iter_identified_transactions(&CHAIN_ID));
+    let transactions = entries.map(|(id, Transaction { body, .. })| CheckedTransaction {
+        id,
+        check_height: Height(1),
+        body,
+    });
+    let receipts = Vec::from_iter(executed_ids.iter().copied().map(create_group_receipt));
+    GroupUsage::measure_block(receipts.len() as u64, transactions, &receipts)
 }
 
 pub fn compute_p99(values: impl Iterator<Item = Duration>) -> Duration {

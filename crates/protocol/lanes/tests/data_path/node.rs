@@ -39,13 +39,29 @@ pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
 
 /// Returns an atomic group of two operations and about 300 bytes.
 pub fn create_group(sender: u32, salt: usize, expiry: Height) -> Entry {
-    let transaction = create_entry(sender, salt, 300).into_transaction().unwrap();
+    extend_to_group(create_entry(sender, salt, 300), 1, expiry)
+}
+
+/// Appends `operation_count` transfers to `entry`.
+pub fn extend_to_group(entry: Entry, operation_count: usize, expiry: Height) -> Entry {
+    let transaction = entry.into_transaction().unwrap();
     let operation = Operation::Transfer { recipient: AccountId(0), amount: Amount(1) };
-    let operations = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
+    let operations =
+        vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }; operation_count];
     let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations };
     let mut body = transaction.body.with_group(group);
     body.expiry = expiry;
     Entry::Account(Transaction::new(body, transaction.signature))
+}
+
+pub fn create_group_receipt(transaction_id: TransactionId) -> Receipt {
+    let group = Some(Box::new(GroupOutcome::Applied(Vec::new())));
+    Receipt {
+        transaction_id,
+        outcome: Outcome::Applied(Created::Nothing),
+        fee: Some(Amount(1)),
+        group,
+    }
 }
 
 pub fn create_forged_entry() -> Entry {

@@ -1,9 +1,10 @@
 //! Admission control: the excess is refused, what is admitted is served soon, and floods are isolated.
 
+use dervanta_lanes::GroupUsage;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
-use crate::node::create_group;
+use crate::node::{CHAIN_ID, create_entry, create_group, create_group_receipt, extend_to_group};
 
 const BLOCK_BYTES: usize = 5 << 20;
 
@@ -112,34 +113,118 @@ fn admits_players_while_1000_accounts_flood() {
     assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2);
 }
 
-/// Offers 2.5 times the group budget from `sender_count` senders for 16 blocks, and returns the number
-/// of accepted groups that expire.
-fn count_expired_groups(sender_count: u32) -> usize {
+/// The number of groups of 16 operations that spend the budget of a block of [`BLOCK_BYTES`].
+const LARGE_GROUP_COUNT: usize = (BLOCK_BYTES / SPACE_UNIT_BYTES as usize).div_ceil(15);
+
+/// The groups of [`offer_groups`] that did not execute.
+struct GroupLosses {
+    refused_salts: Vec<usize>,
+    expired_count: usize,
+}
+
+/// Offers `load_percent` of `max_group_count` in each of 16 blocks. `create_group` takes a salt and
+/// an expiry.
+fn offer_groups(
+    max_group_count: usize,
+    load_percent: usize,
+    create_group: impl Fn(usize, Height) -> Entry,
+) -> GroupLosses {
     let mut network = start_network(8);
-    network.max_group_count = 1000;
+    network.max_group_count = max_group_count;
+    let round_group_count = max_group_count * load_percent / 100;
     let mut ids = Vec::new();
-    for salt in 0..40_000 {
-        let group = create_group(salt as u32 % sender_count, salt, Height(network.height.0 + 12));
+    for salt in 0..16 * round_group_count {
+        let group = create_group(salt, Height(network.height.0 + 12));
         let node = network.sample_correct_node();
         ids.push(network.submit_created_entry(node, group));
-        network.run_for(SECOND / 500);
+        network.run_for(ROUND_INTERVAL / round_group_count as u32);
     }
     let executed_count = network.latencies.len();
-    assert!(executed_count >= 14_000, "executed_count {executed_count} in 16 blocks");
+    assert!(executed_count >= 14 * max_group_count, "executed_count {executed_count} in 16 blocks");
     network.run_for(13 * ROUND_INTERVAL);
-    ids.retain(|id| !network.refused_ids.contains(id));
-    println!("executed_count {executed_count}, accepted_count {}", ids.len());
-    ids.len() - network.latencies.len()
+    let refused_salts =
+        Vec::from_iter((0..ids.len()).filter(|&salt| network.refused_ids.contains(&ids[salt])));
+    let accepted_count = ids.len() - refused_salts.len();
+    println!("executed_count {executed_count}, accepted_count {accepted_count}");
+    GroupLosses { refused_salts, expired_count: accepted_count - network.latencies.len() }
+}
+
+/// Like [`offer_groups`], with groups of 16 operations and the ledger's budget.
+fn offer_large_groups(load_percent: usize, select_sender: impl Fn(usize) -> usize) -> GroupLosses {
+    offer_groups(LARGE_GROUP_COUNT, load_percent, |salt, expiry| {
+        extend_to_group(create_entry(select_sender(salt) as u32, salt, 80), 15, expiry)
+    })
 }
 
 #[test]
 fn refuses_the_groups_of_heavy_payers_beyond_the_block_budget() {
-    assert_eq!(count_expired_groups(40), 0);
+    let losses =
+        offer_groups(1000, 250, |salt, expiry| create_group(salt as u32 % 40, salt, expiry));
+    assert_eq!(losses.expired_count, 0);
 }
 
 #[test]
+fn refuses_the_groups_of_light_payers_beyond_the_block_budget() {
+    let losses =
+        offer_groups(1000, 250, |salt, expiry| create_group(salt as u32 % 10_000, salt, expiry));
+    assert_eq!(losses.expired_count, 0);
+}
+
+#[test]
+fn refuses_the_large_groups_of_light_payers_at_5_times_the_block_budget() {
+    assert_eq!(offer_large_groups(500, |salt| salt % 30_000).expired_count, 0);
+}
+
+#[test]
+fn admits_the_groups_of_light_payers_while_heavy_payers_spend_the_budget() {
+    let is_light = |salt: usize| salt.is_multiple_of(100);
+    let losses =
+        offer_large_groups(250, |salt| if is_light(salt) { 100 + salt } else { salt % 40 });
+    assert_eq!(losses.refused_salts.into_iter().find(|&salt| is_light(salt)), None);
+    assert_eq!(losses.expired_count, 0);
+}
+
+#[test]
+fn node_without_a_skipped_group_refuses_only_groups_and_only_during_the_overload() {
+    let mut network = start_network(8);
+    network.max_group_count = 100;
+    for salt in 0..500 {
+        network.submit_created_entry(ValidatorId(0), create_group(salt as u32, salt, Height(60)));
+    }
+    network.run_for(ROUND_INTERVAL);
+    let refused_id = network.submit_created_entry(ValidatorId(1), create_group(500, 0, Height(60)));
+    network.submit_entry(ValidatorId(1), 500, 300);
+    network.run_for(4 * ROUND_INTERVAL);
+    network.submit_created_entry(ValidatorId(1), create_group(500, 1, Height(60)));
+    network.run_for(ROUND_INTERVAL);
+    assert_eq!(network.refused_ids, [refused_id].into());
+    assert_eq!(network.latencies.len(), 502);
+}
+
+/// A faulty producer can add copies, unpaid groups, and groups that offer less than the price.
+#[test]
+fn counts_only_the_executed_groups_toward_a_spent_budget() {
+    let groups = Vec::from_iter((0..200).map(|salt| {
+        let body = create_group(salt, 0, Height(60)).into_transaction().unwrap().body;
+        CheckedTransaction { id: body.compute_id(&CHAIN_ID), check_height: Height(1), body }
+    }));
+    let is_budget_spent = |receipts: &[Receipt]| {
+        GroupUsage::measure_block(100, groups.iter().chain(&groups).cloned(), receipts).is_some()
+    };
+    let mut receipts =
+        Vec::from_iter(groups[..100].iter().map(|group| create_group_receipt(group.id)));
+    assert!(is_budget_spent(&receipts));
+    assert!(!is_budget_spent(&receipts[1..]));
+    (receipts[0].outcome, receipts[0].group) = (Outcome::Failed(Failure::FeeBelowPrice), None);
+    assert!(!is_budget_spent(&receipts));
+}
+
+/// The nodes accept the budgets of 15 blocks before the first block shows the overload.
+#[test]
 #[should_panic(expected = "known issue: accepted groups expire")]
-fn known_issue_accepted_groups_expire_in_an_overload() {
-    let expired_count = count_expired_groups(10_000);
+fn known_issue_accepted_groups_expire_after_a_burst() {
+    let expired_count =
+        offer_groups(200, 1500, |salt, expiry| create_group(salt as u32, salt, expiry))
+            .expired_count;
     assert!(expired_count == 0, "known issue: accepted groups expire: {expired_count}");
 }
