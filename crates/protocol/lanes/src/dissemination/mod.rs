@@ -98,7 +98,7 @@ impl Dissemination {
     pub fn follow_tip(&mut self, env: &Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
-        self.verifier.phase = RoundPhase::Waiting;
+        self.verifier.follow_tip();
         self.budget.follow_tip(env);
         self.subscribers.follow_tip(env);
         for &term in env.tip.schedule.get_terms() {

@@ -211,12 +211,16 @@ impl TermLog {
         }
     }
 
-    pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool) {
+    /// If `has_tip_advanced` during the verification, a failure can stem from the earlier state.
+    pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool, has_tip_advanced: bool) {
         if let Some(stored) = self.batches.get_mut(&id)
             && !matches!(stored.verification, Verification::Reported)
         {
-            stored.verification =
-                if is_valid { Verification::Passed } else { Verification::Failed };
+            stored.verification = match (is_valid, has_tip_advanced) {
+                (true, _) => Verification::Passed,
+                (false, true) => Verification::DueAgain,
+                (false, false) => Verification::Failed,
+            };
         }
     }
 

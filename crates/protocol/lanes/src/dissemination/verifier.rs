@@ -30,6 +30,8 @@ pub(crate) enum RoundPhase {
 pub(crate) struct Verifier {
     /// The batches of the verification in progress.
     active_ids: Vec<(TermId, LaneBatchId)>,
+    /// Whether the tip has advanced since the start of the verification in progress.
+    has_tip_advanced: bool,
     /// When the oldest of the batches that await a verification became due.
     due_time: Option<Duration>,
     /// The start of the verification in progress, or of the first of those that left batches due.
@@ -86,7 +88,12 @@ impl Verifier {
         if now > due_time + 2 * short_delay {
             self.blocking_deadline = now + env.limits.delay / 10;
         }
+        self.has_tip_advanced = false;
         env.actions.push(Action::VerifyBatches(batches));
+    }
+
+    pub(super) fn follow_tip(&mut self) {
+        (self.phase, self.has_tip_advanced) = (RoundPhase::Waiting, true);
     }
 
     /// Ends the deferral for the votes, because a view has started.
@@ -103,7 +110,7 @@ impl Verifier {
     ) {
         for ((term, id), &is_valid) in self.active_ids.drain(..).zip(verdicts) {
             if let Some(log) = logs.get_mut(&term) {
-                log.finish_verification(id, is_valid);
+                log.finish_verification(id, is_valid, self.has_tip_advanced);
             }
         }
         self.blocking_deadline = Duration::ZERO;

@@ -249,6 +249,24 @@ fn producer_of_an_invalid_batch_loses_its_term_after_four_heights() {
     assert_eq!(ended_term.final_batch_count, 0);
 }
 
+/// The next block can hold the batch, so its second verification must not wait for that block.
+#[test]
+fn verifies_a_batch_again_if_a_block_executes_before_its_failed_verdict() {
+    let (mut network, term, node) = prepare_faulty_term(20);
+    (network.is_paused, network.sender_creation_height) = (false, Height(2));
+    network.entry_verification_time = 2 * SECOND;
+    network.run_for(ROUND_INTERVAL - SECOND * 3 / 2);
+    let batch = sign_batch(&term, 0, LaneBatchId::ZERO, vec![create_entry(1, 0, 80)]);
+    push_batches(&mut network, &term, node, [&batch]);
+    network.run_for(SECOND * 5 / 4);
+    assert_eq!(network.height, Height(1));
+    assert_eq!(network.nodes[&node].verification_count, 1);
+    network.is_paused = true;
+    network.run_for(4 * ROUND_INTERVAL);
+    assert_eq!(network.height, Height(2));
+    assert!(network.nodes[&node].batches.contains_key(&batch.header.compute_id()));
+}
+
 /// Seven correct producers publish only unpaid entries here, so that must not end a term.
 #[test]
 fn one_balance_pays_for_at_most_one_entry_in_each_lane() {

@@ -51,6 +51,8 @@ pub struct Network {
     pub clock_offset: Duration,
     /// Time that each entry adds to the verification of batches.
     pub entry_verification_time: Duration,
+    /// Height of the block that creates the senders. Below it, no entry of a batch verifies.
+    pub sender_creation_height: Height,
     /// Number of atomic groups that one block executes. Further ones are no-ops.
     pub max_group_count: usize,
     /// Height of the block that holds a heartbeat of every validator.
@@ -90,6 +92,7 @@ impl Network {
             refused_ids: HashSet::new(),
             clock_offset: Duration::ZERO,
             entry_verification_time: Duration::ZERO,
+            sender_creation_height: Height(0),
             max_group_count: usize::MAX,
             heartbeat_height: None,
             is_paused: false,
@@ -370,7 +373,9 @@ impl Network {
             }
             Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),
             Action::VerifyBatches(batches) => {
-                let verify_entry = |entry| check_entry(&entry) != EntryVerdict::Forged;
+                let do_senders_exist = self.height >= self.sender_creation_height;
+                let verify_entry =
+                    |entry| do_senders_exist && check_entry(&entry) != EntryVerdict::Forged;
                 let verdicts =
                     batches.iter().map(|batch| batch.payload.iter_entries().all(verify_entry));
                 let input = Input::BatchesVerified(verdicts.collect());
