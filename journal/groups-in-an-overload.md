@@ -16,9 +16,9 @@ The first attempt counted the groups that each payer had at the node, and 1,462 
 
 A heavy payer gets 429 for whole rounds, even if another payer causes the overload. The block that empties the backlog can be partly filled: the test executes 15,514 groups of a budget of 16,000.
 
-## Open
+## Limits
 
-Thousands of light payers are not refused, as `known_issue_accepted_groups_expire_in_an_overload` shows. By reading, a node whose groups all execute refuses nothing either, and can starve the groups of other nodes.
+Thousands of light payers were not refused. By reading, a node whose groups all executed refused nothing either, and could starve the groups of other nodes. [A later fix](groups-of-light-payers.md) replaced this rule.
 
 ## Test
 
