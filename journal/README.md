@@ -211,13 +211,14 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [files-as-users-save-them](files-as-users-save-them.md): Encodings, symbolic links and semicolons.
 - [explorer-after-relaunch](explorer-after-relaunch.md): Finding the previous chain's wallets.
 - [explorer-tabs-across-a-relaunch](explorer-tabs-across-a-relaunch.md): An open tab never noticed the new chain, or its wallet.
-- [misread-client-inputs](misread-client-inputs.md): Seven inputs that were misread or misreported, and a gap of the precheck.
+- [misread-client-inputs](misread-client-inputs.md): Inputs that were misread or misreported, and a gap of the precheck.
 - [rust-cosigner-had-no-height-check](rust-cosigner-had-no-height-check.md): The check of a signing height moved to the Rust SDK.
 - [resend-advice-named-the-wrong-chain](resend-advice-named-the-wrong-chain.md): A timeout no longer adds the connected chain to bare bytes.
 - [mint-missing-from-the-effects](mint-missing-from-the-effects.md): An issuer sees the editions that it mints for another account.
 - [pending-recovery-to-an-unlinked-wallet](pending-recovery-to-an-unlinked-wallet.md): The new wallet of a pending recovery was told that it has no account.
 - [slow-listing-of-a-cosigner](slow-listing-of-a-cosigner.md): A cosigner's wallet stored no start time.
 - [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
+- [signature-during-a-precheck](signature-during-a-precheck.md): A slow command checked the order of its listing too early.
 - [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.
 - [operation-changed-after-the-call](operation-changed-after-the-call.md): TypeScript copies the arguments of a call before its first read.
 - [copy-dropped-getters](copy-dropped-getters.md): That copy omitted the getters of a class instance.

@@ -20,8 +20,8 @@ use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
 use crate::wallet_state::{
-    advance_listing_sequence, check_start_times, load_listing_sequence, select_account_steps,
-    store_item_sequences_or_warn, store_start_times_or_warn,
+    advance_listing_sequence, check_start_times, load_listing_sequence, lock_listing_order,
+    select_account_steps, store_item_sequences_or_warn, store_start_times_or_warn,
 };
 
 #[derive(clap::Args)]
@@ -121,9 +121,6 @@ impl TransactionOptions {
             store_start_times_or_warn(path, &chain_id, steps, self.start_time_ms);
         }
         let mut transaction = self.build_transaction(options, client, builder).await?;
-        for (steps, path) in &wallet_steps {
-            check_start_times(path, &chain_id, steps, self.start_time_ms)?;
-        }
         if let Some(wallet) = wallet {
             wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
         }
@@ -154,7 +151,9 @@ impl TransactionOptions {
             report_precheck(options, result)?;
             check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
         }
-        for path in self.list_signer_paths(options) {
+        for (steps, path) in &wallet_steps {
+            let _lock = lock_listing_order(path, &chain_id, steps);
+            check_start_times(path, &chain_id, steps, self.start_time_ms)?;
             store_item_sequences_or_warn(path, &chain_id, &transaction.body);
         }
         if let Some(path) = &self.output {

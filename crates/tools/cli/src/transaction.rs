@@ -28,7 +28,7 @@ use crate::signing::TransactionOptions;
 use crate::transaction_review::{check_effects, check_revocation, print_review};
 use crate::wallet::unlock_wallet;
 use crate::wallet_state::{
-    check_item_sequences, select_account_steps, store_item_sequences_or_warn,
+    check_item_sequences, lock_listing_order, select_account_steps, store_item_sequences_or_warn,
     store_start_times_or_warn,
 };
 
@@ -146,12 +146,19 @@ impl SignArguments {
         if is_interactive(options) {
             prompt_confirmation("Sign this transaction?")?;
         }
-        store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
-        store_item_sequences_or_warn(&options.wallet, &chain_id, &transaction.body);
         let body = &transaction.body;
         let steps = iter_steps(body).map(|step| (body.get_signer(step.signer_index), step));
         let steps = select_account_steps(steps, account);
+        let lock = lock_listing_order(&options.wallet, &chain_id, &steps);
+        // Another command may have signed a listing during the prompt.
+        if !self.no_precheck {
+            check_item_sequences(&options.wallet, &chain_id, body, signer)
+                .context("nothing was signed")?;
+        }
+        store_item_sequences_or_warn(&options.wallet, &chain_id, body);
         store_start_times_or_warn(&options.wallet, &chain_id, &steps, get_unix_time_ms());
+        drop(lock);
+        store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.
             Err(TransactionFileError::ConflictingSignature {

@@ -105,6 +105,18 @@ pub fn select_account_steps(
     own_steps.map(|(_, step)| step).collect()
 }
 
+/// Returns the lock under which a command checks and stores the order of `steps`, if they list or
+/// cancel an item. It is `None` in an unwritable directory, about which the stores warn.
+pub fn lock_listing_order(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    steps: &[GroupOperation],
+) -> Option<File> {
+    steps.iter().find_map(get_listing_item)?;
+    let path = create_state_directory(wallet_path, chain_id).ok()?.join("listing-order.lock");
+    lock_file(&path, File::options().append(true).create(true)).ok()
+}
+
 /// Stores the `start_time_ms` of a command for each item that `steps` list or cancel, unless a later
 /// one is stored.
 pub fn store_start_times_or_warn(

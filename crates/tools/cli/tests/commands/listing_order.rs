@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use dervanta_types::get_first_listing_sequence;
 use serde_json::json;
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::Fixture;
 
@@ -110,6 +111,60 @@ fn later_command_affects_only_listings_of_its_account_and_item() {
 fn later_listing_does_not_block_a_slow_cancellation() {
     let output = run_overlapping_commands(CANCELLATION, &[LISTING]).1;
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn command_with_a_slow_precheck_does_not_outrank_a_file_that_is_signed_during_it() {
+    let fixture = Fixture::new();
+    fixture.run_command("item mint pearl", 0);
+    fixture.run_command("item list 0 --price 900 --from 1 --valid-for 1h --output later.json", 0);
+    let (endpoint, is_blocking) = start_item_blocking_proxy(&fixture);
+    let mut process = fixture
+        .create_command(&format!("{LISTING} --valid-for 1h --output slow.json"))
+        .env("DERVANTA_ENDPOINT", endpoint)
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    while is_blocking.borrow().is_none() {
+        assert_eq!(process.try_wait().unwrap(), None);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    fixture.run_command("transaction sign later.json", 0);
+    is_blocking.send_replace(Some(false));
+    let output = process.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8(output.stderr).unwrap().contains("lists or cancels item 0"));
+    assert!(!fixture.directory.path().join("slow.json").exists());
+    fixture.run_command("transaction sign later.json", 0);
+}
+
+/// Returns the URL of a proxy, and a flag that its first request for an item sets to true. Such
+/// requests wait until the flag is false.
+fn start_item_blocking_proxy(fixture: &Fixture) -> (String, watch::Sender<Option<bool>>) {
+    let listener = fixture.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let (address, flag) = (fixture.endpoint.replace("http://", ""), watch::Sender::new(None));
+    let is_blocking = flag.clone();
+    fixture.runtime.spawn(async move {
+        loop {
+            let (mut requests, mut responses) = listener.accept().await.unwrap().0.into_split();
+            let (mut reader, mut writer) = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(async move { copy(&mut reader, &mut responses).await });
+            let (flag, mut buffer) = (flag.clone(), [0; 4096]);
+            tokio::spawn(async move {
+                while let length @ 1.. = requests.read(&mut buffer).await? {
+                    if String::from_utf8_lossy(&buffer[..length]).contains("/items/") {
+                        flag.send_modify(|value| *value = value.or(Some(true)));
+                        flag.subscribe().wait_for(|&value| value == Some(false)).await.unwrap();
+                    }
+                    writer.write_all(&buffer[..length]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    (endpoint, is_blocking)
 }
 
 /// Blocks the first connection of `slow_command` until `later_commands` have ended and a block is
