@@ -77,6 +77,29 @@ test('a wallet of the previous chain is adopted once a node proves its account',
   await visitor.expectContent('(you)', '1,000 coins');
 });
 
+test('no other wallet becomes active while the previous one is unproven', async () => {
+  const [visitor, wallet, otherWallet] = await Promise.all([
+    Visitor.create(site),
+    createWallet(site.devnet),
+    createWallet(site.devnet),
+  ]);
+  const { page } = visitor;
+  visitor.allowsFailedRequests = true;
+  await page.goto('/');
+  const key = `dervanta/wallet/${PREVIOUS_CHAIN_ID}`;
+  await page.evaluate((entries) => void Object.assign(localStorage, entries), {
+    [key]: await wallet.exportFile(),
+    [`${key}/${otherWallet.account}/${otherWallet.publicKey}`]: await otherWallet.exportFile(),
+  });
+  const pattern = new RegExp(`/v1/accounts/${wallet.account}\\b`);
+  await page.route(pattern, (route) => route.abort());
+  await page.goto('/wallet');
+  await visitor.clickButton('Get free coins');
+  await visitor.expectContent('a wallet of an earlier chain');
+  await page.unroute(pattern);
+  await visitor.expectContent(getAddress(site, wallet.createSigner().account), '1,000 coins');
+});
+
 test('an open tab reports that the site now serves another chain', async () => {
   const visitor = await Visitor.create(site);
   visitor.allowsFailedRequests = true;

@@ -67,6 +67,11 @@ export class Player {
 
   /** Requests coins from the faucet. The first request also creates the key and its account. */
   async requestCoins(): Promise<void> {
+    if (!this.#wallet.peek() && !(await this.#adoptProvenWallets())) {
+      throw new Error(
+        'This browser holds a wallet of an earlier chain, and no node has proven yet whether its account still exists. Try again later.',
+      );
+    }
     const newWallet = Wallet.generate();
     // The key is stored before it can own anything.
     const isNew = await this.store.storeFirstWallet(newWallet);
@@ -231,20 +236,25 @@ export class Player {
    * failed reads, since no node proves an account before the new chain's first block.
    */
   async #adoptRelaunchedWallets(): Promise<void> {
-    while ((await this.#adoptProvenWallets()) > 0) await waitForDelay(ADOPTION_RETRY_INTERVAL_MS);
+    while (!(await this.#adoptProvenWallets())) await waitForDelay(ADOPTION_RETRY_INTERVAL_MS);
   }
 
-  /** Makes one attempt of {@link #adoptRelaunchedWallets}, and returns the number of failed reads. */
-  async #adoptProvenWallets(): Promise<number> {
+  /**
+   * Makes one attempt of {@link #adoptRelaunchedWallets}. It returns false at the first failed read,
+   * because a later wallet would become active instead of that one.
+   */
+  async #adoptProvenWallets(): Promise<boolean> {
     const { client } = this.monitor;
-    let failureCount = 0;
     for (const { wallets } of this.otherChains) {
       for (const wallet of wallets) {
         const { account, publicKey } = wallet;
         if (account === null || (await this.store.loadWallet(account, publicKey))) continue;
-        const record = await client.getAccount(account).catch((error: unknown) => {
-          if (classifyFailure(error) !== 'absent') failureCount++;
-        });
+        let record;
+        try {
+          record = await client.getAccount(account);
+        } catch (error) {
+          if (classifyFailure(error) !== 'absent') return false;
+        }
         if (record?.value.publicKey === publicKey && !(await this.store.storeFirstWallet(wallet)))
           await this.store.storeWallet(wallet, { isActive: false });
       }
@@ -256,7 +266,7 @@ export class Player {
           await this.store.storeWallet(wallet, { isActive: false });
       }
     }
-    return failureCount;
+    return true;
   }
 
   /** Stores `wallet` for each account with its key. Returns their number, or `undefined` if no node tells. */
