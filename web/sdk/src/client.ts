@@ -50,10 +50,10 @@ import { computeTransactionId } from './transaction/encoding.js';
 import type { Quote } from './transaction/fees.js';
 import type { GroupStep } from './transaction/parties.js';
 import type { Signer } from './transaction/signer.js';
-import type { Checkpoint } from './trust/checkpoint.js';
+import { type Checkpoint, convertCheckpointOption } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
-import { checkOptions } from './unknown-keys.js';
+import { checkOptions, copyOptions } from './unknown-keys.js';
 import { UnverifiedReader } from './unverified.js';
 import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
@@ -114,7 +114,9 @@ export class Client {
 
   /** Downloads the genesis header that hashes to `options.chainId`, and selects a root of trust. */
   static async connect(options: ClientOptions): Promise<Client> {
-    checkOptions(options, CLIENT_OPTION_KEYS);
+    options = copyOptions(options, CLIENT_OPTION_KEYS);
+    options.checkpoint = convertCheckpointOption(options.checkpoint);
+    options.checkpointUrl &&= [options.checkpointUrl].flat();
     const chainId = checkArgument('chainId', HASH, options.chainId);
     const endpoints = new Endpoints(options);
     const { genesis, prefetch } = await endpoints.readWithFailover(

@@ -310,16 +310,16 @@ export class UnverifiedReader {
   #createHistoryList<T extends { height: number }>(
     entry: Parser<T>,
     { path }: NodeRequest,
-    options: ListOptions,
+    { limit, signal }: ListOptions,
   ): PagedList<T> {
-    if (options.limit !== undefined) checkArgument('limit', PAGE_SIZE, options.limit);
+    if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
     return createHistoryList(
       this.endpoints,
       (node, pageQuery, signal) => {
         const query = { ...pageQuery, ...this.view.getReadQuery() };
         return node.fetchJson(definePage(entry), { path, query }, signal);
       },
-      options,
+      { limit, signal },
     );
   }
 

@@ -1,9 +1,10 @@
 /** Reads whose caller changes an argument after the start of the call. */
 
 import { expect, test } from 'vitest';
+import { Client } from '../src/index.js';
 import { collectElements, startFixture, TRANSFER } from './support/fixture.js';
 
-const { client, seller, buyer, applyOperation } = await startFixture();
+const { client, devnet, seller, buyer, applyOperation } = await startFixture();
 
 test('proves no expiry of an applied transaction whose body changes during the call', async () => {
   const { transaction, height } = await applyOperation(seller, TRANSFER);
@@ -41,4 +42,19 @@ test('predicts for the transaction that a call had at its start', async () => {
   ]);
   Object.assign(transaction.body.operation, { amount: 2n ** 62n });
   expect(await predictions).toEqual([undefined, expectedEffect]);
+});
+
+test('connects with the options that the call had at its start', async () => {
+  const options = { chainId: devnet.chainId, endpoints: devnet.endpoints, minHeight: 1_000_000 };
+  const connection = Client.connect(options);
+  options.minHeight = 0;
+  expect((await connection).highestHeight).toBe(1_000_000);
+});
+
+test('lists a history with the limit that the call had at its start', async () => {
+  await Promise.all([applyOperation(seller, TRANSFER), applyOperation(seller, TRANSFER)]);
+  const options = { limit: 2 };
+  const history = client.unverified.listAccountHistory(seller.account, options);
+  options.limit = 1;
+  expect((await history.getPage()).entries).toHaveLength(2);
 });
