@@ -51,7 +51,8 @@ pub fn check_checkpoint_chain(text: &str, chain_id: ChainId) -> Result<(), Other
     }
 }
 
-fn find_checkpoint_chain(text: &str) -> Option<ChainId> {
+/// Returns the `chain_id` of a checkpoint in its JSON form.
+pub fn find_checkpoint_chain(text: &str) -> Option<ChainId> {
     let object: serde_json::Value =
         serde_json::from_str(text.trim_start_matches('\u{feff}')).ok()?;
     object["chain_id"].as_str()?.parse().ok()

@@ -8,6 +8,7 @@ mod response;
 pub use builder::create_http_client_builder;
 pub use checkpoint::{
     CheckpointUrlError, MAX_CHECKPOINT_BYTES, OtherChainError, check_checkpoint_chain,
-    fetch_checkpoint, fetch_newest_checkpoint, is_http_url, parse_checkpoint,
+    fetch_checkpoint, fetch_newest_checkpoint, find_checkpoint_chain, is_http_url,
+    parse_checkpoint,
 };
 pub use response::{RequestError, read_body_within};

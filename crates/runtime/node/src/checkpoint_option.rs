@@ -1,11 +1,13 @@
 //! The values of `--checkpoint` and `--checkpoint-file`.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use dervanta_http_client::{MAX_CHECKPOINT_BYTES, check_checkpoint_chain, parse_checkpoint};
+use dervanta_http_client::{
+    MAX_CHECKPOINT_BYTES, check_checkpoint_chain, find_checkpoint_chain, parse_checkpoint,
+};
 use dervanta_sync::{CheckpointError, PinnedBlock};
 use dervanta_types::{ChainId, Checkpoint};
 
@@ -39,14 +41,31 @@ impl fmt::Display for CheckpointOption {
     }
 }
 
-/// Fails if the checkpoint file at `path` names another chain than `chain_id`.
-pub fn check_checkpoint_file(path: &Path, chain_id: ChainId) -> Result<()> {
-    let text = read_text_file(path, MAX_CHECKPOINT_BYTES as u64)?;
-    check_checkpoint_chain(&text, chain_id).with_context(|| format!("cannot use {path:?}"))
+/// The content of `--checkpoint-file`, which may be a pipe that can be read only once.
+pub struct CheckpointFile {
+    path: PathBuf,
+    text: String,
 }
 
-/// Reads the text or the JSON object of a checkpoint from `path`.
-pub fn read_checkpoint_file(path: &Path) -> Result<Checkpoint> {
-    let text = read_text_file(path, MAX_CHECKPOINT_BYTES as u64)?;
-    parse_checkpoint(&text).with_context(|| format!("cannot parse {path:?}"))
+impl CheckpointFile {
+    /// Reads the file at `path`.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        Ok(Self { path: path.into(), text: read_text_file(path, MAX_CHECKPOINT_BYTES as u64)? })
+    }
+
+    /// Returns the chain that the file names.
+    pub fn find_chain_id(&self) -> Option<ChainId> {
+        find_checkpoint_chain(&self.text)
+    }
+
+    /// Fails if the file names another chain than `chain_id`.
+    pub fn check_chain(&self, chain_id: ChainId) -> Result<()> {
+        check_checkpoint_chain(&self.text, chain_id)
+            .with_context(|| format!("cannot use {:?}", self.path))
+    }
+
+    /// Parses the text or the JSON object of a checkpoint.
+    pub fn parse_checkpoint(&self) -> Result<Checkpoint> {
+        parse_checkpoint(&self.text).with_context(|| format!("cannot parse {:?}", self.path))
+    }
 }

@@ -30,7 +30,7 @@ mod wire;
 
 pub use dervanta_network::parse_address;
 
-pub use checkpoint_option::{CheckpointOption, check_checkpoint_file, read_checkpoint_file};
+pub use checkpoint_option::{CheckpointFile, CheckpointOption};
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use extension::{BlockExecutor, Extension};
 pub use logging::{LogFormat, LogQueue, log_node_failure, start_logging, start_node_logging};

@@ -13,7 +13,7 @@ use dervanta_network::{Peer, parse_address};
 use dervanta_sync::PinnedBlock;
 use dervanta_types::{ChainId, Checkpoint, Parameters, REGION_COUNT};
 
-use crate::checkpoint_option::{CheckpointOption, check_checkpoint_file, read_checkpoint_file};
+use crate::checkpoint_option::{CheckpointFile, CheckpointOption};
 use crate::logging::LogFormat;
 
 /// Options of `dervanta node`.
@@ -150,8 +150,11 @@ impl NodeOptions {
             Some(CheckpointOption::Root(checkpoint)) => Some(checkpoint),
             Some(CheckpointOption::Block(_)) | None => None,
         };
-        let read_file =
-            |path| check_checkpoint_file(path, chain_id).and_then(|()| read_checkpoint_file(path));
+        let read_file = |path| {
+            let file = CheckpointFile::read_file(path)?;
+            file.check_chain(chain_id)?;
+            file.parse_checkpoint()
+        };
         let stored = self.checkpoint_file.as_deref().map(read_file).transpose();
         let stored = stored.context("--checkpoint-file")?;
         Ok(stored.into_iter().chain(inline).max_by_key(|checkpoint| checkpoint.height))

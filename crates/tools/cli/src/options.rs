@@ -6,10 +6,8 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientConfig, EndpointUrl, get_default_checkpoint_directory};
 use dervanta_devnet::DevnetManifest;
-use dervanta_node::json_file::read_json_file;
-use dervanta_node::{CheckpointOption, check_checkpoint_file, read_checkpoint_file};
+use dervanta_node::{CheckpointFile, CheckpointOption};
 use dervanta_types::{ChainId, Checkpoint, ParseCheckpointError};
-use serde_json::Value;
 use zeroize::Zeroizing;
 
 #[derive(clap::Args)]
@@ -52,6 +50,9 @@ pub struct GlobalOptions {
     /// The password in `password_file`, which may be a pipe that can be read only once.
     #[arg(skip)]
     pub cached_password: OnceLock<Zeroizing<String>>,
+    /// The content of `checkpoint_file`, once it is read.
+    #[arg(skip)]
+    cached_checkpoint_file: OnceLock<CheckpointFile>,
     /// Accept verified state of any age, also from nodes that are not synced
     #[arg(long, global = true)]
     pub allow_stale: bool,
@@ -76,9 +77,7 @@ impl GlobalOptions {
 
     pub fn resolve_chain_id(&self) -> Result<Option<ChainId>> {
         self.select_checkpoint()?;
-        let read_chain_id =
-            |path| read_json_file::<Value>(path).ok()?["chain_id"].as_str()?.parse().ok();
-        match self.chain_id.or(self.checkpoint_file.as_deref().and_then(read_chain_id)) {
+        match self.chain_id.or_else(|| self.load_checkpoint_file().ok()??.find_chain_id()) {
             Some(chain_id) => Ok(Some(chain_id)),
             None => Ok(self.read_manifest()?.map(|manifest| manifest.chain_id)),
         }
@@ -112,20 +111,38 @@ impl GlobalOptions {
         !self.endpoint.is_empty() || self.devnet.is_some()
     }
 
-    /// Returns the trusted checkpoint. It fails if that is from a file of another chain than --chain-id.
+    /// Returns the trusted checkpoint. It fails if that is from a file of another chain than that
+    /// of --chain-id, or else of the devnet that supplies the endpoints.
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
         let checkpoint = self.select_checkpoint()?;
         let is_inline = matches!(self.checkpoint, Some(CheckpointOption::Root(inline)) if Some(inline) == checkpoint);
-        if !is_inline && let (Some(path), Some(chain_id)) = (&self.checkpoint_file, self.chain_id) {
-            check_checkpoint_file(path, chain_id).context("--checkpoint-file")?;
+        if !is_inline && let Some(file) = self.load_checkpoint_file()? {
+            let chain_id = match self.chain_id {
+                None if self.endpoint.is_empty() => {
+                    self.read_manifest()?.map(|devnet| devnet.chain_id)
+                }
+                chain_id => chain_id,
+            };
+            if let Some(chain_id) = chain_id {
+                file.check_chain(chain_id).context("--checkpoint-file")?;
+            }
         }
         Ok(checkpoint)
+    }
+
+    fn load_checkpoint_file(&self) -> Result<Option<&CheckpointFile>> {
+        if let (Some(path), None) = (&self.checkpoint_file, self.cached_checkpoint_file.get()) {
+            let file = CheckpointFile::read_file(path)?;
+            self.cached_checkpoint_file.get_or_init(|| file);
+        }
+        Ok(self.cached_checkpoint_file.get())
     }
 
     /// Returns the checkpoint of --checkpoint, or else of --checkpoint-file. A newer file outranks
     /// a checkpoint that comes from the environment.
     fn select_checkpoint(&self) -> Result<Option<Checkpoint>> {
-        let read_file = || self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose();
+        let read_file =
+            || self.load_checkpoint_file()?.map(CheckpointFile::parse_checkpoint).transpose();
         let variable = std::env::var("DERVANTA_CHECKPOINT").ok().and_then(|text| text.parse().ok());
         match self.checkpoint {
             Some(CheckpointOption::Root(checkpoint)) if variable == Some(checkpoint) => {

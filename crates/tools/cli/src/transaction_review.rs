@@ -29,7 +29,13 @@ pub async fn print_review(
         let read_records =
             async { KnownRecords::read_records(&options.connect_client().await?, body).await };
         match read_records.await {
-            Ok(records) => effects = Effects::compute_effects(body, records),
+            Ok(records) => {
+                let detailed_effects = Effects::compute_effects(body, records);
+                // They are unknown for a buyer that owns the item, as it does after the purchase.
+                if is_incomplete || detailed_effects.check_completeness(None).is_ok() {
+                    effects = detailed_effects;
+                }
+            }
             Err(error) if is_read_required && is_incomplete => return Err(error),
             Err(error) => eprintln!("warning: cannot read the transaction's records: {error:#}"),
         }

@@ -162,6 +162,10 @@ impl WalletFile {
         }
         let bytes = read_prefix(path, MAX_WALLET_BYTES)
             .map_err(|error| WalletError::Io { path: path.into(), error })?;
+        if bytes.is_empty() && !path.is_file() {
+            let error = io::Error::other("a pipe can be read only once; expected a regular file");
+            return Err(WalletError::Io { path: path.into(), error });
+        }
         let text = decode_text(&bytes);
         let convert_error = |error: serde_json::Error| WalletError::Malformed {
             path: path.into(),

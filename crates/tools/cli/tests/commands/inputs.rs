@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use dervanta_client::Wallet;
+use dervanta_devnet::NodeManifest;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, Checkpoint};
 
@@ -186,11 +187,8 @@ fn unlocks_two_wallets_with_a_piped_password_or_a_utf_16_file() {
     });
     fixture.run_command(&format!("account create {key} --amount 1000"), 0);
 
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    writer.write_all(fixture.read_file("password").as_bytes()).unwrap();
-    drop(writer);
     let arguments = "account change-key second.json --wallet first.json --password-file /dev/stdin";
-    let output = fixture.create_command(arguments).stdin(reader).output().unwrap();
+    let output = run_with_input(&fixture, arguments, &fixture.read_file("password"));
     assert!(output.status.success(), "{output:?}");
 
     let path = fixture.directory.path().join("password");
@@ -219,4 +217,35 @@ fn refuses_the_checkpoint_file_of_another_chain() {
     let arguments = "account show 1 --checkpoint-file other.json";
     fixture.assert_error(arguments, 1, "the checkpoint has chain_id 1111");
     fixture.run_command(&format!("{arguments} --checkpoint {checkpoint}"), 0);
+
+    let node = NodeManifest { api_url: fixture.endpoint.clone(), ..Default::default() };
+    let manifest = serde_json::json!({
+        "chain_id": fixture.chain.lock().chain_id, "genesis_directory": "genesis",
+        "account_seed": "00".repeat(32), "account_count": 0, "item_count": 0, "nodes": [node],
+    });
+    fixture.write_file("devnet.json", &manifest.to_string());
+    let mut command = fixture.create_command(&format!("{arguments} --devnet devnet.json"));
+    let output = command.env_remove("DERVANTA_ENDPOINT").env_remove("DERVANTA_CHAIN_ID").output();
+    let message = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(message.contains("the checkpoint has chain_id 1111"), "{message}");
+}
+
+#[test]
+fn reads_a_piped_checkpoint_file_and_names_a_piped_wallet() {
+    let fixture = Fixture::new();
+    let checkpoint = fixture.run_json("checkpoint", 0).to_string();
+    let output =
+        run_with_input(&fixture, "account show 1 --checkpoint-file /dev/stdin", &checkpoint);
+    assert!(output.status.success(), "{output:?}");
+
+    let wallet = fixture.read_file("wallet.json");
+    let output = run_with_input(&fixture, "item mint pearl --wallet /dev/stdin", &wallet);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("regular file"), "{output:?}");
+}
+
+fn run_with_input(fixture: &Fixture, arguments: &str, input: &str) -> std::process::Output {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(input.as_bytes()).unwrap();
+    drop(writer);
+    fixture.create_command(arguments).stdin(reader).output().unwrap()
 }

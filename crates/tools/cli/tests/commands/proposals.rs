@@ -186,14 +186,13 @@ fn reads_the_recipients_of_the_price_of_a_public_listing() {
     for account in 1..=3 {
         fixture.save_wallet(account);
         let options = format!("--wallet {account}.json --output purchase-{account}.json");
-        fixture.run_command(&format!("item buy 1 --price 500 {options}"), 0);
+        fixture.run_command(&format!("item buy 1 --price 500 --valid-for 1h {options}"), 0);
     }
     let read_effect = |arguments: &str, exit_code| {
         fixture.run_json(&format!("transaction inspect {arguments}"), exit_code)["effects"][0]
             .take()
     };
-    let owner_effect = read_effect("purchase-1.json", 1);
-    assert!(owner_effect["unknown"].as_str().unwrap().contains("still owns item 1"));
+    let owner_effect = read_effect("purchase-1.json", 0);
     assert_eq!(read_effect("purchase-2.json", 0)["coins"], "-50");
     let effect = read_effect("purchase-3.json", 0);
     assert_eq!((&effect["coins"], &effect["not_included"]), (&json!("-500"), &json!([])));
@@ -202,4 +201,8 @@ fn reads_the_recipients_of_the_price_of_a_public_listing() {
     let effect = read_effect(&format!("purchase-1.json --endpoint {endpoint}"), 0);
     assert_eq!(effect["coins"], "-500");
     assert!(effect["not_included"][0].as_str().unwrap().contains("owner or issuer of item 1"));
+    assert_eq!(owner_effect, effect);
+
+    fixture.run_command("transaction send purchase-3.json", 0);
+    assert_eq!(read_effect("purchase-3.json", 0)["coins"], "-500");
 }

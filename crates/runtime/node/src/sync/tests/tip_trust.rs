@@ -17,7 +17,7 @@ use dervanta_types::*;
 
 use super::checkpoints::{DOWNLOAD_TIMEOUT, serve_checkpoint, wait_for_verdict};
 use super::trust::{Fixture, YEAR_MS};
-use crate::checkpoint_option::check_checkpoint_file;
+use crate::checkpoint_option::CheckpointFile;
 use crate::keys::{KeyDirectory, SigningHistory};
 use crate::sync::block_cache::BlockCache;
 use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
@@ -491,7 +491,8 @@ fn refuses_the_checkpoint_file_of_another_chain() {
     for (chain_id, is_valid) in [(OTHER_CHAIN_ID, false), (own_chain_id, true)] {
         let response = CheckpointResponse::new(chain_id, checkpoint);
         fs::write(&path, serde_json::to_vec(&response).unwrap()).unwrap();
-        assert_eq!(check_checkpoint_file(&path, own_chain_id).is_ok(), is_valid);
+        let file = CheckpointFile::read_file(&path).unwrap();
+        assert_eq!(file.check_chain(own_chain_id).is_ok(), is_valid);
         let result = confirm_checkpoint(&fixture.get_path("keys"), checkpoint, Some(chain_id), 1);
         assert_eq!(result.is_ok(), is_valid);
         assert_eq!(fixture.get_path("keys/confirmed-checkpoint.json").exists(), is_valid);
