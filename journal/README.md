@@ -220,6 +220,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
 - [signature-during-a-precheck](signature-during-a-precheck.md): A slow command checked the order of its listing too early.
 - [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.
+- [resent-cancellation-revokes-a-listing](resent-cancellation-revokes-a-listing.md): Open: a rule by block timestamps fails with a fast clock.
 - [operation-changed-after-the-call](operation-changed-after-the-call.md): TypeScript copies the arguments of a call before its first read.
 - [copy-dropped-getters](copy-dropped-getters.md): That copy omitted the getters of a class instance.
 - [unlinked-wallet-hid-its-key-change](unlinked-wallet-hid-its-key-change.md): An offline wallet passed for current while its key change could execute.

@@ -8,6 +8,6 @@ A model testing the clients delayed the first read of one TypeScript listing by 
 
 **Rejected.** A send cannot order a *listing* that was signed offline. It may be the repetition of an old one, which must not outrank the pending call.
 
-**Cost.** A listing fails with `stale_listing` if its client resends an older cancellation during the read, and had not yet verified that cancellation's block.
+**Cost.** A listing fails with `stale_listing` if its client [resends an older cancellation](resent-cancellation-revokes-a-listing.md) during the read, and had not yet verified that cancellation's block.
 
 **Tests.** `slow_first_read_raises_the_number_of_a_later_listing_only_for_the_same_item`, `slow_first_read_does_not_replace_an_offline_cancellation_that_its_client_sends`, and their counterparts in `web/sdk/test/listings.test.ts`. On real nodes, both earlier listings now fail with `stale_listing`.

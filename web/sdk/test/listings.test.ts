@@ -185,6 +185,19 @@ test('a listing with a slow first read does not replace an offline cancellation 
   expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
 });
 
+test('a slow listing with a fast clock does not replace a cancellation that its client sends', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Flail' });
+  const getTimeMs = Date.now;
+  const clockMock = vi.spyOn(Date, 'now').mockImplementation(() => getTimeMs() + 3000);
+  onTestFinished(() => clockMock.mockRestore());
+  const { slowClient, listing, releaseRead } = await startBlockedListing(item, 'request');
+  const expiry = client.highestHeight + 1000;
+  const cancellation = seller.signOperation(chainId, expiry, { type: 'cancel_listing', item });
+  expect(await slowClient.sendTransaction(cancellation)).toMatchObject({ status: 'applied' });
+  releaseRead();
+  expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
+});
+
 test('a slow first read raises the number of a later listing only for the same item', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Spear' });
   const { slowClient, listing, releaseRead } = await startBlockedListing(0, 'request');

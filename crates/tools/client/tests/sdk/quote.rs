@@ -449,6 +449,47 @@ async fn slow_first_read_does_not_replace_an_offline_cancellation_that_its_clien
     assert_eq!(client.get_item(item).await.unwrap().value.price, None);
 }
 
+/// Returns the price after a listing during whose first request its client sends a cancellation.
+/// The timestamp of the cancellation's block precedes the call. With `is_resend`, that block is final
+/// before the call. Otherwise it follows the send, and the local clock is fast.
+async fn execute_listing_during_cancellation_send(is_resend: bool) -> Option<Amount> {
+    let (chain, signer, item) = (create_chain(600_000), create_signer(1), ItemId(0));
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let [mint, cancellation] =
+        [Operation::MintItem { name: String::new() }, Operation::CancelListing { item }]
+            .map(|operation| signer.sign_operation(&client.get_chain_id(), Height(9), operation));
+    chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() - 3000);
+    chain.lock().produce_block(&[mint]);
+    let finalize_cancellation = || chain.lock().produce_block(std::slice::from_ref(&cancellation));
+    if is_resend {
+        finalize_cancellation();
+    }
+    let mut listing =
+        Box::pin(client.sign_operation(&signer, Operation::ListItem { item, price: Amount(5) }));
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    assert!(listing.as_mut().poll(&mut context).is_pending());
+    let options = SendOptions { timeout: Duration::ZERO, first_endpoint_index: None };
+    client.send_transaction(&cancellation, options).await;
+    if !is_resend {
+        finalize_cancellation();
+    }
+    let listing = listing.await.unwrap();
+    chain.lock().produce_block(&[listing]);
+    client.get_item(item).await.unwrap().value.price
+}
+
+#[tokio::test]
+async fn slow_first_read_with_a_fast_clock_does_not_replace_a_sent_cancellation() {
+    assert_eq!(execute_listing_during_cancellation_send(false).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a resent cancellation revokes a concurrent listing")]
+async fn known_issue_resent_cancellation_revokes_a_concurrent_listing() {
+    let price = execute_listing_during_cancellation_send(true).await;
+    assert!(price.is_some(), "known issue: a resent cancellation revokes a concurrent listing");
+}
+
 /// With a slow local clock, the blocks of an earlier listing seem to follow the start of the call, as
 /// those of `known_issue_slow_cancellation_removes_a_later_listing` do.
 #[tokio::test]
