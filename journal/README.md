@@ -394,3 +394,5 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.
 - [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.
 - [unresponsive-node-behind-nginx](unresponsive-node-behind-nginx.md): Clients aborted before nginx reached the next node.
+- [client-made-nginx-skip-the-archive](client-made-nginx-skip-the-archive.md): One client's request made the others' reads of old data fail.
+- [old-transaction-behind-a-proxy](old-transaction-behind-a-proxy.md): A shorter index's `not_found` was not repeated.

@@ -13,7 +13,7 @@
 **Cost.**
 
 - Each node is listed twice, and a `GET` that gets a 503 costs one more request, which may wait another 2 s.
-- After one connection error an archive is skipped for up to 5 s, in which reads of old data get `pruned`. A long poll that an overloaded node evicts is such an error.
+- After one connection error an archive is skipped for up to 5 s, in which reads of old data get `pruned`. A long poll that an overloaded node evicts is such an error. That was a [bug of its own](client-made-nginx-skip-the-archive.md).
 - A submission that takes over 4 s gets a 504, which clients treat as any lost response.
 - In a pause with an unresponsive node, a read that probes it gets its 503 after 8 s, so the client sees a timeout: 7 of 30 reads, and 30 of 30 before. The status and the diagnosis failed in 0 of 60, and in 28 of 60 before.
 

@@ -184,7 +184,11 @@ export class UnverifiedReader {
   async getTransaction(id: Hex, options: CallOptions = {}): Promise<TransactionEntry> {
     checkOptions(options, {});
     const path = `transactions/${checkArgument('id', HASH, id)}`;
-    return this.#readCurrent(TRANSACTION_ENTRY, { path }, { ...options, needsIndex: true });
+    return this.endpoints.readWithFailover(
+      (node, signal) =>
+        node.fetchTransaction(TRANSACTION_ENTRY, { path, query: this.view.getReadQuery() }, signal),
+      { ...options, needsIndex: true },
+    );
   }
 
   /** Lists the transactions of the block at `height`. */

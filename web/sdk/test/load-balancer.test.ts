@@ -68,6 +68,35 @@ test('reads a receipt beside a node that has pruned it', async () => {
   await expect(other.getReceipt(id)).resolves.toMatchObject({ height });
 });
 
+test('reads a receipt from an archive that only a GET reaches', async () => {
+  const { id, height, transaction } = await applyOperation(seller, TRANSFER);
+  const results = [{ id, status: 'unknown', cause: 'pruned' }];
+  const other = await connectThroughProxy(2, (request) =>
+    request.url.endsWith('/receipts') ? Response.json({ height, results }) : request.forward(),
+  );
+  const { expiry } = transaction.body;
+  await expect(other.getReceipt(id, { expiry })).resolves.toMatchObject({ height });
+});
+
+test('finds an old transaction beside shorter indexes', async () => {
+  const { id, transaction } = await applyOperation(seller, TRANSFER);
+  let [requestCount, hasArchive] = [0, true];
+  // Every eighth request reaches the archive, which is more than the 6 attempts of a read.
+  const other = await connectThroughProxy(2, (request) => {
+    if (!request.url.includes('transactions/') || (hasArchive && ++requestCount % 8 === 0))
+      return request.forward();
+    return request.url.includes('expiry=')
+      ? answerWithError(410, 'pruned', 10 ** 6)(request)
+      : answerWithError(404, 'not_found', 10 ** 6)(request);
+  });
+  await expect(other.getTransactionBody(id)).resolves.toEqual(transaction.body);
+  await expect(other.unverified.getTransaction(id)).resolves.toMatchObject({ id });
+  const expectedError = { cause: { code: 'not_found' } };
+  await expect(other.getTransactionBody('07'.repeat(32))).rejects.toMatchObject(expectedError);
+  hasArchive = false;
+  await expect(other.getTransactionBody(id)).rejects.toMatchObject(expectedError);
+});
+
 test.each([
   [1, 1],
   [10 ** 9, 65],

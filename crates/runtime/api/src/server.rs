@@ -15,7 +15,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -33,6 +33,10 @@ const LISTEN_BACKLOG: i32 = 4096;
 const MAX_CLOSING_CONNECTION_COUNT: usize = 16;
 /// Delay after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Time for which a connection discards its input after its last response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Input that a connection discards at most. It covers a body of the maximum size.
+const MAX_LINGER_BYTES: u64 = 4 << 20;
 /// Time after which the kernel closes a connection whose peer does not read its response.
 #[cfg(target_os = "linux")]
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -128,7 +132,7 @@ fn report_option_failure(result: io::Result<()>) {
 }
 
 async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + AsFd + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + AsFd + Unpin,
     router: Router,
     inspect_headers: impl Fn(&HeaderMap),
     header_timeout: Duration,
@@ -145,18 +149,26 @@ async fn serve_connection(
         inspect_headers(request.headers());
         router.call(request)
     });
-    http1::Builder::new()
+    let result = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(header_timeout)
         .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
-        .await
-        .map_err(io::Error::other)
+        .serve_connection(TokioIo::new(&mut stream), service)
+        .await;
+    if result.as_ref().err().is_none_or(hyper::Error::is_parse) {
+        _ = tokio::time::timeout(LINGER_TIMEOUT, discard_input(stream)).await;
+    }
+    result.map_err(io::Error::other)
+}
+
+/// Closing `stream` with unread input resets it, so a peer that still writes loses the response.
+async fn discard_input(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u64> {
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream.take(MAX_LINGER_BYTES), &mut tokio::io::sink()).await
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::UnixStream;
 
     use super::*;

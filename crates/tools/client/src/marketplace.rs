@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::api::ReadOptions;
+use dervanta_types::api::{ErrorCode, ReadOptions};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::de::DeserializeOwned;
@@ -148,7 +148,19 @@ impl NodeClient {
         options: ReadOptions,
     ) -> Result<TransactionEntry, NodeError> {
         let path = format!("/v1/transactions/{id}?{}", format_query(options));
-        self.get_bounded_json(&path, MAX_ENTRY_BYTES).await
+        let result = self.get_bounded_json(&path, MAX_ENTRY_BYTES).await;
+        let get_error_code = |result: &Result<_, NodeError>| result.as_ref().err()?.get_code();
+        if get_error_code(&result) != Some(ErrorCode::NotFound) || self.get_other_node_count() == 0
+        {
+            return result;
+        }
+        // With expiry 1 a partial index answers `pruned`, so the repeats search for a longer one.
+        let search_result =
+            self.get_bounded_json(&format!("{path}&expiry=1"), MAX_ENTRY_BYTES).await;
+        match get_error_code(&search_result) {
+            Some(ErrorCode::Pruned | ErrorCode::NotIndexed) => result,
+            _ => search_result,
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Verified reads with failover.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dervanta_types::api::*;
@@ -328,12 +329,22 @@ async fn fetch_receipt(
     query: ReceiptQuery,
 ) -> Result<(CertifiedState, ReceiptProof), NodeError> {
     let request = ReceiptsRequest { queries: vec![query], wait_ms: 0 };
+    let has_pruned_answer = AtomicBool::new(false);
     let fetch_known_status = || async {
-        let response = node.get_receipts(&request).await?;
+        // nginx passes the `GET` on even to an archive that it skips.
+        let response = match has_pruned_answer.load(Ordering::Relaxed) {
+            true => node.get_receipt(query).await?,
+            false => node.get_receipts(&request).await?,
+        };
         let is_unknown = response.results.first().is_some_and(|result| {
             result.status == TransactionStatus::Unknown && result.receipt_proof.is_none()
         });
-        if is_unknown { Err(explain_missing_receipt(query, &response)) } else { Ok(response) }
+        if !is_unknown {
+            return Ok(response);
+        }
+        let error = explain_missing_receipt(query, &response);
+        has_pruned_answer.fetch_or(error.get_code() == Some(ErrorCode::Pruned), Ordering::Relaxed);
+        Err(error)
     };
     let get_proof = |response: &ReceiptsResponse| response.results.first()?.receipt_proof.clone();
     let mut response = node.repeat_request(fetch_known_status).await?;

@@ -4,6 +4,7 @@ import { DervantaError, FormatError, NodeError, quoteText, ResponseError } from 
 import { parseJson, type Parser } from '../schema/codec.js';
 import { API_ERROR } from '../schema/responses.js';
 import { Deadline } from '../timing.js';
+import { isNodeIncapable } from './read-failures.js';
 import { RepeatPolicy } from './repeats.js';
 
 const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
@@ -56,6 +57,25 @@ export class NodeClient {
       throw error;
     } finally {
       deadline.release();
+    }
+  }
+
+  /** Like `fetchJson`, for the lookup of a transaction whose expiry is unknown. */
+  async fetchTransaction<T>(
+    parser: Parser<T>,
+    request: NodeRequest,
+    signal?: AbortSignal,
+  ): Promise<T> {
+    try {
+      return await this.fetchJson(parser, request, signal);
+    } catch (error) {
+      const isNotFound = error instanceof ResponseError && error.code === 'not_found';
+      if (!isNotFound || !this.repeats.hasSeveralNodes) throw error;
+      // With expiry 1 a partial index answers `pruned`, so the repeats search for a longer one.
+      const query = { ...request.query, expiry: 1 };
+      return this.fetchJson(parser, { ...request, query }, signal).catch((cause: unknown) => {
+        throw cause instanceof ResponseError && isNodeIncapable(cause) ? error : cause;
+      });
     }
   }
 

@@ -6,7 +6,7 @@ use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 use crate::support::*;
@@ -100,6 +100,32 @@ async fn closes_incomplete_requests_and_frees_their_connections() {
     assert!(response.contains("did not arrive within 50ms"), "{response}");
     assert_eq!(streams[0].read(&mut [0]).await.unwrap(), 0);
     node.api.get_json::<StatusResponse>("/v1/status").await;
+}
+
+/// A proxy whose write fails discards the response, and counts a failure of the node.
+#[tokio::test]
+async fn accepts_all_bytes_of_a_request_that_it_answers_early() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let body = " ".repeat(fixture.limits.max_body_bytes);
+    for (target, padding_bytes, expected_status) in [
+        ("POST /v1/transaction", 1, 404),
+        ("POST /v1/status", 1, 405),
+        ("POST /v1/transactions?wait=1", 1, 400),
+        ("GET /v1/status", 1, 200),
+        ("POST /v1/transactions", 30_000, 431),
+    ] {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_send_buffer_size(128 * 1024).unwrap();
+        let mut stream = socket.connect(node.api.address).await.unwrap();
+        let (padding, length) = ("x".repeat(padding_bytes), body.len());
+        let request = format!(
+            "{target} HTTP/1.1\r\npadding: {padding}\r\ncontent-length: {length}\r\n\r\n{body}"
+        );
+        stream.write_all(request.as_bytes()).await.expect(target);
+        let status = crate::sharing::read_status(&mut stream).await;
+        assert_eq!(status, Some(expected_status), "{target}");
+    }
 }
 
 #[tokio::test]

@@ -193,6 +193,15 @@ impl NodeClient {
         self.post_json(SUBMISSION_PATH, request, Duration::ZERO).await
     }
 
+    /// `GET /v1/receipts/{id}`
+    pub(crate) async fn get_receipt(
+        &self,
+        query: ReceiptQuery,
+    ) -> Result<ReceiptsResponse, NodeError> {
+        let parameters = query.expiry.map(|expiry| format!("?expiry={expiry}")).unwrap_or_default();
+        self.get_json(&format!("/v1/receipts/{}{parameters}", query.id)).await
+    }
+
     /// `POST /v1/receipts`
     pub async fn get_receipts(
         &self,

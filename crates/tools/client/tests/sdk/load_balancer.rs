@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_client::{Client, ClientConfig, List, create_http_client_builder};
-use dervanta_types::marketplace::ListOptions;
+use dervanta_types::marketplace::{ListOptions, TransactionEntry};
 use dervanta_types::*;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -117,4 +117,63 @@ async fn history_states_the_range_of_an_archive_behind_the_same_url() {
             "headers {headers:?}, archive_height {archive_height}"
         );
     }
+}
+
+/// Every eighth request reaches the archive, which is more than the 6 attempts of a read.
+#[tokio::test]
+async fn finds_an_old_transaction_beside_shorter_indexes() {
+    let chain = create_chain(60_000);
+    let entry = TransactionEntry {
+        id: TransactionId([7; 32]),
+        height: Height(1),
+        sender: AccountId(0),
+        expiry: Height(9),
+        salt: 0,
+        operation: Operation::Transfer { recipient: AccountId(1), amount: Amount(5) },
+        outcome: Outcome::Applied(Created::Nothing),
+        max_fee: None,
+        extensions: Vec::new(),
+        fee: None,
+        group: None,
+    };
+    for has_archive in [true, false] {
+        let (entry_json, mut request_count) = (json!(entry), 0);
+        let client = connect_with_handler(&chain, "dervanta-node-count: 2\r\n", move |path| {
+            path.starts_with("/v1/transactions/").then(|| {
+                request_count += 1;
+                let create_error = |code| json!({ "code": code, "message": code, "height": 1000 });
+                let (status, body) = match path.contains("expiry=") {
+                    _ if has_archive && request_count % 8 == 0 => (200, entry_json.clone()),
+                    true => (410, create_error("pruned")),
+                    false => (404, create_error("not_found")),
+                };
+                (status, body.to_string(), Duration::ZERO)
+            })
+        })
+        .await;
+        let result = client.get_unverified_transaction(entry.id).await;
+        if has_archive {
+            assert_eq!(result, Ok(entry.clone()));
+        } else {
+            assert!(format!("{result:?}").contains("not_found"), "{result:?}");
+        }
+    }
+}
+
+/// While nginx skips the archive, only `GET /v1/receipts/{id}` reaches it.
+#[tokio::test]
+async fn repeats_the_lookup_of_a_pruned_receipt_with_a_get() {
+    let (chain, id) = (create_chain(60_000), TransactionId([7; 32]));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let client = connect_with_handler(&chain, "dervanta-node-count: 2\r\n", move |path| {
+        path.starts_with("/v1/receipts").then(|| {
+            _ = sender.send(path.to_owned());
+            let result = json!({ "id": id, "status": "unknown", "cause": "pruned" });
+            (200, json!({ "height": 1000, "results": [result] }).to_string(), Duration::ZERO)
+        })
+    })
+    .await;
+    client.get_receipt(id, Some(Height(9))).await.unwrap_err();
+    let paths: Vec<_> = receiver.try_iter().take(2).collect();
+    assert_eq!(paths, ["/v1/receipts".to_owned(), format!("/v1/receipts/{id}?expiry=9")]);
 }
