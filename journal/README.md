@@ -396,3 +396,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [unresponsive-node-behind-nginx](unresponsive-node-behind-nginx.md): Clients aborted before nginx reached the next node.
 - [client-made-nginx-skip-the-archive](client-made-nginx-skip-the-archive.md): One client's request made the others' reads of old data fail.
 - [old-transaction-behind-a-proxy](old-transaction-behind-a-proxy.md): A shorter index's `not_found` was not repeated.
+- [history-truncated-beside-an-unresponsive-node](history-truncated-beside-an-unresponsive-node.md): One failed request to a proxy ended the search for older entries.

@@ -1,11 +1,13 @@
 /** Lists of past events, which each node serves from its own `firstHeight`. */
 
-import { ClientError, NodeError, ResponseError } from './errors.js';
+import { ClientError, type DervantaError, NodeError, ResponseError } from './errors.js';
 import type { Endpoint, Endpoints } from './network/endpoints.js';
 import { requireNodeFault } from './network/node-client.js';
+import { isDataAbsent, isNodeIncapable } from './network/read-failures.js';
 import { type ListOptions, type Page, PagedList } from './paged-list.js';
 
 const DEFAULT_PAGE_SIZE = 50;
+const MAX_PROXY_ATTEMPT_COUNT = 6;
 
 type PageFetcher<T> = (
   node: Endpoint,
@@ -83,15 +85,21 @@ class HistoryTraversal<T extends { height: number }> {
     };
     // Only the proxy that served the first page may state that the range below it has no entries.
     let emptyPage: Page<T> | undefined;
+    let proxyError: DervantaError | undefined;
     const { results, isTimedOut } = await endpoints.surveyOtherIndexes(
       firstNode,
       async (node, signal) => {
         const wasComplete = this.#firstHeights.get(node) === 1;
-        const page = await this.#fetchJoinedPage(node, query, signal).catch((error: unknown) => {
-          if (!wasComplete && error instanceof ResponseError && error.code === 'pruned')
-            this.#firstHeights.delete(node);
-          throw error;
-        });
+        const reportError = (error: DervantaError) => {
+          if (node === firstNode) proxyError = error;
+        };
+        const page = await this.#fetchJoinedPage(node, query, reportError, signal).catch(
+          (error: unknown) => {
+            if (!wasComplete && error instanceof ResponseError && error.code === 'pruned')
+              this.#firstHeights.delete(node);
+            throw error;
+          },
+        );
         if (!wasComplete || getFirstHeight(page) === 1) this.#firstHeights.delete(node);
         if (node === firstNode && isEmptyUpTo(page, maxHeight)) emptyPage = page;
         return page;
@@ -103,6 +111,7 @@ class HistoryTraversal<T extends { height: number }> {
       const message = `the search for entries up to height ${maxHeight} did not reach every indexed endpoint within ${endpoints.readTimeoutMs} ms`;
       throw new ClientError('timeout', message);
     }
+    if (proxyError && !isSufficient(results)) throw proxyError;
     const [older] = results
       .filter(isValid)
       .sort(
@@ -121,25 +130,49 @@ class HistoryTraversal<T extends { height: number }> {
   /**
    * Returns a page of `node`, continued by the longer indexes behind the same URL. A shorter index
    * answers `pruned` to a cursor below its `firstHeight`, so the repeats reach a longer one.
+   * `reportError` gets the failure of a proxy that may have hidden such an index.
    */
   async #fetchJoinedPage(
     node: Endpoint,
     query: { limit: number; cursor: string },
+    reportError: (error: DervantaError) => void,
     signal: AbortSignal,
   ): Promise<Page<T>> {
     // A faulty endpoint must not delay the survey until `readTimeoutMs`.
-    const endTimeMs = performance.now() + node.timeoutMs;
-    let page = await this.fetchPage(node, query, signal);
+    const endTimeMs =
+      performance.now() + Math.max(node.timeoutMs, this.endpoints.readTimeoutMs / 2);
+    const fetchWithRetries = async (pageQuery: typeof query) => {
+      // HAProxy's own error responses state no node count.
+      const wasProxy = node.repeats.hasSeveralNodes;
+      for (let attemptCount = 1; ; attemptCount++) {
+        try {
+          return await this.fetchPage(node, pageQuery, signal);
+        } catch (thrown) {
+          signal.throwIfAborted();
+          const error = requireNodeFault(thrown);
+          const isProxy = wasProxy || node.repeats.hasSeveralNodes;
+          if (!isProxy || isNodeIncapable(error) || isDataAbsent(error)) throw error;
+          const hasAttempts =
+            attemptCount < MAX_PROXY_ATTEMPT_COUNT && performance.now() < endTimeMs;
+          if (hasAttempts && error.code !== 'overloaded') continue;
+          reportError(error);
+          throw error;
+        }
+      }
+    };
+    let page = await fetchWithRetries(query);
     for (let joinCount = 0; joinCount < node.repeats.otherNodeCount; joinCount++) {
       const maxHeight = getMaxOmittedHeight(page);
-      if (maxHeight <= 0 || performance.now() >= endTimeMs) break;
+      if (maxHeight <= 0) break;
+      if (performance.now() >= endTimeMs) {
+        reportError(new NodeError('transport', "the search of the endpoint's indexes timed out"));
+        break;
+      }
       const cursor = clampCursor(query.cursor, maxHeight);
       const freeCount = query.limit - page.entries.length;
-      const older = await this.fetchPage(
-        node,
-        { limit: Math.max(freeCount, 1), cursor },
-        signal,
-      ).catch((error: unknown) => void requireNodeFault(error));
+      const older = await fetchWithRetries({ limit: Math.max(freeCount, 1), cursor }).catch(
+        (error: unknown) => void requireNodeFault(error),
+      );
       if (!older) break;
       if (freeCount <= 0 && older.entries.length > 0) return { ...page, nextCursor: cursor };
       page = joinPages(page, older);

@@ -94,6 +94,22 @@ test.each([5, 50])('a proxy states the range of its archive with a limit of %i',
   });
 });
 
+test.each([
+  [2, HEIGHTS],
+  [Infinity, 'transport'],
+])('after %d failed requests to a proxy, a traversal gives %j', async (failureCount, expected) => {
+  const headers = new Headers({ 'dervanta-node-count': '3' });
+  let requestCount = 0;
+  const fetchPage = (node: Endpoint, query: Query, signal: AbortSignal) => {
+    node.repeats.recordHeaders(headers);
+    if (query.cursor !== null && requestCount++ < failureCount)
+      return Promise.reject(new NodeError('transport', 'set by the test'));
+    return createIndex(query.cursor === null ? 50 : 1)(query, signal);
+  };
+  const result = listHeights(createHistoryList(createEndpoints(1), fetchPage, {}));
+  expect(await result.catch((error: unknown) => (error as NodeError).code)).toEqual(expected);
+});
+
 test.each([[[]], [[99, 98, 97, 96]]])(
   'the entries %j of other nodes do not replace a page',
   async (heights) => {

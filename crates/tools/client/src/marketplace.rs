@@ -6,6 +6,7 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::{ErrorCode, ReadOptions};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -16,6 +17,7 @@ use crate::{Client, ClientError, NodeClient, NodeError};
 const MAX_ENTRY_BYTES: usize = 40 * 1024;
 /// Size of the winners of prize tiers in one page, whose number the node limits.
 const MAX_TIER_WINNER_BYTES: usize = 1536 * 1024;
+const MAX_PROXY_ATTEMPT_COUNT: usize = 6;
 
 /// A list that nodes with an index serve, with entries of type `T`.
 #[derive(Debug, Clone)]
@@ -199,16 +201,19 @@ impl Client {
                 && older.entries.iter().all(|entry| get_entry_height(entry) <= max_height)
                 && older.next_cursor.is_none_or(|next_cursor| next_cursor.0 < cursor.0)
         };
-        if let Some(older) = self.find_older_page(list, older_options, is_valid).await? {
+        if let Some(older) = self.find_older_page(first_node, list, older_options, is_valid).await?
+        {
             append_older_page(&mut page, older, cursor, free_count);
         }
         Ok(page)
     }
 
     /// Returns the longest page that `is_valid` accepts. A claim that the history is complete
-    /// without further entries ends the search only if several nodes make it.
+    /// without further entries ends the search only if several nodes make it. The search fails if
+    /// `first_node` is a proxy whose failures may have hidden a longer index.
     async fn find_older_page<T: DeserializeOwned>(
         &self,
+        first_node: &NodeClient,
         list: &List<T>,
         options: ListOptions,
         is_valid: impl Fn(&NodeClient, &ListPage<T>) -> bool,
@@ -221,20 +226,43 @@ impl Client {
                 || complete_pages
                     .any(|(node, page)| !page.entries.is_empty() && is_valid(node, page))
         };
+        let proxy_error = &Mutex::new(None);
+        let report_error = |node: &NodeClient, attempt_count, error| {
+            let endpoint = node.get_endpoint().to_owned();
+            if endpoint == first_node.get_endpoint() {
+                *proxy_error.lock() =
+                    Some(ClientError::Exhausted { attempt_count, endpoint, error });
+            }
+        };
         let fetch_page = |node| async move {
-            let deadline = tokio::time::Instant::now() + self.config.request_timeout;
-            let fetch_page =
-                |options| NodeClient::get_list_page(node, list, options, self.get_read_options());
+            let timeout = self.config.request_timeout.max(self.config.read_timeout / 2);
+            let deadline = tokio::time::sleep(timeout).deadline();
+            let fetch_page = |options| {
+                retry_at_proxy(node, deadline, report_error, move || {
+                    NodeClient::get_list_page(node, list, options, self.get_read_options())
+                })
+            };
             let page = fetch_page(options).await?;
             let other_node_count = node.get_other_node_count();
-            Ok((
-                node,
-                join_older_pages(page, options, other_node_count, deadline, fetch_page).await,
-            ))
+            let page =
+                join_older_pages(page, options, other_node_count, deadline, fetch_page).await;
+            if other_node_count > 0
+                && tokio::time::Instant::now() >= deadline
+                && find_omitted_range(&page, options).is_some()
+            {
+                let message = format!("the search of the endpoint's indexes exceeded {timeout:?}");
+                report_error(node, 1, NodeError::Transport(message));
+            }
+            Ok((node, page))
         };
         let survey = self.endpoints.survey_indexes(fetch_page, is_sufficient).await;
         if survey.is_timed_out {
             return Err(ClientError::Timeout(self.config.read_timeout));
+        }
+        if let Some(error) = proxy_error.lock().take()
+            && !is_sufficient(&Vec::from_iter(&survey.results))
+        {
+            return Err(error);
         }
         let valid_results = survey.results.into_iter().filter(|(node, page)| is_valid(node, page));
         Ok(valid_results.map(|(_, page)| page).max_by_key(|page| {
@@ -264,6 +292,39 @@ fn find_omitted_range<T>(page: &ListPage<T>, options: ListOptions) -> Option<(He
     let max_position = options.cursor.map_or(u128::MAX, |cursor| cursor.0);
     (page.next_cursor.is_none() && max_height > Height(0))
         .then(|| (max_height, Cursor(get_last_position(max_height).min(max_position))))
+}
+
+/// Calls `send` again until `deadline` while `node` is a proxy and the error may be that of only
+/// one of its nodes. `report_error` gets the attempt count and the last such error.
+async fn retry_at_proxy<T, F: Future<Output = Result<T, NodeError>>>(
+    node: &NodeClient,
+    deadline: tokio::time::Instant,
+    report_error: impl Fn(&NodeClient, usize, NodeError),
+    send: impl Fn() -> F,
+) -> Result<T, NodeError> {
+    // HAProxy's own error responses state no node count.
+    let was_proxy = node.get_other_node_count() > 0;
+    let mut attempt_count = 0;
+    loop {
+        attempt_count += 1;
+        let error = match send().await {
+            Err(error) if was_proxy || node.get_other_node_count() > 0 => error,
+            result => return result,
+        };
+        let code = error.get_code();
+        if error.is_missing_data()
+            || matches!(code, Some(ErrorCode::Pruned | ErrorCode::NotIndexed))
+        {
+            return Err(error);
+        }
+        if attempt_count == MAX_PROXY_ATTEMPT_COUNT
+            || tokio::time::Instant::now() >= deadline
+            || code == Some(ErrorCode::Overloaded)
+        {
+            report_error(node, attempt_count, error.clone());
+            return Err(error);
+        }
+    }
 }
 
 /// Continues `page` with the longer indexes behind the same URL. A shorter index answers `pruned`

@@ -177,3 +177,25 @@ async fn repeats_the_lookup_of_a_pruned_receipt_with_a_get() {
     let paths: Vec<_> = receiver.try_iter().take(2).collect();
     assert_eq!(paths, ["/v1/receipts".to_owned(), format!("/v1/receipts/{id}?expiry=9")]);
 }
+
+#[tokio::test]
+async fn history_does_not_end_at_a_failed_request_to_a_proxy() {
+    let chain = create_chain(60_000);
+    for (mut failure_count, expected_first_height) in [(2, Some(Height(1))), (1000, None)] {
+        let client = connect_with_handler(&chain, "dervanta-node-count: 3\r\n", move |path| {
+            let first_height = if path.contains("cursor=") { 1 } else { 50 };
+            if first_height == 1 && failure_count > 0 {
+                failure_count -= 1;
+                return Some((504, String::new(), Duration::ZERO));
+            }
+            let page = json!({
+                "height": 100, "first_height": first_height, "entries": [], "next_cursor": null
+            });
+            path.contains("/history?").then(|| (200, page.to_string(), Duration::ZERO))
+        })
+        .await;
+        let list = List::for_history(AccountId(0));
+        let result = client.get_unverified_list(&list, ListOptions::default()).await;
+        assert_eq!(result.ok().and_then(|page| page.first_height), expected_first_height);
+    }
+}
