@@ -115,6 +115,7 @@ fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
         Participation::Voting | Participation::Fallback | Participation::Observer => return None,
         Participation::AwaitingFence => "its restart fence is not final",
         Participation::IncompleteLog => "its safety log is incomplete",
+        Participation::CheckpointRequired => "it needs a current checkpoint",
     };
     Some(format!("This node does not vote, because {cause}."))
 }
@@ -127,6 +128,11 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
             "Check this machine's network, firewall and DNS, and add a running node with --seed."
         }
         (_, Some(PauseReason::LocalWork)) => "Check the disks and the CPU load of this machine.",
+        _ if diagnosis.participation == Participation::CheckpointRequired => {
+            "Compare the newest block with other operators. If the chain is paused there, run \
+             `dervanta confirm-checkpoint`; the operators of a quorum must. Otherwise pass a \
+             current --checkpoint."
+        }
         (_, Some(PauseReason::BlockDownload)) => "Check this machine's network.",
         _ if diagnosis.participation == Participation::IncompleteLog => {
             "First restart the absent validators that have their safety logs. Only if those leave \

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const NON_VOTING_FLAG: u32 = 1 << 31;
 /// Like [`NON_VOTING_FLAG`], for a node that lacks the height's beacon.
 const NO_BEACON_FLAG: u32 = 1 << 30;
+/// Like [`NON_VOTING_FLAG`], for a node that needs a checkpoint.
+const SUSPENDED_FLAG: u32 = 1 << 29;
 /// The bit of a query's height that asks for [`DiagnosisMessage::Links`]. A release of version 2
 /// ignores such a query, and would ban the sender of a new variant.
 pub(crate) const LINK_QUERY_FLAG: u64 = 1 << 63;
@@ -55,8 +57,12 @@ pub struct CollectorReport {
 impl CollectorReport {
     /// Returns the report of a node with `progress` that holds `signatures`.
     pub(crate) fn from_progress(progress: &RoundProgress, signatures: HeldSignatures) -> Self {
-        let has_lost_log = progress.participation == Participation::IncompleteLog;
-        let flags = if has_lost_log { NON_VOTING_FLAG } else { 0 }
+        let participation_flags = match progress.participation {
+            Participation::IncompleteLog => NON_VOTING_FLAG,
+            Participation::CheckpointRequired => NON_VOTING_FLAG | SUSPENDED_FLAG,
+            _ => 0,
+        };
+        let flags = participation_flags
             | if progress.step == PauseReason::Beacon { NO_BEACON_FLAG } else { 0 };
         let view = View(progress.view.0 | flags);
         Self { height: progress.height, view, signatures }
@@ -64,7 +70,7 @@ impl CollectorReport {
 
     /// Returns the view of the node.
     pub fn get_view(&self) -> View {
-        View(self.view.0 & !(NON_VOTING_FLAG | NO_BEACON_FLAG))
+        View(self.view.0 & !(NON_VOTING_FLAG | NO_BEACON_FLAG | SUSPENDED_FLAG))
     }
 
     /// Returns `true` if the node waits for the beacon, and so collects nothing for later steps.
@@ -72,7 +78,12 @@ impl CollectorReport {
         self.view.0 & NO_BEACON_FLAG != 0
     }
 
-    /// Returns `false` if the node does not vote until its operator recovers its safety log.
+    /// Returns `true` if the node neither sends nor collects votes and shares.
+    pub(crate) fn is_suspended(&self) -> bool {
+        self.view.0 & SUSPENDED_FLAG != 0
+    }
+
+    /// Returns `false` if the node needs a checkpoint, or the recovery of its safety log.
     pub(crate) fn can_vote(&self) -> bool {
         self.view.0 & NON_VOTING_FLAG == 0
     }

@@ -39,6 +39,8 @@ pub enum Demand {
 pub struct HostStatus {
     /// Whether the tip is recent.
     pub is_synced: bool,
+    /// Whether the host drops consensus messages until it has a checkpoint.
+    pub is_suspended: bool,
     /// The validator set of the height in progress, in position order.
     pub validators: Arc<[ValidatorId]>,
     /// The node's clock.
@@ -139,7 +141,10 @@ impl Monitor {
         host: &HostStatus,
     ) -> DiagnosisUpdate {
         self.next_update_time = now + UPDATE_INTERVAL;
-        let progress = replica.get_progress();
+        let mut progress = replica.get_progress();
+        if host.is_suspended && progress.participation != Participation::Observer {
+            progress.participation = Participation::CheckpointRequired;
+        }
         self.responder.set_report(
             progress
                 .is_stalled
@@ -158,8 +163,10 @@ impl Monitor {
             self.stall = None;
             DiagnosisUpdate { diagnosis, needs_query: false, messages: Vec::new() }
         };
-        if progress.participation == Participation::IncompleteLog
-            && now >= self.next_announcement_time
+        if matches!(
+            progress.participation,
+            Participation::IncompleteLog | Participation::CheckpointRequired
+        ) && now >= self.next_announcement_time
         {
             // Its neighbours then omit this node from their link reports.
             self.next_announcement_time = now + self.query_interval;

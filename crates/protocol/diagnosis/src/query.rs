@@ -92,9 +92,9 @@ impl Query {
         if is_batch_open && !self.pending_peers.is_empty() {
             return QueryPoll::Pending;
         }
-        let no_beacon_count = self.reports.values().filter(|report| report.lacks_beacon()).count();
-        if let Some(roles) = self.beacon_roles.take_if(|_| 2 * no_beacon_count > self.reports.len())
-        {
+        let reports = select_current_reports(self.reports.values());
+        let no_beacon_count = reports.iter().filter(|report| report.lacks_beacon()).count();
+        if let Some(roles) = self.beacon_roles.take_if(|_| 2 * no_beacon_count > reports.len()) {
             (self.steps, self.is_beacon_lost) = (vec![(PauseReason::Beacon, roles)], true);
         }
         let recipients = self.select_recipients(sampler);
@@ -137,6 +137,15 @@ impl Query {
         if self.is_beacon_lost && self.view == view {
             return PauseReason::Beacon;
         }
+        // A validator proposes once in a view, even across a restart, so only the next view has a new
+        // proposal. The step has no signers, and therefore no partition.
+        if local_step == PauseReason::Proposal
+            && self
+                .compute_tally(PauseReason::Skip, view)
+                .is_some_and(|tally| tally.missing_count > 0)
+        {
+            return PauseReason::Skip;
+        }
         let partitions: Vec<_> = (self.steps.iter())
             .skip_while(|(step, _)| *step != local_step)
             .map(|(step, roles)| (*step, self.sort_answers(*step, roles, view), roles))
@@ -168,12 +177,16 @@ impl Query {
         })
     }
 
-    /// A signer that was asked and has not answered counts as absent, and so does a voter that cannot vote.
+    /// A signer is absent if it was asked and has not answered, is suspended, or is a voter that
+    /// cannot vote.
     fn partition_signers(&self, answers: &[(u32, &Bitmap)], roles: &StepRoles) -> SignerPartition {
         let is_vote = roles.group_id.is_none();
         let has_stopped = |id: &ValidatorId| {
             self.pending_peers.contains(id)
-                || self.reports.get(id).is_some_and(|report| is_vote && !report.can_vote())
+                || self
+                    .reports
+                    .get(id)
+                    .is_some_and(|report| report.is_suspended() || (is_vote && !report.can_vote()))
         };
         let seen_ids: BTreeSet<_> = (combine_answers(answers, roles).iter_positions())
             .map(|position| roles.signers[position])
@@ -192,8 +205,8 @@ impl Query {
         view: View,
     ) -> Vec<(u32, &Bitmap)> {
         let is_vote = roles.group_id.is_none();
-        let mut answers: Vec<_> = (roles.collectors.iter())
-            .filter_map(|collector| self.reports.get(collector))
+        let reports = roles.collectors.iter().filter_map(|collector| self.reports.get(collector));
+        let mut answers: Vec<_> = (select_current_reports(reports).into_iter())
             .filter(|report| !is_vote || (report.get_view() == view && self.view == view))
             .filter(|report| step == PauseReason::Beacon || !report.lacks_beacon())
             .filter_map(|report| select_signers(report, step))
@@ -237,6 +250,15 @@ impl Query {
     fn is_asked(&self, id: &ValidatorId) -> bool {
         self.pending_peers.contains(id) || self.reports.contains_key(id)
     }
+}
+
+/// Omits the outdated `reports` of suspended nodes, unless there are no others.
+fn select_current_reports<'a>(
+    reports: impl Iterator<Item = &'a CollectorReport>,
+) -> Vec<&'a CollectorReport> {
+    let (suspended_reports, current_reports): (Vec<_>, Vec<_>) =
+        reports.partition(|report| report.is_suspended());
+    if current_reports.is_empty() { suspended_reports } else { current_reports }
 }
 
 /// Returns the signers that at least half of `answers` have, so that a minority decides about none.

@@ -216,6 +216,56 @@ fn counts_beacon_shares_only_if_most_answers_lack_the_beacon() {
 }
 
 #[test]
+fn node_without_a_proposal_waits_for_skip_votes_if_they_lack_a_quorum() {
+    for (signer_count, expected_step) in [(5, PauseReason::Skip), (6, PauseReason::Proposal)] {
+        let mut query = create_query(PauseReason::Skip, None);
+        (0..8).for_each(|id| query.add_report(ValidatorId(id), create_report(0, signer_count)));
+        assert_eq!(query.find_waiting_step(PauseReason::Proposal, View(0)), expected_step);
+        assert_eq!(query.find_waiting_step(PauseReason::Proposal, View(1)), PauseReason::Proposal);
+    }
+}
+
+/// Returns the report of a suspended collector that holds every signature of positions 0 to 149.
+fn create_suspended_report() -> CollectorReport {
+    let progress = create_progress(Participation::CheckpointRequired);
+    CollectorReport::from_progress(&progress, create_report(0, 150).signatures)
+}
+
+#[test]
+fn suspended_signers_are_absent_from_votes_and_shares() {
+    for (step, group_id) in [(PauseReason::Skip, None), (PauseReason::Beacon, Some(GroupId(0)))] {
+        let steps = vec![(step, create_roles(group_id, 0..16))];
+        let mut query = Query::new(HEIGHT, View(0), steps, [].into(), Duration::ZERO);
+        let mut sampler = Sampler::new(Hash::ZERO);
+        while let QueryPoll::Send { recipients, .. } =
+            query.poll_batch(Duration::ZERO, &mut sampler)
+        {
+            recipients.into_iter().for_each(|id| query.add_report(id, create_suspended_report()));
+        }
+        assert_eq!(query.compute_tally(step, View(0)).unwrap().missing_count, 201);
+    }
+}
+
+#[test]
+fn suspended_majority_does_not_override_the_reports_of_confirmed_validators() {
+    let is_confirmed = |id: usize| id.is_multiple_of(5) && id < 200;
+    for step in [PauseReason::Commit, PauseReason::Beacon] {
+        let [beacon, commit] =
+            std::array::from_fn(|_| (0..300).filter(|&id| is_confirmed(id)).collect());
+        let confirmed_report = CollectorReport::from_progress(
+            &RoundProgress { step, ..create_progress(Participation::Fallback) },
+            HeldSignatures { beacon, commit, ..HeldSignatures::default() },
+        );
+        let query = complete_vote_query(|id| match is_confirmed(id as usize) {
+            true => confirmed_report.clone(),
+            false => create_suspended_report(),
+        });
+        assert_eq!(query.find_waiting_step(PauseReason::Commit, View(0)), step);
+        assert_eq!(query.compute_tally(step, View(0)).unwrap().seen_count, 40);
+    }
+}
+
+#[test]
 fn signer_that_has_stopped_since_its_signature_is_absent() {
     let mut query = create_query_with_signers(PauseReason::Skip, None, 7, &[101, 102]);
     (0..8).for_each(|id| query.add_report(ValidatorId(id), create_report(0, 5)));

@@ -93,6 +93,9 @@ pub enum Participation {
     AwaitingFence,
     /// It does not vote until its restart fence is final, or its operator recovers the log.
     IncompleteLog,
+    /// It sends neither votes nor shares until it has a current checkpoint, or its operator confirms
+    /// the pause.
+    CheckpointRequired,
     /// It is not in the validator set.
     #[default]
     Observer,

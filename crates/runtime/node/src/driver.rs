@@ -119,6 +119,7 @@ impl Driver {
         let validators = state.membership.get_validator_set(state.tip.height.get_next());
         let status = HostStatus {
             is_synced: self.chain.is_synced(),
+            is_suspended: !self.chain.may_follow_chain(),
             validators: validators.clone(),
             clock: self.chain.get_clock().read_clock(),
             snapshot: shared.get_snapshot_progress(),

@@ -7,7 +7,7 @@ use dervanta_crypto::{Sampler, hash_bytes};
 use dervanta_devnet::ChainFlags;
 use dervanta_devnet::testing::{WAIT_TIMEOUT, poll_until_some, wait_until};
 use dervanta_types::Height;
-use dervanta_types::api::ReadOptions;
+use dervanta_types::api::{Participation, ReadOptions};
 
 use crate::support::{Cluster, INSTALLATION_EVENT, SNAPSHOT_INTERVAL};
 
@@ -141,6 +141,14 @@ async fn validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url
     let has_expired = async || cluster.count_log_events(3, "checkpoint_required") > 0;
     wait_until("the expiry of the tip", has_expired).await;
     let expired_height = cluster.get_status(3).await.height;
+    wait_until("the diagnosis of the suspension", async || {
+        cluster
+            .get_client(3)
+            .get_diagnosis()
+            .await
+            .is_ok_and(|diagnosis| diagnosis.participation == Participation::CheckpointRequired)
+    })
+    .await;
 
     // The URLs of the others report the pause. For node 3 they could be validators without a bond.
     (0..3).for_each(|index| cluster.devnet.restart_node(index).unwrap());
