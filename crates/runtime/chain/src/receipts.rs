@@ -113,6 +113,7 @@ impl Chain {
         search.find_cached_receipts();
         search.find_expired_transactions()?;
         search.find_stored_receipts()?;
+        search.record_unindexed_blocks()?;
         Ok((tip_height, search.into_findings()))
     }
 }
@@ -239,12 +240,31 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// A query without an expiry searches only `recent`, so it is incomplete if that lacks a block.
+    fn record_unindexed_blocks(&mut self) -> ReadResult<()> {
+        for index in self.list_unresolved_indices() {
+            let ReceiptQuery { id, expiry: None } = self.queries[index] else { continue };
+            let unindexed_height = (self.get_first_recent_height()..=self.tip_height.0)
+                .map(Height)
+                .find(|&height| self.recent.may_contain_receipt(height, &id).is_none());
+            if let Some(height) = unindexed_height {
+                self.access.require_disk()?;
+                self.causes[index] = self.causes[index].or(Some(self.explain_absence(height)));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_first_recent_height(&self) -> u64 {
+        self.tip_height.0.saturating_sub(RECENT_BLOCK_COUNT as u64) + 1
+    }
+
     /// Returns the heights that may hold the receipt of the query at `index`, newest first.
     fn iter_candidate_heights(&self, index: usize) -> impl Iterator<Item = Height> + use<'_> {
         let ReceiptQuery { id, expiry } = self.queries[index];
         let first_height = match expiry {
             Some(expiry) => expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE),
-            None => self.tip_height.get_next().0.saturating_sub(RECENT_BLOCK_COUNT as u64),
+            None => self.get_first_recent_height(),
         };
         let last_height = expiry.unwrap_or(self.tip_height).min(self.tip_height);
         let heights = match self.findings[index] {

@@ -225,6 +225,31 @@ async fn states_the_cause_of_each_unknown_outcome() {
 }
 
 #[tokio::test]
+async fn query_without_expiry_reports_a_pruned_block_among_the_last_128() {
+    use UnknownCause::{NoExpiry, Pruned};
+    for (is_archive, expected_causes) in
+        [(true, [None, Some(NoExpiry)]), (false, [Some(Pruned); 2])]
+    {
+        let mut fixture = Fixture::new();
+        fixture.options.is_archive = is_archive;
+        let mut node = fixture.start_node().await;
+        let transactions = [1, 2].map(|amount| fixture.sign_transfer(0, 50, amount));
+        node.commit_transactions(&transactions[..1]);
+        node.commit_empty_blocks(127);
+        node.stop_node().await;
+
+        let node = fixture.start_node().await;
+        node.certify_state();
+        let queries =
+            transactions.map(|entry| ReceiptQuery { expiry: None, ..fixture.create_query(&entry) });
+        let response = node.api.get_receipts(&queries, 0).await;
+        let causes = Vec::from_iter(response.results.iter().map(|result| result.cause));
+        assert_eq!(causes, expected_causes, "is_archive is {is_archive}");
+        assert_eq!(verify_response(&response)[0] == Applied, is_archive);
+    }
+}
+
+#[tokio::test]
 async fn completes_a_long_poll_when_a_header_carries_the_certificate() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
