@@ -98,6 +98,13 @@ impl KeyLog {
         self.pruned_height
     }
 
+    /// Returns whether the log determines the signer keys of `height`. Those of the pruned height
+    /// may include keys that only its pruned change had.
+    pub fn has_signer_keys(&self, height: Height) -> bool {
+        height > self.pruned_height
+            || (height == self.pruned_height && height <= self.version1_height)
+    }
+
     /// Returns the retained updates above `height`, ascending.
     pub fn iter_updates_after(&self, height: Height) -> impl Iterator<Item = &KeyUpdate> {
         let index = self.updates.partition_point(|update| update.get_height() <= height);
@@ -114,7 +121,7 @@ impl KeyLog {
     /// Returns the keys of the groups that are active before or after the block of `height`,
     /// ascending by ID. Checkpoints of protocol version 1 hold only those that are active after it.
     ///
-    /// `active_keys` are those of the newest state, and `height` is not below the pruned height.
+    /// `active_keys` are those of the newest state, and `height` passes [`Self::has_signer_keys`].
     pub fn list_signer_keys(&self, active_keys: &[GroupKey], height: Height) -> Vec<GroupKey> {
         self.add_retired_keys(self.revert_keys(active_keys, height), height)
     }

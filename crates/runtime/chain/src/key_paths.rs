@@ -22,7 +22,7 @@ impl Chain {
         let (height, membership) = (state.tip.height, &state.membership);
         let log = membership.get_key_log();
         check_finality(start_height, height)?;
-        if start_height < log.get_pruned_height() {
+        if !log.has_signer_keys(start_height) {
             let message = format!(
                 "height {start_height} is older than evidence_period; get a current checkpoint"
             );

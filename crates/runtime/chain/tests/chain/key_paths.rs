@@ -1,5 +1,6 @@
 //! Key paths while headers omit the parent's state signature.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -142,4 +143,22 @@ async fn refuses_a_path_from_before_the_evidence_period() {
         node.apply_block(&block);
     }
     check_documented_pruning(&node.api, "/v1/key-path", NEW_GROUP_PATH).await;
+}
+
+#[tokio::test]
+async fn pruning_changes_the_start_keys_of_no_height() {
+    let fixture = create_fixture(Duration::ZERO);
+    let mut node = start_with_unlogged_group(&fixture).await;
+    let mut roots_by_height = BTreeMap::new();
+    for _ in 0..200 {
+        let mut block = node.build_block(&[], node.chain.read_state().tip.timestamp_ms + 5000);
+        Arc::make_mut(&mut block.block.header).parent_state_signature = Some(create_beacon(0));
+        node.apply_block(&block);
+        for height in (0..=block.get_height().0).map(Height) {
+            if let Ok(path) = node.chain.find_key_path(height, NEW_GROUP_ID) {
+                let expected_root = *roots_by_height.entry(height).or_insert(path.start_keys);
+                assert_eq!(path.start_keys, expected_root, "height is {height}");
+            }
+        }
+    }
 }
