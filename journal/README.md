@@ -392,6 +392,9 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [long-and-large-runs-of-version-3](long-and-large-runs-of-version-3.md): 440 processes under faults, and 24 for two hours.
 - [slow-finality-confirmed-no-correction](slow-finality-confirmed-no-correction.md): Any block from after a correction confirms it.
 - [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.
+- [diagnosis-of-suspended-validators](diagnosis-of-suspended-validators.md): The diagnosis counted validators that awaited a confirmation.
+- [no-expiry-denied-a-payment](no-expiry-denied-a-payment.md): A query without an expiry ignored the blocks that the node lacked.
+- [key-path-from-the-pruned-height](key-path-from-the-pruned-height.md): The start keys lacked a retired group.
 - [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.
 - [unresponsive-node-behind-nginx](unresponsive-node-behind-nginx.md): Clients aborted before nginx reached the next node.
 - [client-made-nginx-skip-the-archive](client-made-nginx-skip-the-archive.md): One client's request made the others' reads of old data fail.
