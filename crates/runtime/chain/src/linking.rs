@@ -75,7 +75,7 @@ impl Chain {
 
     /// Returns whether the snapshot of `block` leaves no record of another chain above the tip. Recovery
     /// keeps the records above a damaged block, and those that extend `block` are as good as a peer's.
-    /// Records that start above `block` must contain one of the trusted `checkpoints` instead.
+    /// Records that start above `block` must contain the highest of the trusted `checkpoints`.
     pub fn may_install_snapshot(&self, block: PinnedBlock, checkpoints: &[Checkpoint]) -> bool {
         if !self.has_unverified_blocks() || block.height > self.get_stored_height() {
             return true;
@@ -86,8 +86,11 @@ impl Chain {
         // Lower blocks, or those of an unlinked range, could be of another chain than the checkpoint's.
         self.store.blocks.get_range().is_some_and(|range| *range.start() > block.height.0)
             && self.store.unlinked.list_ranges().is_empty()
-            && (checkpoints.iter().filter(|checkpoint| checkpoint.height > block.height))
-                .any(|checkpoint| self.has_stored_checkpoint(checkpoint))
+            && (checkpoints.iter().max_by_key(|checkpoint| checkpoint.height)).is_some_and(
+                |checkpoint| {
+                    checkpoint.height > block.height && self.has_stored_checkpoint(checkpoint)
+                },
+            )
     }
 
     /// Returns whether a history record, even above the tip, has the root of `checkpoint`.

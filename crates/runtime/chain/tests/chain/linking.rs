@@ -401,6 +401,8 @@ async fn installs_a_snapshot_below_unverified_logs_that_contain_a_checkpoint() {
         let checkpoints = [Checkpoint { history_hash, ..checkpoint }];
         assert_eq!(node.chain.may_install_snapshot(block, &checkpoints), expected);
     }
+    // The records between a stale checkpoint and a current one could be forged.
+    assert!(!node.chain.may_install_snapshot(block, &checkpoints[checkpoints.len() - 2..]));
 
     scenario.install_snapshot(&mut node);
     node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
@@ -419,5 +421,21 @@ async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
     assert!(
         node.chain.may_install_snapshot(scenario.get_snapshot_block(), later_checkpoints),
         "known issue: no stored record names the snapshot's block"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the first block could be of another chain")]
+async fn known_issue_replayed_block_disables_the_checkpoint_of_unverified_logs() {
+    let mut scenario = Scenario::create().await;
+    let (mut node, _, checkpoints) = start_node_above_snapshot(&mut scenario).await;
+    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
+    assert!(node.chain.may_install_snapshot(block, &[checkpoint]));
+    node.apply_block(&scenario.blocks[0]);
+    let node = scenario.restart_node(node).await;
+    node.chain.set_expired_height(Some(Height(0)));
+    assert!(
+        node.chain.may_install_snapshot(block, &[checkpoint]),
+        "known issue: the first block could be of another chain"
     );
 }
