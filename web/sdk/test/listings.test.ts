@@ -240,6 +240,19 @@ test('a listing finds the block of its start in the history', async () => {
   expect(historyUrls).toEqual([...new Set(historyUrls)]);
 });
 
+test('a delayed listing does not read every block that has followed its start', async () => {
+  const { slowClient, listing, releaseRead, historyUrls } = await startBlockedListing(
+    0,
+    'response',
+  );
+  const [{ height }, blockCount] = [await client.getState(), 12];
+  while ((await slowClient.getState()).height <= height + blockCount)
+    await applyOperation(seller, TRANSFER);
+  releaseRead();
+  await listing;
+  expect(historyUrls.length).toBeLessThan(blockCount / 2);
+});
+
 test('an item that leaves its seller and returns does not escape a cancellation', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Axe' });
   const proposal = await client.signGroup(

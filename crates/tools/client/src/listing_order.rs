@@ -69,25 +69,46 @@ impl Client {
             sleep(STATE_POLL_INTERVAL).await;
             block = *self.get_state().await?.value.get_statement();
         }
-        let (mut height, mut timestamp_ms) = (block.height, block.timestamp_ms);
-        while timestamp_ms > time_ms {
-            if height <= first_block.height.get_next() {
-                return Ok((first_block.height, first_block.timestamp_ms));
+        if block.timestamp_ms <= time_ms {
+            return Ok((block.height, block.timestamp_ms));
+        }
+        let (mut height, mut timestamp_ms) = (first_block.height, first_block.timestamp_ms);
+        let (mut low_height, mut high_height, mut step) = (height.0, block.height.0, 1);
+        // An exponential search, since the result is usually near `first_block`.
+        while low_height + 1 < high_height && timestamp_ms <= time_ms {
+            step = step.min((high_height - low_height) / 2);
+            let probe_height = Height(low_height + step);
+            match self.fetch_timestamp(probe_height, first_block.height).await? {
+                Some(probe_time_ms) if probe_time_ms > time_ms => high_height = probe_height.0,
+                Some(probe_time_ms) => {
+                    (low_height, height, timestamp_ms) =
+                        (probe_height.0, probe_height, probe_time_ms);
+                }
+                None => low_height = probe_height.0,
             }
-            height = Height(height.0 - 1);
-            let cached_timestamp_ms = self.block_timestamps.lock().get(&height).copied();
-            if let Some(cached_timestamp_ms) = cached_timestamp_ms {
-                timestamp_ms = cached_timestamp_ms;
-            } else if let HistoryBlock::Recorded(record) =
-                self.get_history_entry(height).await?.value.block
-            {
-                timestamp_ms = record.timestamp_ms;
-                let mut timestamps = self.block_timestamps.lock();
-                timestamps.retain(|&cached_height, _| cached_height > first_block.height);
-                timestamps.insert(height, timestamp_ms);
-            }
+            step *= 2;
         }
         Ok((height, timestamp_ms))
+    }
+
+    /// Returns the timestamp of `height` if the history records it, and evicts the cached ones up to
+    /// `first_height`.
+    async fn fetch_timestamp(
+        &self,
+        height: Height,
+        first_height: Height,
+    ) -> Result<Option<u64>, ClientError> {
+        if let Some(&timestamp_ms) = self.block_timestamps.lock().get(&height) {
+            return Ok(Some(timestamp_ms));
+        }
+        let HistoryBlock::Recorded(record) = self.get_history_entry(height).await?.value.block
+        else {
+            return Ok(None);
+        };
+        let mut timestamps = self.block_timestamps.lock();
+        timestamps.retain(|&cached_height, _| cached_height > first_height);
+        timestamps.insert(height, record.timestamp_ms);
+        Ok(Some(record.timestamp_ms))
     }
 
     /// Returns whether one of `items` is unlisted after a cancellation in a block above `height`.

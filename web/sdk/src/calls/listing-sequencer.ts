@@ -121,25 +121,35 @@ export class ListingSequencer {
     timeMs: number,
     options: CallOptions,
   ) {
-    let { height, timestampMs } = lastBlock;
-    while (timestampMs > timeMs) {
-      if (--height <= firstBlock.height) return firstBlock;
-      const cachedTimestampMs = this.#blockTimestamps.get(height);
-      if (cachedTimestampMs !== undefined) {
-        timestampMs = cachedTimestampMs;
-        continue;
+    if (lastBlock.timestampMs <= timeMs) return lastBlock;
+    let { height, timestampMs } = firstBlock;
+    let [lowHeight, highHeight] = [height, lastBlock.height];
+    // An exponential search, since the result is usually near `firstBlock`.
+    for (let step = 1; lowHeight + 1 < highHeight && timestampMs <= timeMs; step *= 2) {
+      const probeHeight = lowHeight + Math.min(step, Math.floor((highHeight - lowHeight) / 2));
+      const probeTimeMs = await this.#fetchTimestamp(probeHeight, firstBlock.height, options);
+      if (probeTimeMs !== undefined && probeTimeMs > timeMs) highHeight = probeHeight;
+      else {
+        lowHeight = probeHeight;
+        if (probeTimeMs !== undefined) [height, timestampMs] = [probeHeight, probeTimeMs];
       }
-      const { leaf } = await this.reader.readWithFailover(
-        (attempt) => fetchHistoryEntry(attempt, height),
-        { signal: options.signal },
-      );
-      if (leaf.block.type !== 'recorded') continue;
-      timestampMs = leaf.block.timestampMs;
-      for (const cachedHeight of this.#blockTimestamps.keys())
-        if (cachedHeight <= firstBlock.height) this.#blockTimestamps.delete(cachedHeight);
-      this.#blockTimestamps.set(height, timestampMs);
     }
     return { height, timestampMs };
+  }
+
+  /** Returns the timestamp of `height` if the history records it, and evicts those up to `firstHeight`. */
+  async #fetchTimestamp(height: number, firstHeight: number, options: CallOptions) {
+    const cachedTimestampMs = this.#blockTimestamps.get(height);
+    if (cachedTimestampMs !== undefined) return cachedTimestampMs;
+    const { leaf } = await this.reader.readWithFailover(
+      (attempt) => fetchHistoryEntry(attempt, height),
+      { signal: options.signal },
+    );
+    if (leaf.block.type !== 'recorded') return undefined;
+    for (const cachedHeight of this.#blockTimestamps.keys())
+      if (cachedHeight <= firstHeight) this.#blockTimestamps.delete(cachedHeight);
+    this.#blockTimestamps.set(height, leaf.block.timestampMs);
+    return leaf.block.timestampMs;
   }
 
   /** Returns whether one of `items` is unlisted after a cancellation above `height`. */

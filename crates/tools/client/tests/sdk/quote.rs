@@ -315,12 +315,15 @@ async fn waiting_listing_does_not_replace_a_later_call() {
 
 #[tokio::test]
 async fn waiting_listing_states_the_last_height_before_its_call() {
-    let chain = create_chain(600_000);
-    let task = start_waiting_listing(&chain, 60).await;
-    chain.lock().produce_block(&[]);
-    chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 1);
-    (0..2).for_each(|_| chain.lock().produce_block(&[]));
-    assert_eq!(get_signing_height(task.await.unwrap().body.get_listing_sequence()), Height(3));
+    for (earlier_count, later_count) in [(1, 2), (0, 9), (2, 1), (6, 20), (13, 3)] {
+        let chain = create_chain(600_000);
+        let task = start_waiting_listing(&chain, 60).await;
+        (0..earlier_count).for_each(|_| chain.lock().produce_block(&[]));
+        chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 1);
+        (0..later_count).for_each(|_| chain.lock().produce_block(&[]));
+        let sequence = task.await.unwrap().body.get_listing_sequence();
+        assert_eq!(get_signing_height(sequence), Height(2 + earlier_count));
+    }
 }
 
 #[tokio::test]
