@@ -277,6 +277,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [dealings-lost-in-a-power-loss](dealings-lost-in-a-power-loss.md): Group files had no fsync, so one power loss could remove every copy.
 - [old-backups-of-the-safety-log](old-backups-of-the-safety-log.md): A large block postponed the rewrite, and the previous release stores no identity.
 - [backup-before-the-first-start](backup-before-the-first-start.md): A copy of an empty safety log passed for current, and a restored quorum forked from the genesis.
+- [repeated-relaunch-registration](repeated-relaunch-registration.md): A second registration gave a used identity a complete, empty log.
 - [aggregator-falsified-the-diagnosis](aggregator-falsified-the-diagnosis.md): A stalled collector verifies the aggregates that it reports.
 - [paused-chain-without-a-snapshot](paused-chain-without-a-snapshot.md): A needed validator refused every snapshot below its stored blocks.
 - [snapshot-below-unverified-logs](snapshot-below-unverified-logs.md): A checkpoint proves the logs above an older snapshot.

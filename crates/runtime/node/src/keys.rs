@@ -19,6 +19,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 const IDENTITY_FILE_NAME: &str = "identity.key";
 const SAFETY_LOG_FILE_NAME: &str = "safety.log";
 const CHAIN_FILE_NAME: &str = "chain.json";
+const RELAUNCH_FILE_NAME: &str = "relaunch-registered";
 const IDENTITY_FILE_VERSION: u32 = 1;
 const CHAIN_FILE_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 4096;
@@ -66,6 +67,8 @@ struct ChainFile {
 pub enum SigningHistory {
     /// It has signed nothing, so an empty safety log is complete.
     Unused,
+    /// It is that of an earlier chain, so an empty log is complete only if it precedes the genesis.
+    Relaunched,
     /// It gets no safety log, so its node waits for a restart fence before it votes.
     Unknown,
 }
@@ -101,7 +104,10 @@ impl KeyDirectory {
         // A crash between the two writes leaves a key with no log, which a node treats as
         // incomplete.
         write_file_atomically(identity_path, &bytes, 0o600)?;
-        if history == SigningHistory::Unused {
+        if history == SigningHistory::Relaunched {
+            write_file_atomically(directory.join(RELAUNCH_FILE_NAME), &[], 0o600)?;
+        }
+        if history != SigningHistory::Unknown {
             // A backup of an unbound log would pass for current after the original has been used.
             SafetyLog::create_bound(safety_log_path)?;
         }
@@ -119,7 +125,7 @@ impl KeyDirectory {
                 return Self::open(directory);
             }
         }
-        Self::create_from_seed(directory, &source.seed, SigningHistory::Unused)
+        Self::create_from_seed(directory, &source.seed, SigningHistory::Relaunched)
     }
 
     /// Returns whether `directory` holds an identity file.
@@ -181,6 +187,11 @@ impl KeyDirectory {
     /// Returns the validator's secret keys.
     pub fn get_identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// Returns the path of the empty file whose times are those of [`Self::copy_identity`].
+    pub(crate) fn get_relaunch_marker_path(&self) -> PathBuf {
+        self.directory.join(RELAUNCH_FILE_NAME)
     }
 
     /// Returns the path of the safety log.

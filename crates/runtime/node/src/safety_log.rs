@@ -52,12 +52,14 @@ impl SafetyJournal {
 
     /// Opens the log like [`open`](Self::open). An empty log of an earlier release also counts as
     /// a copy if its file is newer than `genesis_timestamp_ms`: a genesis validator creates the
-    /// original before that time, and a later validator can wait for its restart fence.
+    /// original before that time, and a later validator can wait for its restart fence. So does the
+    /// empty log of a relaunch registration after that time, which repeats an earlier one.
     pub fn open_for_chain(
         key_directory: &Path,
         genesis_timestamp_ms: Option<u64>,
     ) -> Result<(Self, SafetyState)> {
-        let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
+        let keys = KeyDirectory::open(key_directory)?;
+        let (path, marker_path) = (keys.get_safety_log_path(), keys.get_relaunch_marker_path());
         let lock = DirectoryLock::acquire(key_directory)?;
         let replace_log = |cause: &str| {
             warn!(event = "safety_log_lost", path = %path.display(), cause, "the safety log is lost");
@@ -72,9 +74,9 @@ impl SafetyJournal {
         let mut is_copy = log.is_copy();
         if let Some(timestamp_ms) = genesis_timestamp_ms
             && records.is_empty()
-            && !log.is_bound()?
         {
-            is_copy |= is_file_newer(&path, timestamp_ms)?;
+            is_copy |= !log.is_bound()? && is_file_newer(&path, timestamp_ms)?;
+            is_copy |= marker_path.try_exists()? && is_file_newer(&marker_path, timestamp_ms)?;
         }
         if is_copy {
             warn!(
@@ -376,6 +378,23 @@ mod tests {
             SafetyLog::create(log_path, records).unwrap();
             SafetyJournal::open_for_chain(directory.path(), Some(genesis_timestamp_ms)).unwrap();
             assert_eq!(load_state(directory.path()).is_incomplete(), is_mark_expected);
+        }
+    }
+
+    #[test]
+    fn marks_the_log_of_a_relaunch_registration_that_is_newer_than_the_genesis() {
+        for (genesis_timestamp_ms, is_mark_expected) in [(0, true), (u64::MAX, false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
+            KeyDirectory::create(&source).unwrap();
+            KeyDirectory::copy_identity(&source, &target).unwrap();
+            let is_marked = || {
+                let result = SafetyJournal::open_for_chain(&target, Some(genesis_timestamp_ms));
+                result.unwrap().1.is_incomplete()
+            };
+            assert_eq!([is_marked(), is_marked()], [is_mark_expected; 2]);
+            recover_safety_log(&target).unwrap();
+            assert!(!is_marked());
         }
     }
 
