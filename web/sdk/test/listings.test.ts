@@ -175,14 +175,20 @@ test('a listing with a slow first read does not replace a later cancellation', a
   expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
 });
 
-test('a listing with a slow first read does not replace an offline cancellation that its client sends', async () => {
-  const item = await createRecord(seller, { type: 'mint_item', name: 'Club' });
+/** Returns the outcome of a listing during whose first read its client sends an offline cancellation. */
+async function sendListingAfterOfflineCancellation(item: number) {
   const { slowClient, listing, releaseRead } = await startBlockedListing(item, 'request');
   const expiry = client.highestHeight + 1000;
   const cancellation = seller.signOperation(chainId, expiry, { type: 'cancel_listing', item });
   expect(await slowClient.sendTransaction(cancellation)).toMatchObject({ status: 'applied' });
   releaseRead();
-  expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
+  return client.sendTransaction(await listing);
+}
+
+test('a listing with a slow first read does not replace an offline cancellation that its client sends', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Club' });
+  const outcome = await sendListingAfterOfflineCancellation(item);
+  expect(outcome).toMatchObject({ failure: 'stale_listing' });
 });
 
 test('a slow listing with a fast clock does not replace a cancellation that its client sends', async () => {
@@ -190,12 +196,8 @@ test('a slow listing with a fast clock does not replace a cancellation that its 
   const getTimeMs = Date.now;
   const clockMock = vi.spyOn(Date, 'now').mockImplementation(() => getTimeMs() + 3000);
   onTestFinished(() => clockMock.mockRestore());
-  const { slowClient, listing, releaseRead } = await startBlockedListing(item, 'request');
-  const expiry = client.highestHeight + 1000;
-  const cancellation = seller.signOperation(chainId, expiry, { type: 'cancel_listing', item });
-  expect(await slowClient.sendTransaction(cancellation)).toMatchObject({ status: 'applied' });
-  releaseRead();
-  expect(await client.sendTransaction(await listing)).toMatchObject({ failure: 'stale_listing' });
+  const outcome = await sendListingAfterOfflineCancellation(item);
+  expect(outcome).toMatchObject({ failure: 'stale_listing' });
 });
 
 test('a slow first read raises the number of a later listing only for the same item', async () => {
