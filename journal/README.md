@@ -396,6 +396,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.
 - [diagnosis-of-suspended-validators](diagnosis-of-suspended-validators.md): The diagnosis counted validators that awaited a confirmation.
 - [no-expiry-denied-a-payment](no-expiry-denied-a-payment.md): A query without an expiry ignored the blocks that the node lacked.
+- [archive-block-prevented-a-snapshot](archive-block-prevented-a-snapshot.md): Executed blocks below a snapshot need no proof.
 - [key-path-from-the-pruned-height](key-path-from-the-pruned-height.md): The start keys lacked a retired group.
 - [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.
 - [unresponsive-node-behind-nginx](unresponsive-node-behind-nginx.md): Clients aborted before nginx reached the next node.

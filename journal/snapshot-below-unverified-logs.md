@@ -10,6 +10,6 @@ Removing the logs instead was not built, since a faulty peer's old offer would t
 **Fix.** The node takes the snapshot if its stored history has the root of its highest trusted checkpoint, which proves the logs. The first version accepted any checkpoint, and a model testing it noted that forged records can lie above a stale one. A validator whose stop has paused the chain usually holds that height. Its blocks must start above the snapshot, and it must have no unlinked range, so that all of its records are of one chain.
 
 **Limit.** A node whose logs end below the checkpoint still waits. It would need a peer's proof of its last block, [which failed before](unprovable-tip.md).
-The same model showed that the node also waits once an archive has supplied block 1, so the chain stayed paused after that archive stopped (three runs). The checkpoint does not prove those lower blocks, and no further fix was attempted.
+The same model showed that the node also waits once an archive has supplied block 1, so the chain stayed paused after that archive stopped (three runs). [A later fix](archive-block-prevented-a-snapshot.md) withholds those lower blocks instead.
 
-**Evidence.** `installs_a_snapshot_below_unverified_logs_that_contain_a_checkpoint`, and `known_issue_node_refuses_a_snapshot_below_its_unverified_logs` and `known_issue_replayed_block_disables_the_checkpoint_of_unverified_logs` for the limits. On real processes the chain resumed, also with a kill just after the installation (one run each).
+**Evidence.** `installs_a_snapshot_below_unverified_logs_that_contain_a_checkpoint`, and `known_issue_node_refuses_a_snapshot_below_its_unverified_logs` for the limit. On real processes the chain resumed, also with a kill just after the installation (one run each).

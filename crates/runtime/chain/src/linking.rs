@@ -84,13 +84,26 @@ impl Chain {
             return block_id == block.block_id;
         }
         // Lower blocks, or those of an unlinked range, could be of another chain than the checkpoint's.
-        self.store.blocks.get_range().is_some_and(|range| *range.start() > block.height.0)
+        // The installation withholds only the executed ones.
+        self.has_block_gap_up_to(block.height)
             && self.store.unlinked.list_ranges().is_empty()
             && (checkpoints.iter().max_by_key(|checkpoint| checkpoint.height)).is_some_and(
                 |checkpoint| {
                     checkpoint.height > block.height && self.has_stored_checkpoint(checkpoint)
                 },
             )
+    }
+
+    /// Returns whether the block log has a range, but no block from above the tip up to `last_height`.
+    fn has_block_gap_up_to(&self, last_height: Height) -> bool {
+        let log = &self.store.blocks;
+        let Some(range) = log.get_range() else { return false };
+        let heights = self.get_height().get_next().0.max(*range.start())..=last_height.0;
+        if heights.is_empty() {
+            return true;
+        }
+        log.find_lost_records();
+        log.get_damaged_heights().gaps(&heights).next().is_none()
     }
 
     /// Returns whether a history record, even above the tip, has the root of `checkpoint`.

@@ -413,6 +413,43 @@ async fn installs_a_snapshot_below_unverified_logs_that_contain_a_checkpoint() {
 }
 
 #[tokio::test]
+async fn installs_a_snapshot_between_forged_executed_blocks_and_logs_with_a_checkpoint() {
+    let mut scenario = Scenario::create().await;
+    let (mut node, blocks, checkpoints) = start_node_above_snapshot(&mut scenario).await;
+    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
+    node.commit_empty_blocks(2);
+    assert!(node.chain.may_install_snapshot(block, &[checkpoint]));
+
+    scenario.install_snapshot(&mut node);
+    let serves_forged_block =
+        |node: &Node| (1..=2).any(|height| node.chain.load_final_block(Height(height)).is_some());
+    assert!(!serves_forged_block(&node));
+    node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
+    let mut node = scenario.restart_node(node).await;
+    assert!(!serves_forged_block(&node));
+    blocks[..blocks.len() - 2].iter().for_each(|block| node.apply_block(block));
+    let node = scenario.restart_node(node).await;
+    assert!(!serves_forged_block(&node));
+    assert_eq!(node.chain.read_state().create_checkpoint(), checkpoint);
+}
+
+#[tokio::test]
+async fn checkpoint_admits_no_snapshot_above_an_unexecuted_block() {
+    let mut scenario = Scenario::create().await;
+    let (node, _, checkpoints) = start_node_above_snapshot(&mut scenario).await;
+    node.stop_node().await;
+    let record = dervanta_types::encoding::encode_versioned(&scenario.blocks[2]);
+    let log = HeightLog::open(scenario.fixture.get_data_path("blocks")).unwrap();
+    log.write(3, &record).unwrap();
+    drop(log);
+
+    let node = scenario.fixture.start_node().await;
+    node.chain.set_expired_height(Some(Height(0)));
+    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
+    assert!(!node.chain.may_install_snapshot(block, &[checkpoint]));
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: no stored record names the snapshot's block")]
 async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
     let mut scenario = Scenario::create().await;
@@ -425,8 +462,7 @@ async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the first block could be of another chain")]
-async fn known_issue_replayed_block_disables_the_checkpoint_of_unverified_logs() {
+async fn replayed_block_does_not_disable_the_checkpoint_of_unverified_logs() {
     let mut scenario = Scenario::create().await;
     let (mut node, _, checkpoints) = start_node_above_snapshot(&mut scenario).await;
     let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
@@ -434,8 +470,5 @@ async fn known_issue_replayed_block_disables_the_checkpoint_of_unverified_logs()
     node.apply_block(&scenario.blocks[0]);
     let node = scenario.restart_node(node).await;
     node.chain.set_expired_height(Some(Height(0)));
-    assert!(
-        node.chain.may_install_snapshot(block, &[checkpoint]),
-        "known issue: the first block could be of another chain"
-    );
+    assert!(node.chain.may_install_snapshot(block, &[checkpoint]));
 }
