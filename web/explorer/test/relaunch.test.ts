@@ -100,6 +100,22 @@ test('no other wallet becomes active while the previous one is unproven', async 
   await visitor.expectContent(getAddress(site, wallet.createSigner().account), '1,000 coins');
 });
 
+test('the active wallet of the newest earlier chain stays active', async () => {
+  const [oldWallet, wallet] = await Promise.all([
+    createWallet(site.devnet),
+    createWallet(site.devnet),
+  ]);
+  const oldChainId = '11'.repeat(32);
+  const visitor = await createVisitor({
+    [`dervanta/wallet/${oldChainId}`]: await oldWallet.exportFile(),
+    [`dervanta/height/${oldChainId}`]: '900 1000',
+    [`dervanta/wallet/${PREVIOUS_CHAIN_ID}`]: await wallet.exportFile(),
+    [`dervanta/height/${PREVIOUS_CHAIN_ID}`]: '5 2000',
+    [`dervanta/wallet/${'33'.repeat(32)}`]: await oldWallet.exportFile(),
+  });
+  await visitor.expectContent(getAddress(site, wallet.createSigner().account));
+});
+
 test('an open tab reports that the site now serves another chain', async () => {
   const visitor = await Visitor.create(site);
   visitor.allowsFailedRequests = true;

@@ -21,6 +21,10 @@ export function loadVerifiedHeight(chainId: Hex): number {
   return loadEntry(chainId).height;
 }
 
+export function loadVerifiedTimestamp(chainId: Hex): number {
+  return loadEntry(chainId).timestampMs;
+}
+
 /**
  * Stores the height of the client's state, if that has a later timestamp than the stored one. It is
  * lower only if the chain has resumed from an earlier copy.

@@ -1,5 +1,6 @@
 import type { Hex, Wallet } from '@dervanta/sdk';
 
+import { loadVerifiedTimestamp } from '../chain/verified-height.js';
 import { SubmissionStore } from './submission-store.js';
 import { WalletStore } from './wallet-store.js';
 
@@ -9,12 +10,16 @@ export interface OtherChain {
   submissionStore: SubmissionStore | undefined;
 }
 
-/** Loads every chain except `currentChainId`. It omits unreadable data, which must not disable the wallet. */
+/**
+ * Loads every chain except `currentChainId`, the newest first. It omits unreadable data, which must
+ * not disable the wallet.
+ */
 export async function loadOtherChains(currentChainId: Hex): Promise<OtherChain[]> {
   const chainIds = await WalletStore.listChainIds().catch(() => []);
   return Promise.all(
     chainIds
       .filter((chainId) => chainId !== currentChainId)
+      .sort((first, second) => loadVerifiedTimestamp(second) - loadVerifiedTimestamp(first))
       .map(async (chainId) => ({
         wallets: await WalletStore.open(chainId)
           .then((store) => store.loadWallets())
