@@ -255,6 +255,43 @@ test('a delayed listing does not read every block that has followed its start', 
   expect(historyUrls.length).toBeLessThan(blockCount / 2);
 });
 
+test('a listing skips the pruned history above a lagging first read', async () => {
+  let [laggingState, prunedHeight, isLagging] = ['', 0, false];
+  const proxyUrl = await startProxy(
+    nodeUrl,
+    /\/state(\?|$)|\/history\//,
+    async ({ url, forward }) => {
+      const height = /\/history\/blocks\/(\d+)/.exec(url)?.[1];
+      if (height !== undefined) {
+        if (Number(height) > prunedHeight) return forward();
+        return Response.json({ code: 'pruned', message: '', height: 2 ** 30 }, { status: 410 });
+      }
+      if (isLagging) {
+        isLagging = false;
+        return new Response(laggingState);
+      }
+      laggingState = await (await forward()).text();
+      return new Response(laggingState);
+    },
+  );
+  const laggingClient = await connectClient({ endpoints: [proxyUrl], maxStateAgeMs: 3_600_000 });
+  await laggingClient.getState();
+  prunedHeight = (await laggingClient.getState()).height + 2;
+  while ((await client.getState()).height <= prunedHeight) await applyOperation(seller, TRANSFER);
+  const minSequence = getFirstSequence(client.highestHeight);
+  // The call starts before the newest block, so it must search the history.
+  const clockMock = vi.spyOn(Date, 'now');
+  onTestFinished(() => clockMock.mockRestore());
+  const startTimeMs = client.highestBlock?.timestampMs ?? 0;
+  await applyOperation(seller, TRANSFER);
+  await applyOperation(seller, TRANSFER);
+  isLagging = true;
+  clockMock.mockReturnValue(startTimeMs);
+  const listing = laggingClient.signOperation(seller, { type: 'list_item', item: 0, price: 5n });
+  clockMock.mockRestore();
+  expect(getSequence(await listing)).toBeGreaterThanOrEqual(minSequence);
+});
+
 test('an item that leaves its seller and returns does not escape a cancellation', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Axe' });
   const proposal = await client.signGroup(

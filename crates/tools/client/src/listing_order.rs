@@ -15,6 +15,11 @@ use crate::{Client, ClientError};
 
 const STATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+fn is_pruned(error: &ClientError) -> bool {
+    let ClientError::Exhausted { error, .. } = error else { return false };
+    error.get_code() == Some(dervanta_types::api::ErrorCode::Pruned)
+}
+
 impl Client {
     /// Returns the number of a transaction that lists the existing `items`.
     pub(crate) async fn select_listing_sequence(
@@ -74,21 +79,28 @@ impl Client {
         }
         let (mut height, mut timestamp_ms) = (first_block.height, first_block.timestamp_ms);
         let (mut low_height, mut high_height, mut step) = (height.0, block.height.0, 1);
+        // A pruned entry matters only if no higher one has a timestamp of at most `time_ms`.
+        let mut pruning_error = None;
         // An exponential search, since the result is usually near `first_block`.
         while low_height + 1 < high_height && timestamp_ms <= time_ms {
             step = step.min((high_height - low_height) / 2);
             let probe_height = Height(low_height + step);
-            match self.fetch_timestamp(probe_height, first_block.height).await? {
-                Some(probe_time_ms) if probe_time_ms > time_ms => high_height = probe_height.0,
-                Some(probe_time_ms) => {
+            match self.fetch_timestamp(probe_height, first_block.height).await {
+                Ok(Some(probe_time_ms)) if probe_time_ms > time_ms => high_height = probe_height.0,
+                Ok(Some(probe_time_ms)) => {
+                    pruning_error = None;
                     (low_height, height, timestamp_ms) =
                         (probe_height.0, probe_height, probe_time_ms);
                 }
-                None => low_height = probe_height.0,
+                Ok(None) => low_height = probe_height.0,
+                Err(error) if is_pruned(&error) => {
+                    (low_height, pruning_error) = (probe_height.0, Some(error))
+                }
+                Err(error) => return Err(error),
             }
             step *= 2;
         }
-        Ok((height, timestamp_ms))
+        pruning_error.map_or(Ok((height, timestamp_ms)), Err)
     }
 
     /// Returns the timestamp of `height` if the history records it, and evicts the cached ones up to

@@ -5,6 +5,7 @@
  * listings and cancellations of calls that started during it.
  */
 
+import { ClientError, DervantaError } from '../errors.js';
 import { fetchHistoryEntry } from '../reads/history.js';
 import type { StateStatement } from '../schema/chain.js';
 import { ITEM_TABLE } from '../schema/proofs.js';
@@ -19,6 +20,11 @@ function getItems({ steps }: Plan, type: 'list_item' | 'cancel_listing'): number
   return steps.flatMap(({ operation }) =>
     operation.type === type && typeof operation.item === 'number' ? [operation.item] : [],
   );
+}
+
+function isPruned(error: unknown): error is ClientError {
+  const cause = error instanceof ClientError && error.cause;
+  return cause instanceof DervantaError && cause.code === 'pruned';
 }
 
 /** A call that is selecting a number. */
@@ -124,16 +130,26 @@ export class ListingSequencer {
     if (lastBlock.timestampMs <= timeMs) return lastBlock;
     let { height, timestampMs } = firstBlock;
     let [lowHeight, highHeight] = [height, lastBlock.height];
+    // A pruned entry matters only if no higher one has a timestamp of at most `timeMs`.
+    let pruningError: ClientError | undefined;
     // An exponential search, since the result is usually near `firstBlock`.
     for (let step = 1; lowHeight + 1 < highHeight && timestampMs <= timeMs; step *= 2) {
       const probeHeight = lowHeight + Math.min(step, Math.floor((highHeight - lowHeight) / 2));
-      const probeTimeMs = await this.#fetchTimestamp(probeHeight, firstBlock.height, options);
+      let probeTimeMs;
+      try {
+        probeTimeMs = await this.#fetchTimestamp(probeHeight, firstBlock.height, options);
+      } catch (error) {
+        if (!isPruned(error)) throw error;
+        pruningError = error;
+      }
       if (probeTimeMs !== undefined && probeTimeMs > timeMs) highHeight = probeHeight;
       else {
         lowHeight = probeHeight;
-        if (probeTimeMs !== undefined) [height, timestampMs] = [probeHeight, probeTimeMs];
+        if (probeTimeMs !== undefined)
+          [height, timestampMs, pruningError] = [probeHeight, probeTimeMs, undefined];
       }
     }
+    if (pruningError) throw pruningError;
     return { height, timestampMs };
   }
 
