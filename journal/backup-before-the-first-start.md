@@ -27,6 +27,7 @@ Neither was built.
 
 ## Open
 
+- A model testing the fix showed that a joiner's unused original of the previous release counts as a copy too. If it first starts in a pause that needs it, the chain stays paused until it runs `recover`. A copy by plain `cp` has the same content and times, and the fork was worse: `known_issue_unused_log_of_the_previous_release_counts_as_a_copy`.
 - An original is unchanged when a node uses its copy, so no rule in the node can detect that: `known_issue_original_of_a_used_copy_passes_for_current`.
 - The previous release's empty log passes if plain `cp` copied it before the genesis timestamp, and that very file is renamed into place. It is a case of [the known issue](old-backups-of-the-safety-log.md) of that release's logs with new times.
 

@@ -52,7 +52,7 @@ impl SafetyJournal {
 
     /// Opens the log like [`open`](Self::open). An empty log of an earlier release also counts as
     /// a copy if its file is newer than `genesis_timestamp_ms`: a genesis validator creates the
-    /// original before that time, and a later validator can wait for its restart fence. So does the
+    /// original before that time, and a later validator waits for its restart fence. So does the
     /// empty log of a relaunch registration after that time, which repeats an earlier one.
     pub fn open_for_chain(
         key_directory: &Path,
@@ -396,6 +396,21 @@ mod tests {
             recover_safety_log(&target).unwrap();
             assert!(!is_marked());
         }
+    }
+
+    #[test]
+    #[should_panic(
+        expected = "known issue: an unused log of the previous release counts as a copy"
+    )]
+    fn known_issue_unused_log_of_the_previous_release_counts_as_a_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let log_path = KeyDirectory::create(directory.path()).unwrap().get_safety_log_path();
+        SafetyLog::create(log_path, &[]).unwrap();
+        let (_, state) = SafetyJournal::open_for_chain(directory.path(), Some(0)).unwrap();
+        assert!(
+            !state.is_incomplete(),
+            "known issue: an unused log of the previous release counts as a copy"
+        );
     }
 
     #[test]
