@@ -218,6 +218,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [pending-recovery-to-an-unlinked-wallet](pending-recovery-to-an-unlinked-wallet.md): The new wallet of a pending recovery was told that it has no account.
 - [slow-listing-of-a-cosigner](slow-listing-of-a-cosigner.md): A cosigner's wallet stored no start time.
 - [slow-first-read-of-a-cancellation](slow-first-read-of-a-cancellation.md): Open: a bound from the call's start fails with a slow clock.
+- [buyer-passed-on-its-own-item](buyer-passed-on-its-own-item.md): A purchase of one's own item hid its transfer.
 - [listings-over-a-slow-link](listings-over-a-slow-link.md): Each queued listing read more of the history than the last.
 - [signature-during-a-precheck](signature-during-a-precheck.md): A slow command checked the order of its listing too early.
 - [slow-listing-raised-other-items](slow-listing-raised-other-items.md): Pending listings inherit numbers only for a shared item, and sends record cancellations.

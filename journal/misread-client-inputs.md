@@ -13,7 +13,8 @@ Models testing the clients and the operator's tools found these bugs.
 | `transaction inspect` showed the whole price as the cost of buying one's own item, and ignored the royalty of an issuer who buys. | The effect counted as complete without records, so none was read. | It reads them if it has a node. Without one, or for the owner, it shows the whole price, and `not_included` names the share that may return. | `reads_the_recipients_of_the_price_of_a_public_listing` |
 | `node --check` accepted a checkpoint URL without a scheme. | Nothing parsed it before the first request. | `--check` fails. A start only logs a warning, so that a released configuration still starts. | `configured_node_logs_json_and_ends_on_sigterm` |
 
-The first fix of `inspect` made the [owner's effect unknown](unbound-sellers.md), as in the explorer. A model testing it found that `inspect` then failed for every executed purchase, whose buyer owns the item.
+The first fix of `inspect` made the [owner's effect unknown](unbound-sellers.md), as in the explorer. A model testing it found that `inspect` then failed for every executed purchase, whose buyer owns the item. The second fix ignored the records for any buyer that was the owner, and so [hid an item that a group gave away](buyer-passed-on-its-own-item.md).
+The comparison with `--devnet` first applied to offline commands too, which then refused another chain's proof. Now only a connection makes it.
 The first version of the proof test passed without the fix, because its file had the close time as a string. The only cost is a read of the item when `inspect` or `sign` reviews a purchase.
 
 ## A failure that no precheck predicts

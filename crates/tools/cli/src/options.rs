@@ -91,7 +91,10 @@ impl GlobalOptions {
     pub async fn connect_client(&self) -> Result<Client> {
         let endpoints = self.resolve_endpoints()?;
         let chain_id = self.require_chain_id()?;
-        let checkpoint_urls = match self.read_manifest()? {
+        let manifest = self.read_manifest()?;
+        let devnet_chain_id =
+            manifest.as_ref().filter(|_| self.endpoint.is_empty()).map(|devnet| devnet.chain_id);
+        let checkpoint_urls = match manifest {
             Some(manifest) if self.checkpoint_urls.is_empty() => manifest.list_checkpoint_urls(),
             _ => self.checkpoint_urls.clone(),
         };
@@ -101,7 +104,7 @@ impl GlobalOptions {
             height_directory: (self.resolve_checkpoint_directory())
                 .or_else(|| Some(self.devnet.as_ref()?.with_added_extension("state"))),
             allow_stale: self.allow_stale,
-            checkpoint: self.read_checkpoint()?,
+            checkpoint: self.read_checkpoint_of_chain(self.chain_id.or(devnet_chain_id))?,
             ..ClientConfig::new(endpoints, chain_id)
         };
         Ok(Client::connect(config).await?)
@@ -111,21 +114,17 @@ impl GlobalOptions {
         !self.endpoint.is_empty() || self.devnet.is_some()
     }
 
-    /// Returns the trusted checkpoint. It fails if that is from a file of another chain than that
-    /// of --chain-id, or else of the devnet that supplies the endpoints.
+    /// Returns the trusted checkpoint. It fails if that is from a file of another chain than --chain-id.
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        self.read_checkpoint_of_chain(self.chain_id)
+    }
+
+    fn read_checkpoint_of_chain(&self, chain_id: Option<ChainId>) -> Result<Option<Checkpoint>> {
         let checkpoint = self.select_checkpoint()?;
         let is_inline = matches!(self.checkpoint, Some(CheckpointOption::Root(inline)) if Some(inline) == checkpoint);
-        if !is_inline && let Some(file) = self.load_checkpoint_file()? {
-            let chain_id = match self.chain_id {
-                None if self.endpoint.is_empty() => {
-                    self.read_manifest()?.map(|devnet| devnet.chain_id)
-                }
-                chain_id => chain_id,
-            };
-            if let Some(chain_id) = chain_id {
-                file.check_chain(chain_id).context("--checkpoint-file")?;
-            }
+        if !is_inline && let (Some(file), Some(chain_id)) = (self.load_checkpoint_file()?, chain_id)
+        {
+            file.check_chain(chain_id).context("--checkpoint-file")?;
         }
         Ok(checkpoint)
     }

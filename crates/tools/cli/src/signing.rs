@@ -151,11 +151,14 @@ impl TransactionOptions {
             report_precheck(options, result)?;
             check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
         }
+        let locks = lock_listing_order(&wallet_steps, &chain_id);
         for (steps, path) in &wallet_steps {
-            let _lock = lock_listing_order(path, &chain_id, steps);
             check_start_times(path, &chain_id, steps, self.start_time_ms)?;
+        }
+        for path in self.list_signer_paths(options) {
             store_item_sequences_or_warn(path, &chain_id, &transaction.body);
         }
+        drop(locks);
         if let Some(path) = &self.output {
             self.link_new_wallet()?;
             // The file may exist, and a stored change that nobody can send would block later ones.

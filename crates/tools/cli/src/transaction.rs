@@ -149,7 +149,7 @@ impl SignArguments {
         let body = &transaction.body;
         let steps = iter_steps(body).map(|step| (body.get_signer(step.signer_index), step));
         let steps = select_account_steps(steps, account);
-        let lock = lock_listing_order(&options.wallet, &chain_id, &steps);
+        let lock = lock_listing_order(&[(steps.clone(), &options.wallet)], &chain_id);
         // Another command may have signed a listing during the prompt.
         if !self.no_precheck {
             check_item_sequences(&options.wallet, &chain_id, body, signer)

@@ -230,7 +230,8 @@ impl Effects {
         }
     }
 
-    /// Any other party may be an unknown seller, and an unknown ID may name an item that a step mints.
+    /// Any other party may be an unknown seller, and so may a buyer that does not keep the item. An
+    /// unknown ID may name an item that a step mints.
     fn mark_unknown_parties(&mut self, body: &TransactionBody) {
         let has_mint = self.items.keys().any(|item| item.0 >= FIRST_NEW_ID);
         let unknown_item =
@@ -241,7 +242,9 @@ impl Effects {
                 _ => None,
             });
         for (_, account) in self.requesters.clone() {
-            let purchase = self.open_purchases.iter().find(|&&(_, buyer)| buyer != account);
+            let purchase = self.open_purchases.iter().find(|&&(item, buyer)| {
+                buyer != account || self.items[&item].owner != Some(account)
+            });
             if let Some(item) = unknown_item.or(purchase.map(|&(item, _)| item)) {
                 self.mark_unknown(account, format!("the owner of item {item}"));
             }

@@ -31,8 +31,12 @@ pub async fn print_review(
         match read_records.await {
             Ok(records) => {
                 let detailed_effects = Effects::compute_effects(body, records);
-                // They are unknown for a buyer that owns the item, as it does after the purchase.
-                if is_incomplete || detailed_effects.check_completeness(None).is_ok() {
+                // They are unknown for a buyer that owns the item, as it does after the purchase. Only
+                // without other steps is the price all that it can lose.
+                if is_incomplete
+                    || body.iter_operations().count() > 1
+                    || detailed_effects.check_completeness(None).is_ok()
+                {
                     effects = detailed_effects;
                 }
             }

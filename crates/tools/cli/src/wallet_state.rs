@@ -1,5 +1,6 @@
 //! What commands remember about the transactions of a wallet, in a directory beside its file.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -105,16 +106,24 @@ pub fn select_account_steps(
     own_steps.map(|(_, step)| step).collect()
 }
 
-/// Returns the lock under which a command checks and stores the order of `steps`, if they list or
-/// cancel an item. It is `None` in an unwritable directory, about which the stores warn.
+/// Locks each wallet whose steps list or cancel an item, for the check and the store of their order.
+/// It omits an unwritable directory, about which the stores warn.
 pub fn lock_listing_order(
-    wallet_path: &Path,
+    wallet_steps: &[(Vec<GroupOperation>, &Path)],
     chain_id: &ChainId,
-    steps: &[GroupOperation],
-) -> Option<File> {
-    steps.iter().find_map(get_listing_item)?;
-    let path = create_state_directory(wallet_path, chain_id).ok()?.join("listing-order.lock");
-    lock_file(&path, File::options().append(true).create(true)).ok()
+) -> Vec<File> {
+    // Distinct paths in one order prevent a deadlock.
+    let directories: BTreeSet<_> = (wallet_steps.iter())
+        .filter(|(steps, _)| steps.iter().any(|step| get_listing_item(step).is_some()))
+        .filter_map(|(_, path)| {
+            create_state_directory(path, chain_id).and_then(fs::canonicalize).ok()
+        })
+        .collect();
+    let lock_directory = |directory: PathBuf| {
+        lock_file(&directory.join("listing-order.lock"), File::options().append(true).create(true))
+            .ok()
+    };
+    directories.into_iter().filter_map(lock_directory).collect()
 }
 
 /// Stores the `start_time_ms` of a command for each item that `steps` list or cancel, unless a later

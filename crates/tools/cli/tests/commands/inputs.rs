@@ -228,6 +228,14 @@ fn refuses_the_checkpoint_file_of_another_chain() {
     let output = command.env_remove("DERVANTA_ENDPOINT").env_remove("DERVANTA_CHAIN_ID").output();
     let message = String::from_utf8(output.unwrap().stderr).unwrap();
     assert!(message.contains("the checkpoint has chain_id 1111"), "{message}");
+
+    // This command contacts no node, so the file's chain outranks the devnet's.
+    let arguments =
+        "confirm-checkpoint --key-directory keys --checkpoint-file other.json --devnet devnet.json";
+    let mut command = fixture.create_command(arguments);
+    let output = command.env_remove("DERVANTA_ENDPOINT").env_remove("DERVANTA_CHAIN_ID").output();
+    let message = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(message.contains("pass --chain-is-paused"), "{message}");
 }
 
 #[test]

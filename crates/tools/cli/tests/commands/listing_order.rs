@@ -108,6 +108,16 @@ fn later_command_affects_only_listings_of_its_account_and_item() {
 }
 
 #[test]
+fn refused_group_stores_no_sequence_beside_any_of_its_wallets() {
+    let group = "transaction group steps.json --wallet 2.json --cosigner wallet.json";
+    let (fixture, output) = run_overlapping_commands(group, &[CANCELLATION]);
+    assert_eq!(output.status.code(), Some(1));
+    let path = format!("2.json.state/{}/listing-sequence", fixture.chain.lock().chain_id);
+    assert!(fixture.directory.path().join(&path).exists());
+    assert!(!fixture.directory.path().join(format!("{path}-0")).exists());
+}
+
+#[test]
 fn later_listing_does_not_block_a_slow_cancellation() {
     let output = run_overlapping_commands(CANCELLATION, &[LISTING]).1;
     assert!(output.status.success(), "{output:?}");

@@ -206,3 +206,20 @@ fn reads_the_recipients_of_the_price_of_a_public_listing() {
     fixture.run_command("transaction send purchase-3.json", 0);
     assert_eq!(read_effect("purchase-3.json", 0)["coins"], "-500");
 }
+
+#[test]
+fn effect_is_unknown_if_the_buyer_may_own_an_item_that_it_passes_on() {
+    let fixture = Fixture::new();
+    fixture.run_command("item mint pearl", 0);
+    fixture.run_command("item list 0 --price 500", 0);
+    let steps = json!([
+        { "operation": { "buy_item": { "item": 0, "price": "500" } } },
+        { "operation": { "transfer_item": { "item": 0, "recipient": 2 } } },
+    ]);
+    fixture.write_file("steps.json", &steps.to_string());
+    fixture.run_command("transaction group steps.json --from 1 --output group.json", 0);
+    fixture.assert_error("transaction sign group.json", 1, "still owns item 0");
+    let mut command = fixture.create_command("transaction sign group.json");
+    let output = command.env_remove("DERVANTA_ENDPOINT").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the owner of item 0"), "{output:?}");
+}
