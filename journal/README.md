@@ -404,3 +404,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [client-made-nginx-skip-the-archive](client-made-nginx-skip-the-archive.md): One client's request made the others' reads of old data fail.
 - [old-transaction-behind-a-proxy](old-transaction-behind-a-proxy.md): A shorter index's `not_found` was not repeated.
 - [history-truncated-beside-an-unresponsive-node](history-truncated-beside-an-unresponsive-node.md): One failed request to a proxy ended the search for older entries.
+- [search-stalled-at-an-unresponsive-node](search-stalled-at-an-unresponsive-node.md): nginx's repeats of a 410 failed the last page of every history.

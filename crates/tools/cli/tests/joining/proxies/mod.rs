@@ -1,6 +1,7 @@
 //! Nodes behind real nginx and HAProxy processes, set up as in `docs/operators/https.md`.
 
 mod process;
+mod searches;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -77,6 +78,8 @@ async fn nginx_reads_old_data_from_an_archive_that_it_skips() {
     for (method, path) in [
         (Method::GET, "/v1/blocks/1"),
         (Method::GET, "/v1/accounts/0/history"),
+        (Method::GET, "/v1/accounts/0/history?cursor=9"),
+        (Method::GET, "/v1/transactions/07?expiry=1"),
         (Method::GET, "/v1/events?after=1"),
         (Method::GET, "/v1/draws/0/ticket-proof"),
         (Method::GET, "/v1/receipts/07?expiry=1"),
