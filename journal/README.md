@@ -396,6 +396,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-finality-confirmed-no-correction](slow-finality-confirmed-no-correction.md): Any block from after a correction confirms it.
 - [time-poll-starved](time-poll-starved.md): Reports that arrive in bursts miss consecutive passes.
 - [diagnosis-of-suspended-validators](diagnosis-of-suspended-validators.md): The diagnosis counted validators that awaited a confirmation.
+- [diagnosis-at-a-suspended-node](diagnosis-at-a-suspended-node.md): A suspended node reported a completed beacon, and released clients rejected its diagnosis.
 - [no-expiry-denied-a-payment](no-expiry-denied-a-payment.md): A query without an expiry ignored the blocks that the node lacked.
 - [archive-block-prevented-a-snapshot](archive-block-prevented-a-snapshot.md): Executed blocks below a snapshot need no proof.
 - [key-path-from-the-pruned-height](key-path-from-the-pruned-height.md): The start keys lacked a retired group.

@@ -16,7 +16,7 @@ With 4 of 10 validators down, the other 6 restarted and reported `proposal`, wit
 
 ## Cost
 
-No voting rule changes. `participation` has a new value, so a released client cannot parse the diagnosis of a suspended validator. A suspended node whose view differs from that of the confirmed collectors shows no vote count. The `chain_paused` log event starts no query, so it can still name `proposal`.
+No voting rule changes. The new `participation` value broke released clients, and a suspended node that was behind the confirmed ones showed a false count or none; see [the follow-up](diagnosis-at-a-suspended-node.md). The `chain_paused` log event starts no query, so it can still name `proposal`.
 
 ## Tests
 

@@ -90,6 +90,10 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         Some(PauseReason::Prepare) => "prepare votes",
         Some(PauseReason::Skip) => "skip votes",
     };
+    if diagnosis.checkpoint_required {
+        // The `view` of a suspended node can be below that of the other validators.
+        return format!("Height {height} waits for {subject}.");
+    }
     format!("Height {height} waits for {subject} in view {view}.")
 }
 
@@ -112,10 +116,10 @@ fn describe_shortfall(shortfall: &Shortfall) -> String {
 
 fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
     let cause = match diagnosis.participation {
+        _ if diagnosis.checkpoint_required => "it needs a current checkpoint",
         Participation::Voting | Participation::Fallback | Participation::Observer => return None,
         Participation::AwaitingFence => "its restart fence is not final",
         Participation::IncompleteLog => "its safety log is incomplete",
-        Participation::CheckpointRequired => "it needs a current checkpoint",
     };
     Some(format!("This node does not vote, because {cause}."))
 }
@@ -128,7 +132,7 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
             "Check this machine's network, firewall and DNS, and add a running node with --seed."
         }
         (_, Some(PauseReason::LocalWork)) => "Check the disks and the CPU load of this machine.",
-        _ if diagnosis.participation == Participation::CheckpointRequired => {
+        _ if diagnosis.checkpoint_required => {
             "Compare the newest block with other operators. If the chain is paused there, run \
              `dervanta confirm-checkpoint`; the operators of a quorum must. Otherwise pass a \
              current --checkpoint."

@@ -57,15 +57,17 @@ pub struct CollectorReport {
 impl CollectorReport {
     /// Returns the report of a node with `progress` that holds `signatures`.
     pub(crate) fn from_progress(progress: &RoundProgress, signatures: HeldSignatures) -> Self {
-        let participation_flags = match progress.participation {
-            Participation::IncompleteLog => NON_VOTING_FLAG,
-            Participation::CheckpointRequired => NON_VOTING_FLAG | SUSPENDED_FLAG,
-            _ => 0,
-        };
-        let flags = participation_flags
+        let has_lost_log = progress.participation == Participation::IncompleteLog;
+        let flags = if has_lost_log { NON_VOTING_FLAG } else { 0 }
             | if progress.step == PauseReason::Beacon { NO_BEACON_FLAG } else { 0 };
         let view = View(progress.view.0 | flags);
         Self { height: progress.height, view, signatures }
+    }
+
+    /// Sets the flags of a node that needs a checkpoint, if `is_suspended` is `true`.
+    pub(crate) fn mark_suspension(self, is_suspended: bool) -> Self {
+        let flags = if is_suspended { NON_VOTING_FLAG | SUSPENDED_FLAG } else { 0 };
+        Self { view: View(self.view.0 | flags), ..self }
     }
 
     /// Returns the view of the node.

@@ -7,7 +7,7 @@ use dervanta_consensus::{Replica, RoundProgress, StepRoles};
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::api::*;
 use dervanta_types::clock::ClockReading;
-use dervanta_types::{Height, Parameters, ValidatorId};
+use dervanta_types::{Height, Parameters, ValidatorId, compute_quorum};
 
 use super::clock::ClockCheck;
 use super::event_log::EventLog;
@@ -141,21 +141,23 @@ impl Monitor {
         host: &HostStatus,
     ) -> DiagnosisUpdate {
         self.next_update_time = now + UPDATE_INTERVAL;
-        let mut progress = replica.get_progress();
-        if host.is_suspended && progress.participation != Participation::Observer {
-            progress.participation = Participation::CheckpointRequired;
-        }
-        self.responder.set_report(
-            progress
-                .is_stalled
-                .then(|| CollectorReport::from_progress(&progress, replica.list_held_signatures())),
-        );
+        let progress = replica.get_progress();
+        let needs_checkpoint =
+            host.is_suspended && progress.participation != Participation::Observer;
+        let create_report = || {
+            CollectorReport::from_progress(&progress, replica.list_held_signatures())
+                .mark_suspension(needs_checkpoint)
+        };
+        self.responder.set_report(progress.is_stalled.then(create_report));
         if progress.is_stalled {
             let peers = list_grid_neighbours(&host.validators, progress.local_id);
             self.responder.available_neighbours = self.neighbours.find_available_peers(now, &peers);
         }
         let mut diagnosis =
             self.neighbours.classify_progress(&progress, host.is_synced, host.snapshot);
+        if needs_checkpoint {
+            add_checkpoint_requirement(&mut diagnosis);
+        }
         self.clock_check.add_faults(now, &mut diagnosis, host.clock, host.is_synced);
         let mut update = if diagnosis.state == NodeState::Paused {
             self.investigate_stall(now, replica, &progress, host, diagnosis)
@@ -163,16 +165,12 @@ impl Monitor {
             self.stall = None;
             DiagnosisUpdate { diagnosis, needs_query: false, messages: Vec::new() }
         };
-        if matches!(
-            progress.participation,
-            Participation::IncompleteLog | Participation::CheckpointRequired
-        ) && now >= self.next_announcement_time
+        if (needs_checkpoint || progress.participation == Participation::IncompleteLog)
+            && now >= self.next_announcement_time
         {
             // Its neighbours then omit this node from their link reports.
             self.next_announcement_time = now + self.query_interval;
-            let report = self.responder.get_report().cloned().unwrap_or_else(|| {
-                CollectorReport::from_progress(&progress, replica.list_held_signatures())
-            });
+            let report = self.responder.get_report().cloned().unwrap_or_else(create_report);
             let recipients = self.neighbours.list_connected_peers();
             update.messages.push((recipients, DiagnosisMessage::Report(report)));
         }
@@ -221,7 +219,8 @@ impl Monitor {
             let validators = host.validators.clone();
             let beacon_roles = replica.get_step_roles(PauseReason::Beacon);
             let query = Query::new(height, view, steps, validators, self.query_timeout)
-                .with_beacon_roles(beacon_roles.filter(|_| stall.reason != PauseReason::Beacon));
+                .with_beacon_roles(beacon_roles.filter(|_| stall.reason != PauseReason::Beacon))
+                .with_quorum_roles(create_quorum_roles(host));
             stall.open_query = Some(query);
             stall.next_query_time = now + self.query_interval;
             stall.next_scrape_time = now + scrape_interval;
@@ -232,8 +231,12 @@ impl Monitor {
             .map_or(stall.reason, |query| query.find_waiting_step(stall.reason, progress.view));
         let reports_skip =
             progress.is_skip_overdue && !matches!(reason, PauseReason::Beacon | PauseReason::Skip);
-        let steps =
+        let mut steps =
             list_step_roles(replica, [Some(reason), reports_skip.then_some(PauseReason::Skip)]);
+        if reason == PauseReason::Skip && steps.is_empty() {
+            // A replica without the beacon has no roles for votes.
+            steps.extend(create_quorum_roles(host).map(|roles| (reason, roles)));
+        }
         let describe_step = |(step, roles): &(PauseReason, StepRoles)| Shortfall {
             step: *step,
             group_id: roles.group_id,
@@ -276,6 +279,25 @@ impl Monitor {
             }
         }
     }
+}
+
+/// Marks `diagnosis` as that of a suspended validator. Released clients reject an unknown
+/// `participation`, and `awaiting_fence` is their only value for a non-voter with a complete log.
+pub(super) fn add_checkpoint_requirement(diagnosis: &mut DiagnosisResponse) {
+    diagnosis.checkpoint_required = true;
+    if diagnosis.participation != Participation::IncompleteLog {
+        diagnosis.participation = Participation::AwaitingFence;
+    }
+}
+
+/// Returns the roles of a vote without its collectors, if `host` is suspended.
+fn create_quorum_roles(host: &HostStatus) -> Option<StepRoles> {
+    host.is_suspended.then(|| StepRoles {
+        group_id: None,
+        signers: host.validators.to_vec(),
+        required_count: compute_quorum(host.validators.len()),
+        collectors: Vec::new(),
+    })
 }
 
 /// Returns `reason`, and the later steps that can supersede it. Vote steps

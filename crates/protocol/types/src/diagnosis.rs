@@ -31,6 +31,10 @@ pub struct DiagnosisResponse {
     pub querying: bool,
     /// Whether the node votes.
     pub participation: Participation,
+    /// Whether the node is a validator that sends neither votes nor shares until it has a current
+    /// checkpoint, or its operator confirms the pause.
+    #[serde(default)]
+    pub checkpoint_required: bool,
     /// Peers to which the node tries to stay connected.
     pub neighbour_count: u32,
     /// Those of them that are connected.
@@ -89,13 +93,11 @@ pub enum Participation {
     Voting,
     /// Its restart fence is not final, and it votes on the basis of its safety log.
     Fallback,
-    /// It does not vote until its restart fence is final, or it falls back.
+    /// It does not vote until its restart fence is final, or it falls back. With
+    /// `checkpoint_required`, it waits for a checkpoint instead.
     AwaitingFence,
     /// It does not vote until its restart fence is final, or its operator recovers the log.
     IncompleteLog,
-    /// It sends neither votes nor shares until it has a current checkpoint, or its operator confirms
-    /// the pause.
-    CheckpointRequired,
     /// It is not in the validator set.
     #[default]
     Observer,

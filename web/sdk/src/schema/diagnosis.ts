@@ -19,7 +19,6 @@ const PARTICIPATIONS = [
   'fallback',
   'awaiting_fence',
   'incomplete_log',
-  'checkpoint_required',
   'observer',
 ] as const;
 const SYNC_STAGES = ['waiting', 'blocks', 'snapshot_download', 'snapshot_verification'] as const;

@@ -142,11 +142,9 @@ async fn validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url
     wait_until("the expiry of the tip", has_expired).await;
     let expired_height = cluster.get_status(3).await.height;
     wait_until("the diagnosis of the suspension", async || {
-        cluster
-            .get_client(3)
-            .get_diagnosis()
-            .await
-            .is_ok_and(|diagnosis| diagnosis.participation == Participation::CheckpointRequired)
+        cluster.get_client(3).get_diagnosis().await.is_ok_and(|diagnosis| {
+            diagnosis.checkpoint_required && diagnosis.participation == Participation::AwaitingFence
+        })
     })
     .await;
 
