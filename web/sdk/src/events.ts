@@ -198,7 +198,7 @@ export class EventStream {
       };
       const response = await node.openResponse({ path: 'events', query }, signal);
       this.#usedNodes.add(node);
-      for await (const message of readMessages(response)) {
+      for await (const message of readMessages(response, signal)) {
         const next = parseEventId(message.id ?? '');
         this.#checkOrder(position, next);
         const event = await this.#acceptMessage(node, next, message.data, signal);
@@ -292,12 +292,15 @@ function formatEventId({ height, index }: Position): string {
 }
 
 /** Yields the server-sent events in the body of `response`. */
-async function* readMessages(response: Response): AsyncGenerator<EventSourceMessage> {
+async function* readMessages(
+  response: Response,
+  signal: AbortSignal,
+): AsyncGenerator<EventSourceMessage> {
   const messages: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => messages.push(message) });
   const decoder = new TextDecoder();
   let pendingByteCount = 0;
-  for await (const chunk of readChunks(response)) {
+  for await (const chunk of readChunks(response, signal)) {
     parser.feed(decoder.decode(chunk, { stream: true }));
     pendingByteCount = messages.length > 0 ? 0 : pendingByteCount + chunk.length;
     if (pendingByteCount > MAX_EVENT_BYTES) {

@@ -51,7 +51,8 @@ export class NodeClient {
   async fetchJson<T>(parser: Parser<T>, request: NodeRequest, signal?: AbortSignal): Promise<T> {
     const deadline = new Deadline(this.timeoutMs + (request.waitMs ?? 0), signal);
     try {
-      return await readJson(parser, await this.openResponse(request, deadline.signal));
+      const response = await this.openResponse(request, deadline.signal);
+      return await readJson(parser, response, deadline.signal);
     } catch (error) {
       signal?.throwIfAborted();
       throw error;
@@ -107,7 +108,7 @@ export class NodeClient {
     this.repeats.recordHeaders(response.headers);
     if (response.ok) return response;
     const retryAfterMs = parseRetryAfter(response.headers.get('retry-after') ?? '');
-    const error = await readJson(API_ERROR, response).catch((cause: unknown) => {
+    const error = await readJson(API_ERROR, response, signal).catch((cause: unknown) => {
       throw cause instanceof NodeError ? Object.assign(cause, { retryAfterMs }) : cause;
     });
     throw new ResponseError(response.status, error, retryAfterMs);
@@ -120,21 +121,35 @@ function parseRetryAfter(text: string): number {
   return delayMs > 0 ? delayMs : 0;
 }
 
-/** Yields the chunks of the body of `response`. The request's signal ends the download. */
-export async function* readChunks(response: Response): AsyncGenerator<Uint8Array> {
+/** Yields the chunks of the body of `response`, and fails once `signal` aborts. */
+export async function* readChunks(
+  response: Response,
+  signal: AbortSignal,
+): AsyncGenerator<Uint8Array> {
   const reader = response.body?.getReader();
-  while (reader) {
-    const { done, value } = await reader.read().catch(throwTransportError);
-    if (done) return;
-    yield value;
+  if (!reader) return;
+  // In Node.js, a garbage collection can disconnect the signal of `fetch` from the body.
+  const cancelBody = () => void reader.cancel().catch(() => undefined);
+  signal.addEventListener('abort', cancelBody);
+  try {
+    if (signal.aborted) cancelBody();
+    for (;;) {
+      const { done, value } = await reader.read().catch(throwTransportError);
+      if (done && signal.aborted) throwTransportError(signal.reason);
+      if (done) return;
+      yield value;
+    }
+  } finally {
+    signal.removeEventListener('abort', cancelBody);
+    cancelBody();
   }
 }
 
 /** Returns the body of `response`, whose size is limited. */
-export async function readText(response: Response): Promise<string> {
+export async function readText(response: Response, signal: AbortSignal): Promise<string> {
   const decoder = new TextDecoder();
   let [text, byteCount] = ['', 0];
-  for await (const chunk of readChunks(response)) {
+  for await (const chunk of readChunks(response, signal)) {
     byteCount += chunk.length;
     if (byteCount > MAX_RESPONSE_BYTES) {
       throw new FormatError(`expected at most ${MAX_RESPONSE_BYTES} bytes`);
@@ -144,9 +159,9 @@ export async function readText(response: Response): Promise<string> {
   return text;
 }
 
-async function readJson<T>(parser: Parser<T>, response: Response): Promise<T> {
+async function readJson<T>(parser: Parser<T>, response: Response, signal: AbortSignal): Promise<T> {
   try {
-    return parseJson(parser, await readText(response));
+    return parseJson(parser, await readText(response, signal));
   } catch (cause) {
     if (!(cause instanceof FormatError)) throw cause;
     const message = `invalid response with HTTP status ${response.status}: ${cause.message}`;

@@ -51,7 +51,7 @@ async function downloadCheckpoint(url: string, signal: AbortSignal): Promise<Che
       signal,
     });
     if (!response.ok) throw new NodeError('invalid_response', `HTTP status ${response.status}`);
-    return parseCheckpoint(await readText(response));
+    return parseCheckpoint(await readText(response, signal));
   } catch (error) {
     const reason = error instanceof Error ? error.message : String(error);
     const message = `checkpointUrl ${redactUrl(url)} gave no checkpoint: ${reason}`;
