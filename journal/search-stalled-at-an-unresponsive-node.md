@@ -14,4 +14,6 @@
 
 **Remainder.** A lookup misses an archive that both upstreams skip, and so does a history if that archive takes over 100 ms. This fix introduces that case: `known_issue_nginx_skips_a_slow_archive_that_failed_a_search`.
 
+The regression also remains, with both proxies, beside a node whose index is unavailable: `known_issue_history_fails_beside_an_unavailable_index`. That node answers 503 after 2 s, and neither proxy skips it. Two changes to the SDKs were rejected without a run. Ignoring the failed search would again truncate histories beside a healthy archive. With `allow_stale`, an unsynced node would wait 2 s instead.
+
 **Tests.** `nginx_skips_an_unresponsive_node_in_a_search` and `nginx_continues_a_history_at_an_archive_that_failed_a_search`. On real processes 0 of 57 histories failed. In the earlier fixes' scenarios, all 483 traversals were complete, and 0 of 102 reads and 0 of 60 lookups failed.

@@ -199,3 +199,28 @@ async fn history_does_not_end_at_a_failed_request_to_a_proxy() {
         assert_eq!(result.ok().and_then(|page| page.first_height), expected_first_height);
     }
 }
+
+/// Two nodes have equal short indexes. The third waits 2 s for an index that it cannot open.
+#[tokio::test]
+#[should_panic(expected = "known issue: the last page failed")]
+async fn known_issue_history_fails_beside_an_unavailable_index() {
+    let (chain, mut search_count) = (create_chain(60_000), 0);
+    let client = connect_with_handler(&chain, "dervanta-node-count: 3\r\n", move |path| {
+        if !path.contains("cursor=") {
+            let page =
+                json!({ "height": 100, "first_height": 50, "entries": [], "next_cursor": null });
+            return path.contains("/history?").then(|| (200, page.to_string(), Duration::ZERO));
+        }
+        search_count += 1;
+        let (status, code, height, delay) = match search_count % 3 {
+            0 => (503, "height_not_reached", 0, Duration::from_secs(2)),
+            _ => (410, "pruned", 100, Duration::ZERO),
+        };
+        let body = json!({ "code": code, "message": code, "height": height });
+        Some((status, body.to_string(), delay))
+    })
+    .await;
+    let list = List::for_history(AccountId(0));
+    let result = client.get_unverified_list(&list, ListOptions::default()).await;
+    assert!(result.is_ok(), "known issue: the last page failed with {result:?}");
+}
