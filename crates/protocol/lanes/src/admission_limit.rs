@@ -37,6 +37,10 @@ pub struct AdmissionLimit {
     pub(crate) refused_group_payers: Arc<HashSet<u32>>,
     /// Whether no payer may add such a group.
     pub(crate) refuses_all_groups: bool,
+    /// Each payer's bytes of such groups since the newest block. `None` if they have no limit.
+    pub(crate) admitted_group_bytes: Option<Arc<HashMap<u32, usize>>>,
+    /// The entries of `admitted_group_bytes` that have changed since this limit was computed.
+    pub(crate) updated_group_bytes: HashMap<u32, usize>,
 }
 
 impl AdmissionLimit {
@@ -48,8 +52,8 @@ impl AdmissionLimit {
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
         let (sender_index, size_bytes) =
             (transaction.body.get_payer().0, transaction.body.get_signed_size());
-        if (self.refuses_all_groups || self.refused_group_payers.contains(&sender_index))
-            && transaction.body.count_budgeted_operations() > 0
+        if transaction.body.count_budgeted_operations() > 0
+            && !self.charge_group(sender_index, size_bytes)
         {
             return false;
         }
@@ -69,6 +73,17 @@ impl AdmissionLimit {
                 self.sender_free_bytes.entry(sender_index).or_insert_with(take_initial_bytes),
             );
         charge_bytes(&mut self.free_bytes[class]) || has_sender_bytes
+    }
+
+    /// Adds a budgeted group of `size_bytes`, and returns whether `payer_index` may submit it.
+    fn charge_group(&mut self, payer_index: u32, size_bytes: usize) -> bool {
+        if self.refuses_all_groups || self.refused_group_payers.contains(&payer_index) {
+            return false;
+        }
+        let Some(admitted_bytes) = &self.admitted_group_bytes else { return true };
+        let initial_bytes = admitted_bytes.get(&payer_index).copied().unwrap_or(0);
+        let total_bytes = self.updated_group_bytes.entry(payer_index).or_insert(initial_bytes);
+        std::mem::replace(total_bytes, *total_bytes + size_bytes) <= MAX_LIGHT_BYTES
     }
 }
 

@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 #[derive(Debug, Clone, Default)]
 pub(crate) struct PayerUsage {
     pub size_bytes: usize,
+    pub executed_size_bytes: usize,
     pub executed_operation_count: u64,
     pub skipped_operation_count: u64,
 }
@@ -41,7 +42,10 @@ impl GroupUsage {
             let payer = usage.payers.entry(body.get_payer().0).or_default();
             payer.size_bytes += body.get_signed_size();
             match receipts.get(&id).map(|receipt| receipt.group.is_some()) {
-                Some(true) => payer.executed_operation_count += operation_count,
+                Some(true) => {
+                    payer.executed_size_bytes += body.get_signed_size();
+                    payer.executed_operation_count += operation_count;
+                }
                 Some(false) => {}
                 None => payer.skipped_operation_count += operation_count,
             }

@@ -219,8 +219,7 @@ impl Backlog {
             sender_free_bytes: sender_free_bytes.collect(),
             waiting_sender_count,
             has_sender_allowances: self.usage.find_crowded_classes().map(|is_crowded| !is_crowded),
-            refused_group_payers: Arc::default(),
-            refuses_all_groups: false,
+            ..AdmissionLimit::default()
         }
     }
 

@@ -80,6 +80,7 @@ impl Router {
         }
         self.entries.entry(id).and_modify(|held| held.period = period).or_insert_with(|| {
             queue_entry(&mut self.new_ids, id, &entry);
+            self.backlog.groups.add_entry(&entry);
             if !coverage.covers_entry(env, &id) {
                 let (index, size_bytes) = (get_sender_index(&entry), get_encoded_size(&entry));
                 self.backlog.add_entry(env.get_time(), id, index, size_bytes);

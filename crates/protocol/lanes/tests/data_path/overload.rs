@@ -175,11 +175,66 @@ fn refuses_the_large_groups_of_light_payers_at_5_times_the_block_budget() {
     assert_eq!(offer_large_groups(500, |salt| salt % 30_000).expired_count, 0);
 }
 
+/// Offers 2.5 budgets in each of 16 blocks, and returns the number of accepted groups that expire.
+/// Each payer sends `burst_length` consecutive groups through `entry_node_count` nodes.
+fn count_expired_burst_groups(burst_length: usize, entry_node_count: usize) -> usize {
+    let mut network = start_network(8);
+    network.max_group_count = LARGE_GROUP_COUNT;
+    let round_group_count = LARGE_GROUP_COUNT * 5 / 2;
+    for salt in 0..16 * round_group_count {
+        let (payer_index, expiry) = (salt / burst_length, Height(network.height.0 + 12));
+        let group = extend_to_group(create_entry(payer_index as u32, salt, 80), 15, expiry);
+        let node_index = (payer_index + salt % entry_node_count) % 8;
+        network.submit_created_entry(ValidatorId(node_index as u32), group);
+        network.run_for(ROUND_INTERVAL / round_group_count as u32);
+    }
+    let executed_count = network.latencies.len();
+    assert!(executed_count >= 13 * LARGE_GROUP_COUNT, "executed_count {executed_count}");
+    network.run_for(13 * ROUND_INTERVAL);
+    16 * round_group_count - network.refused_ids.len() - network.latencies.len()
+}
+
+#[test]
+fn refuses_the_groups_of_new_payers_with_bursts_of_40() {
+    assert_eq!(count_expired_burst_groups(40, 1), 0);
+}
+
+#[test]
+fn refuses_the_groups_of_new_payers_with_bursts_of_400() {
+    assert_eq!(count_expired_burst_groups(400, 1), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: accepted groups expire")]
+fn known_issue_groups_expire_after_bursts_through_several_nodes() {
+    let expired_count = count_expired_burst_groups(160, 8);
+    assert!(expired_count == 0, "known issue: accepted groups expire: {expired_count}");
+}
+
+#[test]
+fn admits_the_groups_of_light_payers_while_each_block_has_one_new_heavy_payer() {
+    let is_light = |salt: usize| salt.is_multiple_of(100);
+    let select_sender =
+        |salt| if is_light(salt) { 100 + salt } else { salt / (LARGE_GROUP_COUNT * 5) };
+    let losses = offer_large_groups(500, select_sender);
+    assert_eq!(losses.refused_salts.into_iter().find(|&salt| is_light(salt)), None);
+    assert_eq!(losses.expired_count, 0);
+}
+
 #[test]
 fn admits_the_groups_of_light_payers_while_heavy_payers_spend_the_budget() {
     let is_light = |salt: usize| salt.is_multiple_of(100);
     let losses =
         offer_large_groups(250, |salt| if is_light(salt) { 100 + salt } else { salt % 40 });
+    assert_eq!(losses.refused_salts.into_iter().find(|&salt| is_light(salt)), None);
+    assert_eq!(losses.expired_count, 0);
+}
+
+#[test]
+fn admits_the_groups_of_light_payers_while_100_heavy_payers_spend_the_budget() {
+    let is_light = |salt: usize| salt.is_multiple_of(101);
+    let losses =
+        offer_large_groups(250, |salt| if is_light(salt) { 100 + salt } else { salt % 100 });
     assert_eq!(losses.refused_salts.into_iter().find(|&salt| is_light(salt)), None);
     assert_eq!(losses.expired_count, 0);
 }
