@@ -295,6 +295,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [departed-guests](departed-guests.md): A subscription that followed its guest's disconnection was never removed.
 - [groups-in-an-overload](groups-in-an-overload.md): Admission of atomic groups beyond the budget of the blocks.
 - [groups-of-light-payers](groups-of-light-payers.md): All nodes refuse groups by what the final blocks show.
+- [groups-of-new-heavy-payers](groups-of-new-heavy-payers.md): An overload of groups got no 429 if each payer sent one burst.
 - [late-failed-verdict](late-failed-verdict.md): A batch that failed across a block was not verified again at that height.
 - [fixed-handshake-timeout](fixed-handshake-timeout.md): A dial got 5 s whatever the network delay was.
 
