@@ -281,7 +281,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [repeated-relaunch-registration](repeated-relaunch-registration.md): A second registration gave a used identity a complete, empty log.
 - [aggregator-falsified-the-diagnosis](aggregator-falsified-the-diagnosis.md): A stalled collector verifies the aggregates that it reports.
 - [paused-chain-without-a-snapshot](paused-chain-without-a-snapshot.md): A needed validator refused every snapshot below its stored blocks.
-- [snapshot-below-unverified-logs](snapshot-below-unverified-logs.md): A checkpoint proves the logs above an older snapshot.
+- [snapshot-below-unverified-logs](snapshot-below-unverified-logs.md): Open: three attempts made a node serve forged records.
 
 ### Peers and lanes
 
@@ -399,7 +399,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [diagnosis-of-suspended-validators](diagnosis-of-suspended-validators.md): The diagnosis counted validators that awaited a confirmation.
 - [diagnosis-at-a-suspended-node](diagnosis-at-a-suspended-node.md): A suspended node reported a completed beacon, and released clients rejected its diagnosis.
 - [no-expiry-denied-a-payment](no-expiry-denied-a-payment.md): A query without an expiry ignored the blocks that the node lacked.
-- [archive-block-prevented-a-snapshot](archive-block-prevented-a-snapshot.md): Executed blocks below a snapshot need no proof.
+- [archive-block-prevented-a-snapshot](archive-block-prevented-a-snapshot.md): Open: executed blocks below a snapshot need a proof too.
 - [key-path-from-the-pruned-height](key-path-from-the-pruned-height.md): The start keys lacked a retired group.
 - [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.
 - [unresponsive-node-behind-nginx](unresponsive-node-behind-nginx.md): Clients aborted before nginx reached the next node.

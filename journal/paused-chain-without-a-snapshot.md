@@ -11,6 +11,6 @@ A model testing the operator's tools stopped one of four validators, and damaged
 | Truncate the logs at the snapshot | A faulty peer's old offer would delete blocks that no other node may hold. |
 | Keep `expired-height` at the snapshot | A checkpoint at the tip clears it while other records still lie above. |
 
-**Cost.** The comparison follows the download, so each refused height costs one. A node whose logs start above every offered snapshot needed [another rule](snapshot-below-unverified-logs.md).
+**Cost.** The comparison follows the download, so each refused height costs one. A node whose logs start above every offered snapshot [still waits](snapshot-below-unverified-logs.md) for a higher one.
 
 **Evidence.** `node_without_a_snapshot_installs_one_that_its_unverified_blocks_extend`. The finder's script now resumes the chain (one run).

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use dervanta_api::Backend;
 use dervanta_sync::PinnedBlock;
-use dervanta_types::{BlockId, Checkpoint, Height, HistoryBlock, HistoryRecord};
+use dervanta_types::{BlockId, Height, HistoryBlock, HistoryRecord};
 
 use super::unlinked_ranges::UnlinkedRange;
 use super::{Chain, ChainError};
@@ -75,42 +75,10 @@ impl Chain {
 
     /// Returns whether the snapshot of `block` leaves no record of another chain above the tip. Recovery
     /// keeps the records above a damaged block, and those that extend `block` are as good as a peer's.
-    /// Records that start above `block` must contain the highest of the trusted `checkpoints`.
-    pub fn may_install_snapshot(&self, block: PinnedBlock, checkpoints: &[Checkpoint]) -> bool {
-        if !self.has_unverified_blocks() || block.height > self.get_stored_height() {
-            return true;
-        }
-        if let Some(block_id) = self.find_stored_id(block.height) {
-            return block_id == block.block_id;
-        }
-        // Lower blocks, or those of an unlinked range, could be of another chain than the checkpoint's.
-        // The installation withholds only the executed ones.
-        self.has_block_gap_up_to(block.height)
-            && self.store.unlinked.list_ranges().is_empty()
-            && (checkpoints.iter().max_by_key(|checkpoint| checkpoint.height)).is_some_and(
-                |checkpoint| {
-                    checkpoint.height > block.height && self.has_stored_checkpoint(checkpoint)
-                },
-            )
-    }
-
-    /// Returns whether the block log has a range, but no block from above the tip up to `last_height`.
-    fn has_block_gap_up_to(&self, last_height: Height) -> bool {
-        let log = &self.store.blocks;
-        let Some(range) = log.get_range() else { return false };
-        let heights = self.get_height().get_next().0.max(*range.start())..=last_height.0;
-        if heights.is_empty() {
-            return true;
-        }
-        log.find_lost_records();
-        log.get_damaged_heights().gaps(&heights).next().is_none()
-    }
-
-    /// Returns whether a history record, even above the tip, has the root of `checkpoint`.
-    fn has_stored_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
-        self.store.read_history_record(checkpoint.height).is_some_and(|record| {
-            checkpoint.has_history_root(&self.genesis.chain_id, &record.compute_root())
-        })
+    pub fn may_install_snapshot(&self, block: PinnedBlock) -> bool {
+        !self.has_unverified_blocks()
+            || block.height > self.get_stored_height()
+            || self.find_stored_id(block.height) == Some(block.block_id)
     }
 
     /// Durably lists the stored heights above `expired_height` that the snapshot of `snapshot_height`

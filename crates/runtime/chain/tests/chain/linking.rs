@@ -52,10 +52,6 @@ impl Scenario {
         &self.blocks[SNAPSHOT_HEIGHT as usize].block.header
     }
 
-    fn get_snapshot_block(&self) -> PinnedBlock {
-        PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id: self.get_anchor().parent_id }
-    }
-
     /// Returns a node that has executed true or forged blocks from its expired tip to [`OLD_HEIGHT`].
     async fn extend_expired_tip(&self, is_forged: bool) -> Node {
         let mut node = self.fixture.start_node().await;
@@ -357,7 +353,7 @@ async fn node_without_a_snapshot_installs_one_that_its_unverified_blocks_extend(
     for (block_id, expected) in [(BlockId([1; 32]), false), (scenario.get_anchor().parent_id, true)]
     {
         let block = PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id };
-        assert_eq!(node.chain.may_install_snapshot(block, &[]), expected);
+        assert_eq!(node.chain.may_install_snapshot(block), expected);
     }
     scenario.install_snapshot(&mut node);
     assert_eq!(node.chain.find_height_below_unlinked_tip(), None);
@@ -365,110 +361,29 @@ async fn node_without_a_snapshot_installs_one_that_its_unverified_blocks_extend(
     assert!(node.chain.load_unexecuted_block().is_some());
 }
 
-/// Returns a pruning node without a snapshot whose logs start above [`SNAPSHOT_HEIGHT`], with the
-/// blocks that follow the scenario's and their checkpoints. The node lacks the last of them.
-async fn start_node_above_snapshot(
-    scenario: &mut Scenario,
-) -> (Node, Vec<FinalBlock>, Vec<Checkpoint>) {
-    scenario.fixture.options.is_archive = false;
-    let mut node = scenario.fixture.start_node().await;
-    scenario.blocks.iter().for_each(|block| node.apply_block(block));
-    let commit_block =
-        |_| (node.commit_transactions(&[]), node.chain.read_state().create_checkpoint());
-    let (blocks, checkpoints): (Vec<_>, Vec<_>) = (0..=SNAPSHOT_HEIGHT).map(commit_block).unzip();
-    let payload = node.chain.read_snapshot_chunk(Height(2 * SNAPSHOT_HEIGHT), 0).unwrap();
-    node.stop_node().await;
-    fs::remove_dir_all(&scenario.fixture.options.data_directory).unwrap();
-
-    let anchor = &blocks[SNAPSHOT_HEIGHT as usize - 1];
-    let mut node = scenario.fixture.start_node().await;
-    install_snapshot(&mut node, &payload, &anchor.block.header);
-    node.apply_block(anchor);
-    let node = scenario.restart_without_snapshots(node).await;
-    assert_eq!(node.chain.get_height(), Height(0));
-    node.chain.set_expired_height(Some(Height(0)));
-    (node, blocks, checkpoints)
-}
-
-#[tokio::test]
-async fn installs_a_snapshot_below_unverified_logs_that_contain_a_checkpoint() {
-    let mut scenario = Scenario::create().await;
-    let (mut node, blocks, checkpoints) = start_node_above_snapshot(&mut scenario).await;
-    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
-    for (history_hash, expected) in
-        [(None, false), (checkpoints[0].history_hash, false), (checkpoint.history_hash, true)]
-    {
-        let checkpoints = [Checkpoint { history_hash, ..checkpoint }];
-        assert_eq!(node.chain.may_install_snapshot(block, &checkpoints), expected);
-    }
-    // The records between a stale checkpoint and a current one could be forged.
-    assert!(!node.chain.may_install_snapshot(block, &checkpoints[checkpoints.len() - 2..]));
-
-    scenario.install_snapshot(&mut node);
-    node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
-    let mut node = scenario.restart_node(node).await;
-    blocks[..blocks.len() - 2].iter().for_each(|block| node.apply_block(block));
-    let node = scenario.restart_node(node).await;
-    assert_eq!(node.chain.read_state().create_checkpoint(), checkpoint);
-}
-
-#[tokio::test]
-async fn installs_a_snapshot_between_forged_executed_blocks_and_logs_with_a_checkpoint() {
-    let mut scenario = Scenario::create().await;
-    let (mut node, blocks, checkpoints) = start_node_above_snapshot(&mut scenario).await;
-    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
-    node.commit_empty_blocks(2);
-    assert!(node.chain.may_install_snapshot(block, &[checkpoint]));
-
-    scenario.install_snapshot(&mut node);
-    let serves_forged_block =
-        |node: &Node| (1..=2).any(|height| node.chain.load_final_block(Height(height)).is_some());
-    assert!(!serves_forged_block(&node));
-    node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
-    let mut node = scenario.restart_node(node).await;
-    assert!(!serves_forged_block(&node));
-    blocks[..blocks.len() - 2].iter().for_each(|block| node.apply_block(block));
-    let node = scenario.restart_node(node).await;
-    assert!(!serves_forged_block(&node));
-    assert_eq!(node.chain.read_state().create_checkpoint(), checkpoint);
-}
-
-#[tokio::test]
-async fn checkpoint_admits_no_snapshot_above_an_unexecuted_block() {
-    let mut scenario = Scenario::create().await;
-    let (node, _, checkpoints) = start_node_above_snapshot(&mut scenario).await;
-    node.stop_node().await;
-    let record = dervanta_types::encoding::encode_versioned(&scenario.blocks[2]);
-    let log = HeightLog::open(scenario.fixture.get_data_path("blocks")).unwrap();
-    log.write(3, &record).unwrap();
-    drop(log);
-
-    let node = scenario.fixture.start_node().await;
-    node.chain.set_expired_height(Some(Height(0)));
-    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
-    assert!(!node.chain.may_install_snapshot(block, &[checkpoint]));
-}
-
 #[tokio::test]
 #[should_panic(expected = "known issue: no stored record names the snapshot's block")]
 async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
     let mut scenario = Scenario::create().await;
-    let (node, _, checkpoints) = start_node_above_snapshot(&mut scenario).await;
-    let later_checkpoints = &checkpoints[checkpoints.len() - 1..];
+    scenario.fixture.options.is_archive = false;
+    let mut node = scenario.fixture.start_node().await;
+    scenario.blocks.iter().for_each(|block| node.apply_block(block));
+    node.commit_empty_blocks(SNAPSHOT_HEIGHT as usize);
+    let later_height = Height(2 * SNAPSHOT_HEIGHT);
+    let payload = node.chain.read_snapshot_chunk(later_height, 0).unwrap();
+    let anchor = node.chain.load_final_block(later_height.get_next()).unwrap();
+    node.stop_node().await;
+    fs::remove_dir_all(&scenario.fixture.options.data_directory).unwrap();
+
+    let mut node = scenario.fixture.start_node().await;
+    install_snapshot(&mut node, &payload, &anchor.block.header);
+    node.apply_block(&anchor);
+    let node = scenario.restart_without_snapshots(node).await;
+    assert_eq!(node.chain.get_height(), Height(0));
+    node.chain.set_expired_height(Some(Height(0)));
+    let block_id = scenario.get_anchor().parent_id;
     assert!(
-        node.chain.may_install_snapshot(scenario.get_snapshot_block(), later_checkpoints),
+        node.chain.may_install_snapshot(PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id }),
         "known issue: no stored record names the snapshot's block"
     );
-}
-
-#[tokio::test]
-async fn replayed_block_does_not_disable_the_checkpoint_of_unverified_logs() {
-    let mut scenario = Scenario::create().await;
-    let (mut node, _, checkpoints) = start_node_above_snapshot(&mut scenario).await;
-    let (block, checkpoint) = (scenario.get_snapshot_block(), checkpoints[checkpoints.len() - 2]);
-    assert!(node.chain.may_install_snapshot(block, &[checkpoint]));
-    node.apply_block(&scenario.blocks[0]);
-    let node = scenario.restart_node(node).await;
-    node.chain.set_expired_height(Some(Height(0)));
-    assert!(node.chain.may_install_snapshot(block, &[checkpoint]));
 }

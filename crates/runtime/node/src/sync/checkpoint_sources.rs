@@ -155,11 +155,6 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Returns the trusted checkpoints that the executed chain is not known to contain.
-    pub fn list_pending(&self) -> Vec<Checkpoint> {
-        self.required.list_pending().into_iter().map(|(checkpoint, _)| checkpoint).collect()
-    }
-
     fn retains_history(&self) -> bool {
         self.chain.is_archive() || self.index_directory.exists()
     }

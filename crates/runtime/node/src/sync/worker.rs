@@ -217,7 +217,7 @@ impl Worker {
                     return Ok(());
                 }
                 let block = PinnedBlock { height: offer.height, block_id: offer.anchor.parent_id };
-                if !self.chain.may_install_snapshot(block, &self.checkpoints.list_pending()) {
+                if !self.chain.may_install_snapshot(block) {
                     warn!(
                         height = offer.height.0,
                         stored_height = self.chain.get_stored_height().0,

@@ -82,7 +82,7 @@ fn prepare_snapshot(fixture: &Fixture, sources: &mut CheckpointSources) -> Verif
 /// Installs a peer's snapshot, and returns whether the node then serves each of the blocks 1 and 2.
 fn install_snapshot(fixture: &mut Fixture, sources: &mut CheckpointSources) -> [bool; 2] {
     let snapshot = prepare_snapshot(fixture, sources);
-    assert!(fixture.chain.may_install_snapshot(get_tip_block(snapshot.get_state()), &[]));
+    assert!(fixture.chain.may_install_snapshot(get_tip_block(snapshot.get_state())));
     assert!(fixture.writer.install_snapshot(snapshot).unwrap());
     sources.finish_snapshot(fixture.chain.get_height()).unwrap();
     sources.poll_checkpoints().unwrap();
@@ -380,7 +380,7 @@ fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
         assert_eq!(fixture.chain.get_height(), Height(1));
         for (height, expected) in [(2, false), (3, true)] {
             let block = PinnedBlock { height: Height(height), block_id: BlockId([1; 32]) };
-            assert_eq!(fixture.chain.may_install_snapshot(block, &[]), expected);
+            assert_eq!(fixture.chain.may_install_snapshot(block), expected);
         }
         assert!(fixture.chain.has_unverified_blocks());
     }
