@@ -6,6 +6,6 @@ A model testing [the fix for early backups](backup-before-the-first-start.md) de
 
 **Fix.** It also writes a marker file. The node marks the empty log incomplete if that file is newer than the genesis timestamp, which follows every true registration. Applying the rule to all empty logs was rejected, because new identities have signed nothing, whenever they are created.
 
-**Cost.** A validator needs `dervanta recover` to vote for block 1 if its clock was ahead at registration by more than the time until `genesis plan`. The rule misses a repetition on a machine whose clock is before the genesis.
+**Cost.** A validator needs `dervanta recover` to vote for block 1 if its clock was ahead at registration by more than the time until `genesis plan`. A model testing the fix showed that all of them do if the coordinator's clock is that far behind. The rule misses a repetition on a machine whose clock is before the genesis.
 
 **Test.** `marks_the_log_of_a_relaunch_registration_that_is_newer_than_the_genesis`.
