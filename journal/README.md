@@ -399,6 +399,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [diagnosis-of-suspended-validators](diagnosis-of-suspended-validators.md): The diagnosis counted validators that awaited a confirmation.
 - [diagnosis-at-a-suspended-node](diagnosis-at-a-suspended-node.md): A suspended node reported a completed beacon, and released clients rejected its diagnosis.
 - [no-expiry-denied-a-payment](no-expiry-denied-a-payment.md): A query without an expiry ignored the blocks that the node lacked.
+- [forged-record-linked-a-range](forged-record-linked-a-range.md): The records above a damaged block can be of two chains.
 - [archive-block-prevented-a-snapshot](archive-block-prevented-a-snapshot.md): Open: executed blocks below a snapshot need a proof too.
 - [key-path-from-the-pruned-height](key-path-from-the-pruned-height.md): The start keys lacked a retired group.
 - [diagnosis-after-restarts](diagnosis-after-restarts.md): After restarts in a pause, the diagnosis listed running validators as absent.

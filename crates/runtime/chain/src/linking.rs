@@ -97,8 +97,21 @@ impl Chain {
         });
         // The records that recovery has kept above a damaged block may not extend the tip.
         let mut unexecuted_range = None;
+        let base_height = expired_height.max(tip.height);
+        let base_id = if base_height == tip.height {
+            Some(tip.block_id)
+        } else {
+            self.find_stored_id(base_height)
+        };
+        // Those that do extend it may be of another chain than the higher ones.
+        let descendant_range = base_id.and_then(|block_id| {
+            self.find_descendant_range(
+                PinnedBlock { height: base_height, block_id },
+                snapshot_height,
+            )
+        });
         if stored_height < snapshot_height {
-            let base_height = expired_height.max(tip.height);
+            let base_height = descendant_range.map_or(base_height, |range| range.last_height);
             let first_height = base_height.get_next();
             let mut heights = (first_height.0..=stored_height.0).rev().map(Height);
             unexecuted_range = heights.find_map(|last_height| {
@@ -111,11 +124,47 @@ impl Chain {
             )?;
         }
         store.unlinked.edit_ranges(|ranges| {
-            for range in executed_range.into_iter().chain(unexecuted_range) {
+            for range in [executed_range, descendant_range, unexecuted_range].into_iter().flatten()
+            {
                 if !ranges.contains(&range) {
                     ranges.push(range);
                 }
             }
+        })
+    }
+
+    /// Returns the consecutive stored descendants of `base`, unless they reach `snapshot_height`.
+    fn find_descendant_range(
+        &self,
+        base: PinnedBlock,
+        snapshot_height: Height,
+    ) -> Option<UnlinkedRange> {
+        let mut last = base;
+        while last.height < snapshot_height {
+            let Some(block_id) = self.find_child_id(last) else {
+                return (last != base).then_some(UnlinkedRange {
+                    first_height: base.height.get_next(),
+                    last_height: last.height,
+                    last_block_id: last.block_id,
+                });
+            };
+            last = PinnedBlock { height: last.height.get_next(), block_id };
+        }
+        None
+    }
+
+    /// Returns the ID in the stored history record or block that extends `parent`.
+    fn find_child_id(&self, parent: PinnedBlock) -> Option<BlockId> {
+        let (store, height) = (&self.store, parent.height.get_next());
+        let parent_root = (store.read_history_record(parent.height))
+            .filter(|record| get_recorded_id(record) == Some(parent.block_id))
+            .map(|record| record.compute_root());
+        let record = store
+            .read_history_record(height)
+            .filter(|record| Some(record.frontier.get_root()) == parent_root);
+        record.as_ref().and_then(get_recorded_id).or_else(|| {
+            let header = store.read_block(height)?.block.header;
+            (header.parent_id == parent.block_id).then(|| header.compute_id())
         })
     }
 

@@ -93,6 +93,15 @@ impl Scenario {
         }
     }
 
+    /// Flips one bit of `record`, which is in the first segment of its log.
+    fn damage_record(&self, log_name: &str, record: &[u8]) {
+        let path = self.fixture.get_data_path(&format!("{log_name}/{:020}.segment", 1));
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = bytes.windows(record.len()).position(|window| window == record).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+
     async fn restart_without_snapshots(&self, node: Node) -> Node {
         node.stop_node().await;
         fs::remove_dir_all(self.fixture.get_data_path("snapshots")).unwrap();
@@ -196,11 +205,7 @@ async fn withholds_the_unverified_records_above_a_damaged_block() {
         let record = node.chain.read_final_block(Height(22)).unwrap();
         // A start makes the unsynced records durable.
         scenario.restart_node(node).await.stop_node().await;
-        let path = scenario.fixture.get_data_path(&format!("blocks/{:020}.segment", 1));
-        let mut bytes = fs::read(&path).unwrap();
-        let offset = bytes.windows(record.len()).position(|window| window == record).unwrap();
-        bytes[offset] ^= 1;
-        fs::write(path, bytes).unwrap();
+        scenario.damage_record("blocks", &record);
 
         let mut node = scenario.fixture.start_node().await;
         assert_eq!(node.chain.get_height(), Height(21));
@@ -214,6 +219,45 @@ async fn withholds_the_unverified_records_above_a_damaged_block() {
         }
         assert_served_until(&node, last_height).await;
     }
+}
+
+/// Returns a node with true blocks above the snapshot and forged ones below it. It has installed the
+/// snapshot after damage to height 22 of each of `log_names`.
+async fn install_snapshot_between_two_chains(scenario: &Scenario, log_names: &[&str]) -> Node {
+    let mut node = scenario.fixture.start_node().await;
+    scenario.install_snapshot(&mut node);
+    node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
+    scenario.restart_without_snapshots(node).await.stop_node().await;
+    let node = scenario.extend_expired_tip(true).await;
+    scenario.restart_node(node).await.stop_node().await;
+    for log_name in log_names {
+        let log = HeightLog::open(scenario.fixture.get_data_path(log_name)).unwrap();
+        scenario.damage_record(log_name, &log.read(22).unwrap().unwrap());
+    }
+    let mut node = scenario.fixture.start_node().await;
+    assert_eq!(node.chain.get_height(), Height(21));
+    node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+    scenario.install_snapshot(&mut node);
+    node
+}
+
+#[tokio::test]
+async fn withholds_forged_records_between_a_damaged_block_and_true_ones() {
+    let scenario = Scenario::create().await;
+    let node = install_snapshot_between_two_chains(&scenario, &["blocks"]).await;
+    assert_served_until(&node, EXPIRED_HEIGHT).await;
+    assert_served_until(&scenario.restart_node(node).await, EXPIRED_HEIGHT).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no range covers the records above the damage")]
+async fn known_issue_forged_records_above_a_wholly_lost_height_are_served() {
+    let scenario = Scenario::create().await;
+    let node = install_snapshot_between_two_chains(&scenario, &["blocks", "history"]).await;
+    assert!(
+        node.chain.read_final_block(Height(23)).is_none(),
+        "known issue: no range covers the records above the damage"
+    );
 }
 
 #[tokio::test]

@@ -1,0 +1,13 @@
+# A forged record above a damaged block linked a withheld range
+
+A model testing [an undone fix](snapshot-below-unverified-logs.md) found that the code before it had a related bug. A node with true blocks from height 993 lost its snapshots, and executed 68 blocks that expired keys had forged. One bit of block 68 then flipped. After a true snapshot, the node served forged blocks, history entries and events as final.
+
+**Cause.** Recovery keeps the records above a damaged block. The installation took all of them for one chain, and judged it by the highest, which was true. The forged history record 68 thus counted as verified, and linked the withheld blocks 1 to 67.
+
+**Fix.** The stored records that extend the tip form an unlinked range of their own, unless they reach the snapshot. The search follows a height's history record, or else its block.
+
+**Cost.** An installation above unverified blocks reads those records once. True ones that end at a gap stay withheld until the gap is filled, or their last block is pinned.
+
+**Open.** The search ends at a height that has lost both its block and its history record, so forged records above it still pass. A range for each run of records was not built: it would also withhold an archive's true history below each old gap.
+
+**Tests.** `withholds_forged_records_between_a_damaged_block_and_true_ones` and `known_issue_forged_records_above_a_wholly_lost_height_are_served`.
