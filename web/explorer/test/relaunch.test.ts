@@ -116,6 +116,20 @@ test('the active wallet of the newest earlier chain stays active', async () => {
   await visitor.expectContent(getAddress(site, wallet.createSigner().account));
 });
 
+test('the active account stays active if its key changed just before the relaunch', async () => {
+  const wallets = await Promise.all([createWallet(site.devnet), createWallet(site.devnet)]);
+  const key = `dervanta/wallet/${PREVIOUS_CHAIN_ID}`;
+  const entries: Record<string, string> = {};
+  for (const wallet of wallets)
+    entries[`${key}/${wallet.account}/${wallet.publicKey}`] = await wallet.exportFile();
+  for (const wallet of wallets) {
+    const { account } = wallet.createSigner();
+    const replacedWallet = Object.assign(Wallet.generate(), { account });
+    const visitor = await createVisitor({ ...entries, [key]: await replacedWallet.exportFile() });
+    await visitor.expectContent(getAddress(site, account));
+  }
+});
+
 test('an open tab reports that the site now serves another chain', async () => {
   const visitor = await Visitor.create(site);
   visitor.allowsFailedRequests = true;

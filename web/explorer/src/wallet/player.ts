@@ -246,7 +246,9 @@ export class Player {
   async #adoptProvenWallets(): Promise<boolean> {
     const { client } = this.monitor;
     for (const { wallets } of this.otherChains) {
-      for (const wallet of wallets) {
+      // The active wallet is the first, but its account may have changed to another stored key.
+      const activeAccountWallets = wallets.filter(({ account }) => account === wallets[0]?.account);
+      for (const wallet of new Set([...activeAccountWallets, ...wallets])) {
         const { account, publicKey } = wallet;
         if (account === null || (await this.store.loadWallet(account, publicKey))) continue;
         let record;
