@@ -98,18 +98,8 @@ impl Chain {
         // The records that recovery has kept above a damaged block may not extend the tip.
         let mut unexecuted_range = None;
         let base_height = expired_height.max(tip.height);
-        let base_id = if base_height == tip.height {
-            Some(tip.block_id)
-        } else {
-            self.find_stored_id(base_height)
-        };
-        // Those that do extend it may be of another chain than the higher ones.
-        let descendant_range = base_id.and_then(|block_id| {
-            self.find_descendant_range(
-                PinnedBlock { height: base_height, block_id },
-                snapshot_height,
-            )
-        });
+        // The lowest of them may be of another chain than the higher ones.
+        let descendant_range = self.find_descendant_range(base_height.get_next(), snapshot_height);
         if stored_height < snapshot_height {
             let base_height = descendant_range.map_or(base_height, |range| range.last_height);
             let first_height = base_height.get_next();
@@ -133,20 +123,18 @@ impl Chain {
         })
     }
 
-    /// Returns the consecutive stored descendants of `base`, unless they reach `snapshot_height`.
+    /// Returns the stored `first_height` with its consecutive descendants, unless they reach `snapshot_height`.
     fn find_descendant_range(
         &self,
-        base: PinnedBlock,
+        first_height: Height,
         snapshot_height: Height,
     ) -> Option<UnlinkedRange> {
-        let mut last = base;
+        let mut last =
+            PinnedBlock { height: first_height, block_id: self.find_stored_id(first_height)? };
         while last.height < snapshot_height {
             let Some(block_id) = self.find_child_id(last) else {
-                return (last != base).then_some(UnlinkedRange {
-                    first_height: base.height.get_next(),
-                    last_height: last.height,
-                    last_block_id: last.block_id,
-                });
+                let (last_height, last_block_id) = (last.height, last.block_id);
+                return Some(UnlinkedRange { first_height, last_height, last_block_id });
             };
             last = PinnedBlock { height: last.height.get_next(), block_id };
         }

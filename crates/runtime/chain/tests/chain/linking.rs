@@ -221,18 +221,25 @@ async fn withholds_the_unverified_records_above_a_damaged_block() {
     }
 }
 
-/// Returns a node with true blocks above the snapshot and forged ones below it. It has installed the
-/// snapshot after damage to height 22 of each of `log_names`.
-async fn install_snapshot_between_two_chains(scenario: &Scenario, log_names: &[&str]) -> Node {
+/// Returns a node at the genesis that stores the true block above the snapshot.
+async fn start_node_below_true_blocks(scenario: &Scenario) -> Node {
     let mut node = scenario.fixture.start_node().await;
     scenario.install_snapshot(&mut node);
     node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
-    scenario.restart_without_snapshots(node).await.stop_node().await;
+    scenario.restart_without_snapshots(node).await
+}
+
+/// Returns a node with true blocks above the snapshot and forged ones below it. It has installed the
+/// snapshot after damage to heights 22 and 23 of each of `log_names`.
+async fn install_snapshot_between_two_chains(scenario: &Scenario, log_names: &[&str]) -> Node {
+    start_node_below_true_blocks(scenario).await.stop_node().await;
     let node = scenario.extend_expired_tip(true).await;
     scenario.restart_node(node).await.stop_node().await;
     for log_name in log_names {
         let log = HeightLog::open(scenario.fixture.get_data_path(log_name)).unwrap();
-        scenario.damage_record(log_name, &log.read(22).unwrap().unwrap());
+        for height in [22, 23] {
+            scenario.damage_record(log_name, &log.read(height).unwrap().unwrap());
+        }
     }
     let mut node = scenario.fixture.start_node().await;
     assert_eq!(node.chain.get_height(), Height(21));
@@ -250,12 +257,31 @@ async fn withholds_forged_records_between_a_damaged_block_and_true_ones() {
 }
 
 #[tokio::test]
+async fn withholds_forged_records_whose_blocks_are_all_lost() {
+    let scenario = Scenario::create().await;
+    let mut node = start_node_below_true_blocks(&scenario).await;
+    node.chain.set_expired_height(Some(Height(0)));
+    node.commit_empty_blocks(OLD_HEIGHT as usize);
+    scenario.restart_node(node).await.stop_node().await;
+    fs::remove_file(scenario.fixture.get_data_path(&format!("blocks/{:020}.segment", 1))).unwrap();
+    fs::remove_dir_all(scenario.fixture.get_data_path("snapshots")).unwrap();
+    let mut node = scenario.fixture.start_node().await;
+    node.chain.set_expired_height(Some(Height(0)));
+    scenario.install_snapshot(&mut node);
+    node.chain.link_ranges(None).unwrap();
+    for height in (1..=OLD_HEIGHT).map(Height) {
+        assert!(node.chain.read_results_record(height).is_none(), "results of {height}");
+        assert!(node.chain.read_history_record(height).is_none(), "history of {height}");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: no range covers the records above the damage")]
 async fn known_issue_forged_records_above_a_wholly_lost_height_are_served() {
     let scenario = Scenario::create().await;
     let node = install_snapshot_between_two_chains(&scenario, &["blocks", "history"]).await;
     assert!(
-        node.chain.read_final_block(Height(23)).is_none(),
+        node.chain.read_final_block(Height(24)).is_none(),
         "known issue: no range covers the records above the damage"
     );
 }
