@@ -5,7 +5,7 @@ A model testing the clients started a TypeScript listing every 2 s, with 500 ms 
 **Cause.** A listing needs the last block before its call. Both SDKs read the history backward from the newest block, one request for each, while they held the mutex. The chain grew faster than that, so each queued call had more to read.
 
 **Fix.** An exponential search upward from the call's first state, which is usually that block already. A bound from the round interval, as the finder suggested, would still read every block after a slow round.
-A model testing the fix found that the search failed if a first read lagged by more than the other nodes retain. It now skips a pruned entry, and fails only if the result could be among those.
+A model testing the fix found that the search failed if a first read lagged by more than the other nodes retain. It now skips a pruned entry, and fails only if the result could be among those. Rust at first missed a `pruned` that a lagging endpoint's `not_final` outranked; no test covers its handling.
 
 **Cost.** Behind a lagging node, a listing takes about twice the logarithm of the lag in requests, instead of one or two.
 

@@ -17,7 +17,8 @@ const STATE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 fn is_pruned(error: &ClientError) -> bool {
     let ClientError::Exhausted { error, .. } = error else { return false };
-    error.get_code() == Some(dervanta_types::api::ErrorCode::Pruned)
+    // The `not_final` of a lagging endpoint outranks another's `pruned`.
+    error.is_missing_data()
 }
 
 impl Client {
