@@ -22,3 +22,10 @@ The same runs were repeated after the later fixes, among them one more fdatasync
 | p50, ms | 352, 349, 363 | 360, 357, 360 |
 | p99, ms | 602, 602, 614 | 608, 609, 611 |
 | Cores of a node, mean | 0.313, 0.314, 0.332 | 0.317, 0.320, 0.315 |
+
+A third series followed the admission of groups by final blocks.
+
+| | `d33159a` | `5ac0ca6` |
+| --- | --- | --- |
+| p50, ms | 360, 356, 360 | 358, 351, 347 |
+| p99, ms | 612, 609, 612 | 610, 603, 595 |

@@ -21,3 +21,7 @@ No voting rule changes. The new `participation` value broke released clients, an
 ## Tests
 
 These fail without the fixes: `suspended_signers_are_absent_from_votes_and_shares`, `suspended_majority_does_not_override_the_reports_of_confirmed_validators` and `node_without_a_proposal_waits_for_skip_votes_if_they_lack_a_quorum`. `validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url` checks the value on real processes. Both original cases now give the right step and counts.
+
+## Beside released validators
+
+A model testing the fix restarted seven validators after a long pause, two of them with `d33159a`. The five suspended ones reported `skip`, although no beacon existed (three runs). Released nodes never flag a missing beacon, so their reports count as having it. No fix was attempted: `known_issue_suspended_node_misses_the_beacon_of_released_validators`.

@@ -293,6 +293,19 @@ fn known_issue_suspended_node_lists_no_absent_group_members() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: released nodes never flag a missing beacon")]
+fn known_issue_suspended_node_misses_the_beacon_of_released_validators() {
+    // This step yields the flags that a released node sends while it waits for the beacon.
+    let query = complete_suspended_query(PauseReason::Beacon, 90, PauseReason::Prepare, View(0));
+    let step = query.find_waiting_step(PauseReason::Beacon, View(0));
+    assert_eq!(
+        step,
+        PauseReason::Beacon,
+        "known issue: released nodes never flag a missing beacon"
+    );
+}
+
+#[test]
 fn suspended_validator_reports_a_participation_that_released_clients_parse() {
     for (participation, expected_label) in [
         (Participation::Voting, "awaiting_fence"),
