@@ -408,4 +408,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [stream-hung-at-a-silent-node](stream-hung-at-a-silent-node.md): An abort no longer reached the body of a response.
 - [old-transaction-behind-a-proxy](old-transaction-behind-a-proxy.md): A shorter index's `not_found` was not repeated.
 - [history-truncated-beside-an-unresponsive-node](history-truncated-beside-an-unresponsive-node.md): One failed request to a proxy ended the search for older entries.
-- [search-stalled-at-an-unresponsive-node](search-stalled-at-an-unresponsive-node.md): nginx's repeats of a 410 failed the last page of every history.
+- [search-stalled-at-an-unresponsive-node](search-stalled-at-an-unresponsive-node.md): Open: skipping the node with a short timeout broke healthy ones.
