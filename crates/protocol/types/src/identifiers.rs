@@ -54,6 +54,37 @@ macro_rules! define_index {
     };
 }
 
+/// Defines a 64-bit integer that is a decimal string in JSON.
+macro_rules! define_wide_integer {
+    ($(#[$attribute:meta])* $name:ident) => {
+        define_integer!(
+            $(#[$attribute])*
+            #[schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$")]
+            $name, u64
+        );
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_u64(self.0)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(Error::custom)
+                } else {
+                    u64::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
 define_index!(
     /// Position of a block in the chain. Genesis has height 0.
     Height, u64
@@ -87,29 +118,23 @@ define_index!(
     /// Index of a threshold group, in order of creation.
     GroupId, u32
 );
-define_integer!(
+define_index!(
+    /// Index of one of an account's channels.
+    ChannelId, u32
+);
+define_wide_integer!(
     /// A number of coins. JSON holds it as a decimal string, since it can exceed 2^53.
-    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$")]
-    Amount, u64
+    Amount
+);
+define_wide_integer!(
+    /// The version of a record, which only equality compares. JSON holds it as a decimal string.
+    RecordVersion
 );
 
-impl Serialize for Amount {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.collect_str(self)
-        } else {
-            serializer.serialize_u64(self.0)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Amount {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            String::deserialize(deserializer)?.parse().map_err(Error::custom)
-        } else {
-            u64::deserialize(deserializer).map(Self)
-        }
+impl RecordVersion {
+    /// Returns the little-endian value of the first 8 bytes of `hash`.
+    pub fn from_hash(hash: &[u8; 32]) -> Self {
+        Self(u64::from_le_bytes(hash.as_chunks().0[0]))
     }
 }
 

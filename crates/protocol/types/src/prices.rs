@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Amount, AtomicGroup, CollectionTerms, DrawRule, DrawTerms, Height, MAX_EXPIRY_DISTANCE,
-    MAX_PURCHASE_COUNT, Operation, Parameters, TransactionBody, find_account_limit,
+    MAX_PURCHASE_COUNT, Operation, Parameters, Precondition, TransactionBody, find_account_limit,
 };
 
 /// Neither price exceeds this multiple of its base.
@@ -23,6 +23,8 @@ pub const REPLAY_STATE_BYTES: u64 = 40;
 pub const PURCHASE_STATE_BYTES: u64 = 10;
 /// Size of an account's changed key and recovery key.
 pub const KEY_STATE_BYTES: u64 = 128;
+/// Size of a channel, for which its number 0 pays.
+pub const CHANNEL_STATE_BYTES: u64 = 128;
 /// A buyer's ticket count in a draw that limits it.
 const HOLDING_STATE_BYTES: u64 = 24;
 const COLLECTION_STATE_BYTES: u64 = 256;
@@ -78,10 +80,13 @@ impl TransactionBody {
     pub fn measure_usage(&self, parameters: &Parameters, height: Height) -> Usage {
         let distance = self.expiry.0.saturating_sub(height.0);
         let is_long_lived = distance > parameters.get_free_expiry_distance();
+        let new_channels = (self.get_preconditions().iter())
+            .filter(|precondition| matches!(precondition, Precondition::Channel { number: 0, .. }));
+        let operation_bytes: u64 = self.iter_operations().map(Operation::get_state_bytes).sum();
         Usage {
             size_bytes: self.get_signed_size() as u64 + self.get_group().map_or(0, measure_group),
             replay_bytes: if is_long_lived { REPLAY_STATE_BYTES } else { 0 },
-            state_bytes: self.iter_operations().map(Operation::get_state_bytes).sum(),
+            state_bytes: operation_bytes + CHANNEL_STATE_BYTES * new_channels.count() as u64,
         }
     }
 }

@@ -98,6 +98,14 @@ pub enum Failure {
     AdmissionKeyRequired,
     #[error("the buyer would exceed the draw's limit of tickets for each account")]
     AccountLimitExceeded,
+    #[error("the record has changed since the signer read its version")]
+    VersionConflict,
+    #[error("the transaction does not state the version of a record that it changes")]
+    PreconditionRequired,
+    #[error("the channel has already applied a transaction with this number")]
+    ChannelNumberUsed,
+    #[error("the channel has not applied all lower numbers yet")]
+    ChannelNumberEarly,
 }
 
 /// What an applied transaction created.

@@ -1,13 +1,17 @@
 //! The optional parts of a transaction.
 
+use std::collections::BTreeMap;
+
 use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::form::{check_maximum, check_width};
 use super::{
-    AtomicGroup, FormError, MAX_EXPIRY_DISTANCE, Operation, SALT_BIT_COUNT, TransactionBody,
+    AtomicGroup, FormError, MAX_EXPIRY_DISTANCE, MAX_PRECONDITION_COUNT, Operation, Precondition,
+    SALT_BIT_COUNT, TransactionBody,
 };
+use crate::encoding::deserialize_bounded_list;
 use crate::{AccountId, Cosigner, GroupOperation, Height, MAX_GROUP_LENGTH, MAX_MEMO_BYTES};
 
 /// Number of sequence numbers for the listings that are signed at one final height.
@@ -51,54 +55,95 @@ pub enum TransactionExtension {
     Memo(String),
     /// Further signers and operations.
     Group(Box<AtomicGroup>),
+    /// Conditions on the state before the first operation, ascending by kind and record. It needs
+    /// protocol version 4.
+    Preconditions(
+        #[serde(deserialize_with = "deserialize_bounded_list::<MAX_PRECONDITION_COUNT, _, _>")]
+        Vec<Precondition>,
+    ),
 }
 
 impl TransactionExtension {
     /// Number of variants.
-    pub(super) const COUNT: usize = 3;
+    pub(super) const COUNT: usize = 4;
 
     pub(super) fn get_index(&self) -> usize {
         match self {
             Self::ListingSequence(_) => 0,
             Self::Memo(_) => 1,
             Self::Group(_) => 2,
+            Self::Preconditions(_) => 3,
         }
     }
 
-    pub(super) fn check_form(&self) -> Result<(), FormError> {
+    pub(super) fn check_form(&self, body: &TransactionBody) -> Result<(), FormError> {
         match self {
             Self::ListingSequence(value) => check_width("listing_sequence", *value, SALT_BIT_COUNT),
             Self::Memo(memo) if memo.len() > MAX_MEMO_BYTES => {
                 Err(FormError::MemoTooLong(memo.len()))
             }
             Self::Memo(_) | Self::Group(_) => Ok(()),
+            Self::Preconditions(_) => body.check_preconditions(),
         }
     }
 }
 
 impl TransactionBody {
-    /// Appends `group`, which is the last extension.
+    /// Adds `extension` at the position of its variant, and replaces any other of that variant.
+    pub fn set_extension(&mut self, extension: TransactionExtension) {
+        let index = extension.get_index();
+        match self.extensions.binary_search_by_key(&index, TransactionExtension::get_index) {
+            Ok(position) => self.extensions[position] = extension,
+            Err(position) => self.extensions.insert(position, extension),
+        }
+    }
+
+    /// Sets the group.
     #[must_use]
     pub fn with_group(mut self, group: AtomicGroup) -> Self {
-        self.extensions.push(TransactionExtension::Group(Box::new(group)));
+        self.set_extension(TransactionExtension::Group(Box::new(group)));
+        self
+    }
+
+    /// Adds `preconditions` in any order. Each replaces an earlier one with its key.
+    #[must_use]
+    pub fn with_preconditions(
+        mut self,
+        preconditions: impl IntoIterator<Item = Precondition>,
+    ) -> Self {
+        let preconditions = self.get_preconditions().iter().cloned().chain(preconditions);
+        let by_key = BTreeMap::from_iter(preconditions.map(|entry| (entry.get_key(), entry)));
+        if !by_key.is_empty() {
+            self.set_extension(TransactionExtension::Preconditions(by_key.into_values().collect()));
+        }
         self
     }
 
     /// Returns the value of [`TransactionExtension::ListingSequence`], if the body has it.
     pub fn get_explicit_sequence(&self) -> Option<u64> {
-        match self.extensions.first() {
-            Some(&TransactionExtension::ListingSequence(sequence)) => Some(sequence),
+        self.extensions.iter().find_map(|extension| match *extension {
+            TransactionExtension::ListingSequence(sequence) => Some(sequence),
             _ => None,
-        }
+        })
     }
 
     /// Returns the group, if there is one.
     #[inline]
     pub fn get_group(&self) -> Option<&AtomicGroup> {
-        match self.extensions.last() {
-            Some(TransactionExtension::Group(group)) => Some(group),
+        self.extensions.iter().find_map(|extension| match extension {
+            TransactionExtension::Group(group) => Some(&**group),
             _ => None,
-        }
+        })
+    }
+
+    /// Returns the preconditions.
+    #[inline]
+    pub fn get_preconditions(&self) -> &[Precondition] {
+        let preconditions = self.extensions.iter().find_map(|extension| match extension {
+            TransactionExtension::Preconditions(preconditions) => Some(&preconditions[..]),
+            _ => None,
+        });
+        preconditions.unwrap_or_default()
     }
 
     /// Returns the signers from 1.

@@ -61,6 +61,10 @@ pub enum FormError {
     RegistryOperationInGroup,
     #[error("only the last operation of a group may cancel a draw or mint several items")]
     BulkOperationNotLast,
+    #[error("{0} must be distinct and in ascending order")]
+    NotAscending(&'static str),
+    #[error("a precondition names a channel of account {0}, which does not sign the transaction")]
+    ChannelOfNonSigner(AccountId),
     #[error("operation {operation_index}: {cause}")]
     InOperation { operation_index: usize, cause: Box<FormError> },
 }
@@ -168,7 +172,11 @@ fn check_key(field: &'static str, key: &Ed25519PublicKey) -> Result<(), FormErro
     if is_weak_key(key) { Err(FormError::WeakKey(field)) } else { Ok(()) }
 }
 
-fn check_count<T: Into<u64>>(field: &'static str, count: T, maximum: T) -> Result<(), FormError> {
+pub(super) fn check_count<T: Into<u64>>(
+    field: &'static str,
+    count: T,
+    maximum: T,
+) -> Result<(), FormError> {
     match count.into() {
         0 => Err(FormError::ZeroCount(field)),
         count => check_maximum(field, count, maximum.into()),

@@ -5,6 +5,7 @@ mod extension;
 mod form;
 mod group;
 mod operation;
+mod precondition;
 mod reference;
 mod wire;
 
@@ -16,6 +17,7 @@ pub use self::extension::*;
 pub use self::form::*;
 pub use self::group::*;
 pub use self::operation::*;
+pub use self::precondition::*;
 pub use self::reference::RecordId;
 use crate::encoding::{get_encoded_size, hash_value};
 use crate::{
@@ -87,10 +89,13 @@ impl TransactionBody {
         {
             return Err(FormError::InvalidExtensions);
         }
-        self.extensions.iter().try_for_each(TransactionExtension::check_form)?;
+        self.extensions.iter().try_for_each(|extension| extension.check_form(self))?;
         match (self.get_group(), &self.operation) {
             (Some(group), _) => self.check_group(group)?,
             (None, operation @ Operation::CreateDrawWithRules { .. }) => operation.check_form()?,
+            (None, operation) if !self.get_preconditions().is_empty() => {
+                self.check_operation(operation)?
+            }
             // The limits of its fields keep any other transaction below the maximum size.
             (None, operation) => return self.check_operation(operation),
         }
@@ -110,7 +115,8 @@ impl TransactionBody {
     /// by its expiry has the limit of format 1, since its item stores no higher sequence number.
     pub fn get_max_expiry_distance(&self, parameters: &Parameters) -> u64 {
         let is_ordered_by_expiry = self.iter_operations().any(Operation::is_listing_change)
-            && self.get_explicit_sequence().is_none();
+            && self.get_explicit_sequence().is_none()
+            && self.get_preconditions().is_empty();
         if self.max_fee.is_none() || is_ordered_by_expiry {
             return MAX_EXPIRY_DISTANCE;
         }

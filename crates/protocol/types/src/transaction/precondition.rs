@@ -1,0 +1,201 @@
+//! Preconditions, with which a signer orders a transaction after the state that it has read.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::form::{check_count, check_maximum, check_width};
+use super::{Cosigner, FormError, Operation, RecordId, SALT_BIT_COUNT, TransactionBody};
+use crate::encoding::deserialize_bounded_list;
+use crate::{AccountId, ChannelId, ItemId, RecordVersion, TransactionId};
+
+/// Maximum number of preconditions of a transaction.
+pub const MAX_PRECONDITION_COUNT: usize = 256;
+/// Maximum number of versions that the precondition of an item accepts.
+pub const MAX_ACCEPTED_VERSION_COUNT: usize = 4;
+/// The highest channel of an account.
+pub const MAX_CHANNEL: ChannelId = ChannelId(255);
+
+/// A condition on the state before a transaction's first operation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Precondition {
+    /// The channel's next number is `number`. The transaction increments it if it applies.
+    Channel {
+        /// An account that signs the transaction.
+        account: AccountId,
+        /// One of its channels, from 0 to 255.
+        channel: ChannelId,
+        /// Number of transactions that the channel has applied.
+        number: u64,
+    },
+    /// The item has one of `versions`.
+    Item {
+        /// An item that exists.
+        item: ItemId,
+        /// One to four versions, ascending.
+        #[serde(deserialize_with = "deserialize_bounded_list::<MAX_ACCEPTED_VERSION_COUNT, _, _>")]
+        versions: Vec<RecordVersion>,
+    },
+    /// The account's recovery version is `version`.
+    Recovery {
+        /// An account that exists.
+        account: AccountId,
+        /// The `recovery_version` of its key history.
+        version: RecordVersion,
+    },
+}
+
+/// The value that a [`Precondition`] reads. A transaction's preconditions ascend by it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PreconditionKey {
+    /// The next number of an account's channel.
+    Channel(AccountId, ChannelId),
+    /// The version of an item.
+    Item(ItemId),
+    /// The recovery version of an account.
+    Recovery(AccountId),
+}
+
+impl std::fmt::Display for PreconditionKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Channel(account, channel) => {
+                write!(formatter, "the next number of channel {channel} of account {account}")
+            }
+            Self::Item(item) => write!(formatter, "the version of item {item}"),
+            Self::Recovery(account) => {
+                write!(formatter, "the recovery version of account {account}")
+            }
+        }
+    }
+}
+
+impl Precondition {
+    /// Returns the value that the precondition reads.
+    pub fn get_key(&self) -> PreconditionKey {
+        match *self {
+            Self::Channel { account, channel, .. } => PreconditionKey::Channel(account, channel),
+            Self::Item { item, .. } => PreconditionKey::Item(item),
+            Self::Recovery { account, .. } => PreconditionKey::Recovery(account),
+        }
+    }
+
+    fn check_form(&self, body: &TransactionBody) -> Result<(), FormError> {
+        match *self {
+            Self::Channel { account, channel, number } => {
+                if !body.iter_signers().any(|signer| signer == Cosigner::Account(account)) {
+                    return Err(FormError::ChannelOfNonSigner(account));
+                }
+                check_maximum("channel", channel.0, MAX_CHANNEL.0)?;
+                check_width("number", number, SALT_BIT_COUNT)
+            }
+            Self::Item { item, ref versions } => {
+                check_width("item", item.0, SALT_BIT_COUNT)?;
+                let max_count = MAX_ACCEPTED_VERSION_COUNT as u64;
+                check_count("the number of versions", versions.len() as u64, max_count)?;
+                check_ascending("versions", versions)
+            }
+            Self::Recovery { .. } => Ok(()),
+        }
+    }
+}
+
+fn check_ascending<T: Ord>(
+    field: &'static str,
+    values: impl IntoIterator<Item = T>,
+) -> Result<(), FormError> {
+    let is_ascending = values.into_iter().is_sorted_by(|left, right| left < right);
+    if is_ascending { Ok(()) } else { Err(FormError::NotAscending(field)) }
+}
+
+impl TransactionId {
+    /// Returns the version of each item that the transaction lists.
+    pub fn get_listing_version(&self) -> RecordVersion {
+        RecordVersion::from_hash(&self.0)
+    }
+}
+
+impl TransactionBody {
+    /// Returns the first of [`Self::list_required_preconditions`] that the body lacks.
+    pub fn find_missing_precondition(&self) -> Option<PreconditionKey> {
+        let preconditions = self.get_preconditions();
+        (self.list_required_preconditions().into_iter())
+            .find(|key| preconditions.binary_search_by_key(key, Precondition::get_key).is_err())
+    }
+
+    /// Returns the preconditions without which the transaction fails, in the order of its
+    /// operations. A record that the transaction creates needs none.
+    pub fn list_required_preconditions(&self) -> Vec<PreconditionKey> {
+        use Operation::*;
+
+        // A counterparty can hold a group back, so the owner of its items must be able to revoke it.
+        let is_group = self.get_group().is_some();
+        let entries = (self.get_group_operations().iter())
+            .map(|entry| (entry.signer_index, &entry.operation, entry.reference_mask));
+        let mut keys = Vec::new();
+        // The account of each assigned key, or `None` for a new account.
+        let mut key_holders: Vec<(_, Option<AccountId>)> = Vec::new();
+        for (signer_index, operation, reference_mask) in
+            std::iter::once((0, &self.operation, 0)).chain(entries)
+        {
+            let signer = self.get_signer(signer_index).and_then(|signer| match signer {
+                Cosigner::Account(account) => Some(account),
+                Cosigner::Key(key) => key_holders.iter().rfind(|(other, _)| *other == key)?.1,
+            });
+            match *operation {
+                TransferItem { .. }
+                | BurnItem { .. }
+                | CreateDraw(_)
+                | CreateDrawWithRules { .. }
+                | CreateAccount { .. }
+                    if !is_group => {}
+                ListItem { .. }
+                | CancelListing { .. }
+                | TransferItem { .. }
+                | BurnItem { .. }
+                | CreateDraw(_)
+                | CreateDrawWithRules { .. } => {
+                    let items = list_existing_items(operation, reference_mask);
+                    keys.extend(items.map(PreconditionKey::Item));
+                }
+                SetRecoveryKey { .. } => keys.extend(signer.map(PreconditionKey::Recovery)),
+                RecoverAccount { account, public_key } => {
+                    let account = (reference_mask == 0).then_some(account);
+                    keys.extend(account.map(PreconditionKey::Recovery));
+                    key_holders.push((public_key, account));
+                }
+                ChangeKey { public_key } => key_holders.push((public_key, signer)),
+                CreateAccount { public_key, .. } => key_holders.push((public_key, None)),
+                Transfer { .. }
+                | MintItem { .. }
+                | BuyItem { .. }
+                | BuyTickets { .. }
+                | BuyTicketsWithTotal { .. }
+                | CancelDraw { .. }
+                | Bond(_)
+                | Exit { .. }
+                | Withdraw { .. }
+                | SubmitEvidence(_)
+                | CreateCollection(_)
+                | MintEditions { .. } => {}
+            }
+        }
+        keys
+    }
+
+    pub(super) fn check_preconditions(&self) -> Result<(), FormError> {
+        let preconditions = self.get_preconditions();
+        let max_count = MAX_PRECONDITION_COUNT as u64;
+        check_count("the number of preconditions", preconditions.len() as u64, max_count)?;
+        check_ascending("preconditions", preconditions.iter().map(Precondition::get_key))?;
+        preconditions.iter().try_for_each(|precondition| precondition.check_form(self))
+    }
+}
+
+/// Returns the items that `operation` names by their IDs, and not by references.
+fn list_existing_items(operation: &Operation, reference_mask: u32) -> impl Iterator<Item = ItemId> {
+    (0..).zip(operation.list_record_ids()).filter_map(move |(bit, id)| match id {
+        RecordId::Item(item) if reference_mask.unbounded_shr(bit) & 1 == 0 => Some(item),
+        _ => None,
+    })
+}
