@@ -52,11 +52,11 @@ groups:
           summary: "{{ $labels.instance }} has no recent block. Check its sync progress and its clock."
 
       - alert: DervantaWrongClock
-        expr: dervanta_clock_error_seconds != 0 or dervanta_ignored_clock_step_seconds != 0
+        expr: dervanta_clock_error_seconds != 0
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has a wrong system clock. Correct it before any restart."
+          summary: "{{ $labels.instance }} has a system clock that differs from the chain's time."
 
       - alert: DervantaRestarting
         expr: changes(process_start_time_seconds{job="dervanta"}[15m]) > 3

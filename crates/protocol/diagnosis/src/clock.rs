@@ -5,7 +5,7 @@ use std::time::Duration;
 use dervanta_types::Height;
 use dervanta_types::api::{DiagnosisResponse, NodeState};
 
-use dervanta_types::clock::{CLOCK_OFFSET_FILE_NAME, ClockReading};
+use dervanta_types::clock::ClockReading;
 
 /// A node that follows the chain starts a height at most this long after its proposer.
 const MAX_LAG_MS: i64 = 5000;
@@ -41,8 +41,6 @@ impl ClockCheck {
         }
         let is_ahead = !is_synced && self.early_block_count >= MIN_EARLY_BLOCK_COUNT;
         diagnosis.clock_error_ms = (is_ahead || clock.is_behind).then_some(clock.arrival_age_ms);
-        diagnosis.ignored_clock_step_ms =
-            Some(clock.ignored_step_ms).filter(|&step_ms| step_ms != 0);
     }
 }
 
@@ -55,32 +53,10 @@ pub(super) fn describe_clock_error(error_ms: i64) -> String {
     )
 }
 
-pub(super) fn describe_ignored_step(step_ms: i64) -> String {
-    let (seconds, relation) = describe_offset(step_ms);
-    format!(
-        "The system clock has stepped {seconds} s {relation} this node's, which ignores the step."
-    )
-}
-
 pub(super) fn choose_clock_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
-    let alternative = match (diagnosis.ignored_clock_step_ms, diagnosis.clock_error_ms) {
-        (Some(1..), _) => &format!(
-            "and this lasts, stop the node, delete `{CLOCK_OFFSET_FILE_NAME}` in its data \
-             directory, and start it. Until then, the node may refuse current reads, and after a \
-             restart it may sign no block."
-        ),
-        (Some(_), _) => "already, restart the node.",
-        (None, Some(..0)) => {
-            "already, keep it: the validators must correct theirs and restart. The chain then \
-             pauses until the timestamp of its newest block, and resumes unaided."
-        }
-        (None, Some(_)) => "already, keep it: the validators must follow their own diagnoses.",
-        (None, None) => return None,
-    };
-    Some(format!(
-        "Correct the system clock if it is wrong, which needs no restart. If it is correct \
-         {alternative}"
-    ))
+    let advice = "Correct the system clock if it is wrong. If it is correct already, keep it: the \
+                  validators must correct theirs. Neither needs a restart.";
+    diagnosis.clock_error_ms.map(|_| advice.to_owned())
 }
 
 fn describe_offset(offset_ms: i64) -> (u64, &'static str) {

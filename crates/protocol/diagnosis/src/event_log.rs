@@ -20,11 +20,11 @@ pub(super) struct EventLog {
 
 impl EventLog {
     pub fn record_diagnosis(&mut self, now: Duration, diagnosis: &DiagnosisResponse) {
-        let (error_ms, ignored_step_ms) =
-            (diagnosis.clock_error_ms, diagnosis.ignored_clock_step_ms);
-        if error_ms.or(ignored_step_ms).is_some() && now >= self.next_clock_warning_time {
+        if let Some(error_ms) = diagnosis.clock_error_ms
+            && now >= self.next_clock_warning_time
+        {
             self.next_clock_warning_time = now + REPEAT_INTERVAL;
-            warn!(error_ms, ignored_step_ms, "the system clock differs from the chain's time");
+            warn!(error_ms, "the system clock differs from the chain's time");
         }
         if self.is_due(now, diagnosis) {
             let previous_state = self.last_event.as_ref().map(|(_, last)| last.state);

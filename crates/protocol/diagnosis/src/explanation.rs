@@ -3,7 +3,7 @@
 use dervanta_types::api::*;
 use serde::Serialize;
 
-use super::clock::{choose_clock_advice, describe_clock_error, describe_ignored_step};
+use super::clock::{choose_clock_advice, describe_clock_error};
 
 /// For a node that is behind and receives nothing, which no field of a diagnosis shows.
 pub(super) const STUCK_SYNC_ADVICE: &str = "No block or snapshot has arrived recently. If this \
@@ -21,7 +21,6 @@ pub fn add_explanation(diagnosis: DiagnosisResponse) -> DiagnosisResponse {
         Some(describe_state(&diagnosis)),
         describe_participation(&diagnosis),
         diagnosis.clock_error_ms.map(describe_clock_error),
-        diagnosis.ignored_clock_step_ms.map(describe_ignored_step),
     ];
     let message = sentences.into_iter().flatten().collect::<Vec<_>>().join(" ");
     let advice = [choose_clock_advice(&diagnosis), choose_advice(&diagnosis)];

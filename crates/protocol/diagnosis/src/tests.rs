@@ -545,7 +545,7 @@ fn names_a_wrong_clock_but_not_fetched_blocks_or_slow_finality() {
     let diagnose = |state, arrival_age_ms, height_seconds: u64| {
         let mut diagnosis = DiagnosisResponse { state, ..DiagnosisResponse::default() };
         let (mut check, is_behind) = (ClockCheck::default(), arrival_age_ms < 0);
-        let clock = ClockReading { arrival_age_ms, is_behind, ..ClockReading::default() };
+        let clock = ClockReading { arrival_age_ms, is_behind };
         for height in 1..=5 {
             diagnosis.height = Height(height);
             check.add_faults(
@@ -572,5 +572,5 @@ fn names_the_clocks_of_the_quorum_if_the_tip_is_in_the_future() {
         ..DiagnosisResponse::default()
     });
     assert!(diagnosis.message.contains("a quorum has finalized blocks with wrong clocks"));
-    assert!(diagnosis.advice.unwrap().contains("pauses until the timestamp of its newest block"));
+    assert!(diagnosis.advice.unwrap().contains("the validators must correct theirs"));
 }

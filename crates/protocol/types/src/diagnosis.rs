@@ -44,8 +44,6 @@ pub struct DiagnosisResponse {
     /// Set if the node is not synced because of its clock: roughly how far that is ahead of the
     /// chain's time. It is negative if the clock is behind.
     pub clock_error_ms: Option<i64>,
-    /// Set if the node does not follow a step of the system clock: the size of that step.
-    pub ignored_clock_step_ms: Option<i64>,
 }
 
 /// Whether a node advances.

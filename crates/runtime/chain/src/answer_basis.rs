@@ -31,6 +31,6 @@ impl Chain {
     /// Returns the state after the newest final block, with its description.
     pub(super) fn read_state_with_basis(&self) -> (Arc<ChainState>, AnswerBasis) {
         let head = self.head.lock();
-        (self.read_state(), AnswerBasis { height: head.get_height(), is_synced: head.is_current() })
+        (self.read_state(), AnswerBasis { height: head.get_height(), is_synced: head.is_synced() })
     }
 }

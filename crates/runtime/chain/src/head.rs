@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_sync::TipTrust;
 use dervanta_types::api::{ProtocolStatus, StatusResponse};
+use dervanta_types::clock::ClockReading;
 use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
 use super::ChainState;
 use super::certified_states::CertifiedStates;
-use crate::clock::{NodeClock, get_clock_tolerance};
+use crate::clock::NodeClock;
 use crate::genesis::Genesis;
 
 /// Beacons may arrive this many heights before the writer applies their block.
@@ -22,6 +23,8 @@ const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
 const _: () = assert!(MAX_LOOKAHEAD_HEIGHTS < super::beacon_file::SLOT_COUNT);
 /// Number of certificates above the tip that await their blocks. The highest ones stay.
 const MAX_EARLY_CERTIFICATE_COUNT: usize = 8;
+/// Lower bound of `Head::clock_tolerance_ms`, for chains with a short network delay.
+const MIN_CLOCK_TOLERANCE_MS: u64 = 1000;
 
 pub(super) struct Head {
     tip_state: Arc<ChainState>,
@@ -35,16 +38,18 @@ pub(super) struct Head {
     is_voting: bool,
     trust: TipTrust,
     max_key_age_ms: u64,
-    clock: Arc<NodeClock>,
-    start_time: Instant,
+    clock: Arc<dyn NodeClock>,
+    /// How far a block's timestamp can be ahead of the clock of a synced node.
+    clock_tolerance_ms: u64,
+    start_time: Duration,
     /// How far after `start_time` a timestamp must be, so that the node cannot have served a later
     /// block before it started. Such a block would be one round newer, and within the tolerance.
     start_margin_ms: u64,
     max_tip_age_ms: u64,
-    /// When the tip was applied; `None` until a block is that new.
-    caught_up_tip_arrival: Option<Instant>,
-    /// Whether the tip is that new by the wall clock too.
-    is_caught_up_by_wall_clock: bool,
+    /// Monotonic time at which the tip was applied or loaded.
+    tip_arrival_time: Duration,
+    /// Whether the tip's timestamp is `start_margin_ms` after `start_time`.
+    is_caught_up: bool,
     beacons: BTreeMap<Height, BlsSignature>,
     early_certificates: BTreeMap<Height, StateCertificate>,
     progress: watch::Sender<Progress>,
@@ -52,8 +57,10 @@ pub(super) struct Head {
 }
 
 impl Head {
-    pub fn new(genesis: &Genesis, state: &Arc<ChainState>, clock: Arc<NodeClock>) -> Self {
+    pub fn new(genesis: &Genesis, state: &Arc<ChainState>, clock: Arc<dyn NodeClock>) -> Self {
         let parameters = &genesis.header.parameters;
+        let clock_tolerance_ms = MIN_CLOCK_TOLERANCE_MS.max(2 * parameters.network_delay_ms);
+        let start_time = clock.get_monotonic_time();
         let mut head = Self {
             tip_state: state.clone(),
             certified_states: CertifiedStates::default(),
@@ -65,12 +72,12 @@ impl Head {
             trust: TipTrust::default(),
             max_key_age_ms: genesis.header.get_max_key_age_ms(),
             clock,
-            start_time: Instant::now(),
-            start_margin_ms: (get_clock_tolerance(parameters).as_millis() as u64)
-                .saturating_sub(parameters.round_interval_ms),
+            clock_tolerance_ms,
+            start_time,
+            start_margin_ms: clock_tolerance_ms.saturating_sub(parameters.round_interval_ms),
             max_tip_age_ms: parameters.get_max_tip_age_ms(),
-            caught_up_tip_arrival: None,
-            is_caught_up_by_wall_clock: false,
+            tip_arrival_time: start_time,
+            is_caught_up: false,
             beacons: BTreeMap::new(),
             early_certificates: BTreeMap::new(),
             progress: watch::Sender::default(),
@@ -84,14 +91,11 @@ impl Head {
     pub fn advance_tip(&mut self, state: &Arc<ChainState>) {
         self.set_state(state);
         // Durations are compared, because the clock may have been corrected since the start.
-        let (clock, uptime_ms) = (self.clock.read_clock(), self.start_time.elapsed().as_millis());
-        let is_caught_up = |now_ms: u64| {
-            let age_ms =
-                now_ms.saturating_add(self.start_margin_ms).saturating_sub(state.tip.timestamp_ms);
-            u128::from(age_ms) <= uptime_ms
-        };
-        self.caught_up_tip_arrival = is_caught_up(clock.unix_ms).then(Instant::now);
-        self.is_caught_up_by_wall_clock = is_caught_up(clock.get_latest_time_ms());
+        let now_ms = self.clock.get_unix_time_ms();
+        let age_ms =
+            now_ms.saturating_add(self.start_margin_ms).saturating_sub(state.tip.timestamp_ms);
+        self.is_caught_up =
+            Duration::from_millis(age_ms) <= self.tip_arrival_time - self.start_time;
     }
 
     pub fn set_voting(&mut self, is_voting: bool) {
@@ -108,8 +112,7 @@ impl Head {
 
     /// It reads the clock itself, because a suspended machine wakes with an outdated `trust`.
     pub fn may_follow_chain(&self) -> bool {
-        let age_ms =
-            self.clock.get_latest_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
+        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
         !self.trust.is_suspended
             && (age_ms <= self.max_key_age_ms || self.trust.may_extend_expired_tip)
     }
@@ -191,23 +194,30 @@ impl Head {
         self.newest_event.subscribe()
     }
 
-    /// The timestamp exposes an old block that has just arrived, unless the clock is behind. The
-    /// arrival time exposes a stall.
-    pub fn is_synced(&self) -> bool {
-        let max_age = Duration::from_millis(self.max_tip_age_ms);
-        let clock = self.clock.read_clock();
-        self.caught_up_tip_arrival.is_some_and(|arrival| arrival.elapsed() <= max_age)
-            && !self.trust.is_unverified
-            && !clock.is_behind
-            && clock.unix_ms.saturating_sub(self.tip_state.tip.timestamp_ms) <= self.max_tip_age_ms
+    /// Compares the wall clock with the tip's timestamp. A step since the tip's arrival counts.
+    pub fn read_clock(&self) -> ClockReading {
+        // No validator's clock has confirmed the genesis timestamp.
+        if self.get_height() == Height(0) {
+            return ClockReading::default();
+        }
+        let age_ms = self.clock.get_unix_time_ms() as i64 - self.tip_state.tip.timestamp_ms as i64;
+        let arrival_age_ms = age_ms - self.get_time_since_arrival().as_millis() as i64;
+        ClockReading { arrival_age_ms, is_behind: -arrival_age_ms > self.clock_tolerance_ms as i64 }
     }
 
-    /// Returns whether clients may take the tip for current. It must be recent by the wall clock
-    /// too, because the monotonic clock omits a pause of the virtual machine.
-    pub fn is_current(&self) -> bool {
-        let age_ms =
-            self.clock.get_latest_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
-        self.is_synced() && self.is_caught_up_by_wall_clock && age_ms <= self.max_tip_age_ms
+    /// Returns whether clients may take the tip for current. Its timestamp exposes an old block
+    /// that has just arrived, and a pause of the machine. Its arrival time exposes a stall.
+    pub fn is_synced(&self) -> bool {
+        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
+        self.is_caught_up
+            && !self.trust.is_unverified
+            && !self.read_clock().is_behind
+            && age_ms <= self.max_tip_age_ms
+            && self.get_time_since_arrival() <= Duration::from_millis(self.max_tip_age_ms)
+    }
+
+    fn get_time_since_arrival(&self) -> Duration {
+        self.clock.get_monotonic_time() - self.tip_arrival_time
     }
 
     pub fn get_status(
@@ -224,8 +234,8 @@ impl Head {
             block_id,
             timestamp_ms,
             state_root,
-            clock_ms: self.clock.get_latest_time_ms(),
-            synced: self.is_current(),
+            clock_ms: self.clock.get_unix_time_ms(),
+            synced: self.is_synced(),
             voting: self.is_voting && self.may_follow_chain(),
             validator_count: self.validator_count,
             active_group_count: self.active_group_count,
@@ -247,10 +257,7 @@ impl Head {
             // An installed snapshot shares no memory with the old ledger.
             self.replace_provable_state(None);
         }
-        // No validator's clock has confirmed the genesis timestamp.
-        if height > Height(0) {
-            self.clock.record_final_block(state.tip.timestamp_ms);
-        }
+        self.tip_arrival_time = self.clock.get_monotonic_time();
         self.validator_count = state.membership.get_validator_set(height.get_next()).len() as u32;
         self.active_group_count = state.membership.get_active_groups().len() as u32;
         self.beacons = self.beacons.split_off(&height);

@@ -66,6 +66,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use dervanta_crypto::BlsSignature;
 use dervanta_lanes::AdmissionLimit;
 pub use dervanta_state::{Rules, Tip};
+use dervanta_types::clock::ClockReading;
 use dervanta_types::{Height, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -74,7 +75,6 @@ pub use self::beacon_file::load_next_beacon;
 use self::certificate_file::CertificateFile;
 use self::certification::CertificateRecovery;
 use self::clock::NodeClock;
-pub use self::clock::TimePoll;
 pub use self::error::ChainError;
 use self::execution_thread::ExecutionThread;
 use self::finished_draws::DroppedDraws;
@@ -105,6 +105,8 @@ pub struct ChainOptions {
     pub retained_block_count: u64,
     /// The protocol versions that the node can execute.
     pub rules: Rules,
+    /// The source of time.
+    pub clock: Arc<dyn NodeClock>,
     /// Threads that verify the signatures of submitted transactions.
     pub verification_pool: Arc<rayon::ThreadPool>,
 }
@@ -127,7 +129,7 @@ pub struct Chain {
     /// It is locked before `head`.
     certificate_file: Mutex<CertificateFile>,
     beacon_file: BeaconFile,
-    clock: Arc<NodeClock>,
+    clock: Arc<dyn NodeClock>,
     validator_owners: ValidatorOwners,
     version1_keys: Version1Keys,
     dropped_draws: DroppedDraws,
@@ -148,7 +150,7 @@ pub fn open_chain(
     options: ChainOptions,
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
-    let clock = Arc::new(NodeClock::new(&genesis.header.parameters, &options.data_directory));
+    let clock = options.clock.clone();
     let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
     let execution_thread = ExecutionThread::start_thread()?;
     // The genesis ledger is released before recovery loads another one.
@@ -223,14 +225,10 @@ impl Chain {
         let (mut pending, mut head) = (self.pending.lock(), self.head.lock());
         let previous_state = std::mem::replace(&mut *self.state.write(), state.clone());
         head.advance_tip(&state);
-        let is_synced = head.is_synced();
         drop(head);
         update_pending(&mut pending);
         pending.remove_outdated(&state);
         drop(pending);
-        if is_synced {
-            self.clock.store_offset();
-        }
         previous_state
     }
 
@@ -260,9 +258,14 @@ impl Chain {
         &self.genesis
     }
 
-    /// Returns the node's only source of Unix time.
-    pub fn get_clock(&self) -> &NodeClock {
-        &self.clock
+    /// Returns the node's only source of time.
+    pub fn get_clock(&self) -> &dyn NodeClock {
+        &*self.clock
+    }
+
+    /// Compares the wall clock with the tip's timestamp.
+    pub fn read_clock(&self) -> ClockReading {
+        self.head.lock().read_clock()
     }
 
     /// Returns the diagnosis that the API serves.

@@ -12,7 +12,7 @@ impl Chain {
     /// Serves each withheld range up to its highest block that a bonded group has signed. Only a
     /// current tip shows which groups are bonded, so without one it only returns `false`.
     pub fn link_signed_blocks(&self) -> Result<bool, ChainError> {
-        if !self.head.lock().is_current() {
+        if !self.head.lock().is_synced() {
             return Ok(false);
         }
         let unlinked = &self.store.unlinked;

@@ -64,7 +64,7 @@ impl LocalChain for Chain {
     }
 
     fn get_unix_time_ms(&self) -> u64 {
-        self.get_clock().get_latest_time_ms()
+        self.get_clock().get_unix_time_ms()
     }
 
     fn get_oldest_height(&self) -> Height {

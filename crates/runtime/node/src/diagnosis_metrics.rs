@@ -37,12 +37,8 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     ] {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
-    for (name, help, value_ms) in [
-        ("clock_error_seconds", "Lead of a wrong clock over the chain", diagnosis.clock_error_ms),
-        ("ignored_clock_step_seconds", "Step of the system clock", diagnosis.ignored_clock_step_ms),
-    ] {
-        registry.register(name, help, ConstGauge::new(value_ms.unwrap_or(0) as f64 / 1000.0));
-    }
+    let clock_error = ConstGauge::new(diagnosis.clock_error_ms.unwrap_or(0) as f64 / 1000.0);
+    registry.register("clock_error_seconds", "Lead of a wrong clock over the chain", clock_error);
     let dropped_lines = ConstCounter::new(count_dropped_lines());
     registry.register("dropped_log_lines", "Lines that stderr did not take", dropped_lines);
 

@@ -21,7 +21,6 @@ use crate::mailbox::{Event, LaneMailbox, MAX_WAIT, Mailbox};
 use crate::peers::{LinkOwner, Peers};
 use crate::safety_log::SafetyJournal;
 use crate::stages::StageTimer;
-use crate::time_exchange::TimeExchange;
 use crate::wire::PeerMessage;
 
 pub(crate) struct Driver {
@@ -36,7 +35,6 @@ pub(crate) struct Driver {
     pub key_setup: Arc<KeySetupHandle>,
     pub chain: Arc<Chain>,
     pub monitor: Monitor,
-    pub time_exchange: TimeExchange,
     pub executor: Sender<ExecutorJob>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
@@ -49,8 +47,7 @@ impl Driver {
         let mut was_incomplete = false;
         let mut stage_timer = StageTimer::default();
         loop {
-            self.time_exchange.advance_poll(&self.replica);
-            let now = self.update_clock();
+            let now = self.read_now();
             let actions = self.replica.poll_actions(now);
             let status = self.replica.get_status();
             stage_timer.observe_poll(now.unix_ms, &status, &actions, &self.peers.metrics);
@@ -83,7 +80,6 @@ impl Driver {
                 let input = match event {
                     Event::Input(input @ Input::LinkChanged { peer, is_connected }) => {
                         self.monitor.neighbours.handle_link_change(peer, is_connected);
-                        self.time_exchange.handle_link_change(peer, is_connected);
                         Some(input)
                     }
                     Event::Input(input) => Some(input),
@@ -92,7 +88,7 @@ impl Driver {
                     }
                     Event::Failure(error) => return Err(error),
                 };
-                let now = self.update_clock();
+                let now = self.read_now();
                 if let Some(input) =
                     input.and_then(|input| self.peers.extension.filter_input(now, input))
                 {
@@ -102,11 +98,8 @@ impl Driver {
         }
     }
 
-    /// Returns the time, and gives the replica the step policy of the same reading.
-    fn update_clock(&mut self) -> Now {
-        let (monotonic, clock) = (self.origin.elapsed(), self.chain.get_clock().read_clock());
-        self.replica.set_step_policy(clock.step_policy);
-        Now { monotonic, unix_ms: clock.unix_ms }
+    fn read_now(&self) -> Now {
+        self.chain.get_clock().read_now(self.origin)
     }
 
     /// Publishes a new diagnosis if one is due.
@@ -121,7 +114,7 @@ impl Driver {
             is_synced: self.chain.is_synced(),
             is_suspended: !self.chain.may_follow_chain(),
             validators: validators.clone(),
-            clock: self.chain.get_clock().read_clock(),
+            clock: self.chain.read_clock(),
             snapshot: shared.get_snapshot_progress(),
             demand: shared.take_demand(),
         };
@@ -145,7 +138,6 @@ impl Driver {
             // Only a tag with an over-long encoding leads here.
             PeerMessage::Lane(_) => {}
             PeerMessage::Sync(_) => pass_to_sync(),
-            PeerMessage::Time(message) => self.time_exchange.handle_message(peer, message),
             PeerMessage::Diagnosis(message) => {
                 if let Some(response) =
                     self.monitor.handle_message(self.origin.elapsed(), peer, message)

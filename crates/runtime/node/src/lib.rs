@@ -25,7 +25,6 @@ mod run;
 mod safety_log;
 mod stages;
 mod sync;
-mod time_exchange;
 mod wire;
 
 pub use dervanta_network::parse_address;
@@ -39,4 +38,4 @@ pub use registry::{describe_peer, list_peers};
 pub use run::{run_node, run_node_with};
 pub use safety_log::{is_safety_log_copy, recover_safety_log};
 pub use sync::{PAUSE_REPORT_FRAGMENT, confirm_checkpoint};
-pub use wire::{PeerMessage, TimeMessage, WIRE_VERSIONS};
+pub use wire::{PeerMessage, WIRE_VERSIONS};

@@ -17,7 +17,7 @@ use crate::json_file::read_json_file;
 use crate::logging::log_ban;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::metrics::Metrics;
-use crate::wire::{PeerMessage, TIME_WIRE_VERSION};
+use crate::wire::PeerMessage;
 
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -106,11 +106,7 @@ impl Peers {
             if message.expects_bulk_response() {
                 self.network.expect_bulk_messages(peer);
             }
-            if matches!(*message, PeerMessage::Time(_)) {
-                self.network.send_versioned_message(peer, priority, bytes, TIME_WIRE_VERSION);
-            } else {
-                self.network.send_within(peer, priority, bytes, lifetime);
-            }
+            self.network.send_within(peer, priority, bytes, lifetime);
         }
     }
 

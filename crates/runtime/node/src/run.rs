@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
+use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_chain::{ChainOptions, SubmitCallback, open_chain};
@@ -42,7 +43,6 @@ use crate::peers::{FrameRouter, Peers};
 use crate::registry::{RegistryFollower, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::{restore_tip_trust, start_sync};
-use crate::time_exchange::TimeExchange;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -75,6 +75,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let admission_pool =
         Arc::new(build_pool("admission", pool_sizes.admission, CLIENT_NICE_INCREMENT)?);
     let chain_options = ChainOptions {
+        clock: SystemClock::create_shared(),
         data_directory: options.data_directory.clone(),
         is_archive: options.archive,
         snapshot_interval: options.get_snapshot_interval(&genesis.header.parameters),
@@ -202,7 +203,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         mailbox,
         lanes,
         sync_inbox,
-        time_exchange: TimeExchange::new(chain.clone(), peers.clone(), origin),
         monitor: Monitor::new(&genesis.header.parameters, Hash(rand::random())),
         peers,
         chain,

@@ -12,9 +12,7 @@ use dervanta_sync::SyncMessage;
 
 /// The formats of [`PeerMessage`] that this release can send and receive.
 pub const WIRE_VERSIONS: std::ops::RangeInclusive<u8> =
-    PeerMessage::FORMAT_VERSION..=TIME_WIRE_VERSION;
-/// The version that adds [`PeerMessage::Time`]. It changes no encoding, so the version byte stays.
-pub(crate) const TIME_WIRE_VERSION: u8 = 3;
+    PeerMessage::FORMAT_VERSION..=PeerMessage::FORMAT_VERSION;
 
 /// A message between two nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -27,20 +25,6 @@ pub enum PeerMessage {
     Diagnosis(DiagnosisMessage),
     /// For the data path.
     Lane(dervanta_lanes::Message),
-    /// For the node's clock.
-    Time(TimeMessage),
-}
-
-/// A message of a [`TimePoll`](dervanta_chain::TimePoll).
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub enum TimeMessage {
-    /// Asks for the recipient's time.
-    Query,
-    /// Answers [`TimeMessage::Query`].
-    Report {
-        /// The sender's time, without any step that it ignores.
-        unix_ms: u64,
-    },
 }
 
 /// The variant index of [`PeerMessage::Lane`], which follows the version byte.
@@ -82,7 +66,7 @@ impl PeerMessage {
         match self {
             Self::Consensus(Message::BlockResponse(_)) => Priority::Bulk,
             Self::Consensus(Message::Batch(_)) | Self::Lane(_) => Priority::Normal,
-            Self::Consensus(_) | Self::Time(_) => Priority::Control,
+            Self::Consensus(_) => Priority::Control,
             Self::Sync(SyncMessage::Request(_)) => Priority::Control,
             Self::Sync(_) => Priority::Bulk,
             Self::Diagnosis(_) => Priority::Normal,
@@ -101,8 +85,6 @@ impl PeerMessage {
     pub fn get_kind(&self) -> &'static str {
         let message = match self {
             Self::Consensus(message) => message,
-            Self::Time(TimeMessage::Query) => return "time_query",
-            Self::Time(TimeMessage::Report { .. }) => return "time_report",
             Self::Lane(message) => return message.content.get_kind(),
             Self::Sync(message) => return message.get_kind(),
             Self::Diagnosis(DiagnosisMessage::Query(_)) => return "diagnosis_query",

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{ChainOptions, Rules, open_chain};
 use dervanta_client::Client;
@@ -187,6 +188,7 @@ fn open_producer(options: &SoakOptions, devnet: &Devnet) -> Result<Producer> {
     let address = devnet.get_peer_address(UNUSED_INDEX);
     let validators = Validators::new(identities, address, options.snapshot_interval);
     let chain_options = ChainOptions {
+        clock: SystemClock::create_shared(),
         data_directory: manifest.nodes[ARCHIVE_INDEX].data_directory.clone(),
         is_archive: true,
         snapshot_interval: options.snapshot_interval,

@@ -5,7 +5,6 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use dervanta_node::{is_safety_log_copy, recover_safety_log};
 use dervanta_storage::DirectoryLock;
-use dervanta_types::clock::CLOCK_OFFSET_FILE_NAME;
 
 use super::command::{
     CommandBuilder, MAX_DEVNET_THREAD_COUNT, check_behaviours, compute_thread_count,
@@ -66,11 +65,6 @@ impl DevnetDirectory {
             for path in [layout.get_partition_path(index), layout.get_behaviours_path(index)] {
                 ignore_missing(&path, fs::remove_file(&path))?;
             }
-        }
-        // The nodes and their clients share this machine's clock, so it is correct by definition.
-        for index in 0..total_count {
-            let path = layout.get_data_directory(index).join(CLOCK_OFFSET_FILE_NAME);
-            ignore_missing(&path, fs::remove_file(&path))?;
         }
         if is_resumed {
             eprintln!("Resuming the devnet in {}", layout.0.display());

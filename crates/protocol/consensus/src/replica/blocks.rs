@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use dervanta_lanes::LaneRequest;
 use dervanta_overlay::BanCause;
-use dervanta_types::clock::StepPolicy;
 use dervanta_types::{
     Block, BlockId, Certificate, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ValidatorId,
     VoteKind, is_within_block_limits,
@@ -87,9 +86,6 @@ impl Replica {
     /// Returns whether the block's header is known, and its timestamp is not in the future.
     pub(super) fn is_timestamp_due(&mut self, block_id: &BlockId) -> bool {
         let Some(header) = self.round.get_header(block_id) else { return false };
-        if self.step_policy == StepPolicy::Abstain {
-            return false;
-        }
         let (clock, timing) = (&mut self.env.clock, &self.env.timing);
         let wait = clock.get_time_until(header.timestamp_ms).saturating_sub(timing.clock_tolerance);
         clock.has_reached(clock.get_time() + wait)

@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use dervanta_lanes::LaneEvent;
 use dervanta_overlay::Retry;
-use dervanta_types::clock::StepPolicy;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TransactionId, View};
 
@@ -59,7 +58,6 @@ pub struct Replica {
     share_retries: BTreeMap<Subject, Retry>,
     status_retry: Retry,
     link_retry: Retry,
-    step_policy: StepPolicy,
 }
 
 impl Replica {
@@ -96,15 +94,9 @@ impl Replica {
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),
             link_retry: Retry::default(),
-            step_policy: StepPolicy::default(),
         };
         replica.apply_context();
         replica
-    }
-
-    /// Sets how the replica treats a step of the wall clock that [`Now::unix_ms`] omits.
-    pub fn set_step_policy(&mut self, policy: StepPolicy) {
-        self.step_policy = policy;
     }
 
     /// Validates and stores `input`.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use dervanta_overlay::BanCause;
-use dervanta_types::clock::StepPolicy;
 use dervanta_types::{
     Entry, Header, Height, LANE_COUNT, PROPOSAL_NAMESPACE, ValidatorId, View,
     compute_proposal_payload,
@@ -47,9 +46,6 @@ impl Replica {
     }
 
     fn build_header(&mut self, has_lanes: bool) -> Option<Arc<Header>> {
-        if self.step_policy == StepPolicy::Abstain {
-            return None;
-        }
         let min_timestamp_ms = self.round.get_min_timestamp_ms(&self.env);
         let (env, round) = (&mut self.env, &mut self.round);
         let (parent, beacon) = (&round.context.parent, round.selection.as_ref()?.beacon);

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_lanes::{LaneEvent, LaneRequest};
-use dervanta_types::clock::StepPolicy;
 use dervanta_types::*;
 
 use crate::support::*;
@@ -184,18 +183,13 @@ fn proposal_that_is_older_than_a_view_gets_no_share_without_a_competitor() {
 }
 
 #[test]
-fn step_policy_selects_the_timestamps_that_get_a_share() {
-    for (policy, timestamp_ms, expected_count) in [
-        (StepPolicy::Ignore, 5000, 1),
-        (StepPolicy::Ignore, 35_000, 0),
-        (StepPolicy::Abstain, 5000, 0),
-    ] {
+fn future_timestamp_gets_no_share() {
+    for (timestamp_ms, expected_count) in [(5000, 1), (35_000, 0)] {
         let mut host = Host::new(MEMBER_ID);
-        host.replica.set_step_policy(policy);
         host.poll_after(ROUND_INTERVAL);
         host.deliver_proposal(0, |header| header.timestamp_ms = timestamp_ms);
         let share_count = list_shares(&mut host, 3000).len();
-        assert_eq!(share_count, expected_count, "{policy:?} at {timestamp_ms} ms");
+        assert_eq!(share_count, expected_count, "at {timestamp_ms} ms");
     }
 }
 

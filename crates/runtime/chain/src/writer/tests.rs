@@ -6,6 +6,7 @@ use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_types::*;
 
 use super::*;
+use crate::clock::SystemClock;
 use crate::genesis::Genesis;
 use crate::{ChainOptions, open_chain};
 
@@ -27,6 +28,7 @@ fn write_genesis(directory: &std::path::Path) -> Genesis {
 
 fn open_test_chain(directory: &std::path::Path) -> (Arc<Chain>, ChainWriter) {
     let options = ChainOptions {
+        clock: SystemClock::create_shared(),
         rules: Default::default(),
         data_directory: directory.join("data"),
         is_archive: false,

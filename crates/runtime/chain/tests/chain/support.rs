@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::{ApiLimits, serve_api};
+use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::*;
 use dervanta_crypto::BlsSignature;
@@ -73,6 +74,7 @@ impl Fixture {
         );
         let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
         let options = ChainOptions {
+            clock: SystemClock::create_shared(),
             rules: Default::default(),
             data_directory: directory.path().join("data"),
             is_archive: true,

@@ -105,8 +105,7 @@ impl CheckpointSources {
     /// Downloads a checkpoint if the node needs one, and fails if the chain contradicts any.
     pub fn poll_checkpoints(&mut self) -> Result<()> {
         let chain = self.chain.clone();
-        let (genesis, now_ms) =
-            (&chain.get_genesis().header, chain.get_clock().get_latest_time_ms());
+        let (genesis, now_ms) = (&chain.get_genesis().header, chain.get_clock().get_unix_time_ms());
         self.confirmed_checkpoint = match chain.is_synced() {
             true => None,
             false => load_confirmed_checkpoint(&self.key_directory, genesis, now_ms),

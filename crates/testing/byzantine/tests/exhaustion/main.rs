@@ -4,7 +4,6 @@
 //! correct one.
 
 mod clients;
-mod time_queries;
 
 use std::path::Path;
 use std::time::Duration;

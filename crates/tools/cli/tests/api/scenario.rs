@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::{ApiLimits, serve_api};
+use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{ChainOptions, open_chain};
 use dervanta_client::Wallet;
@@ -167,6 +168,7 @@ impl Scenario {
         let directory = tempfile::tempdir().unwrap();
         let genesis = Genesis::open(&self.network.devnet.get_manifest().genesis_directory);
         let options = ChainOptions {
+            clock: SystemClock::create_shared(),
             rules: Default::default(),
             data_directory: directory.path().into(),
             is_archive: true,

@@ -1,9 +1,6 @@
 //! Observers, pauses and changes of the validator set, on real processes.
 
 mod checkpoints;
-// Other platforms have no boot ID, and store no clock offset.
-#[cfg(target_os = "linux")]
-mod clock;
 mod diagnosis;
 mod evidence;
 mod forgery;

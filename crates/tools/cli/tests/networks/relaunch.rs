@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::{Access, Backend};
+use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, load_final_state, open_chain};
 use dervanta_client::{Client, ClientConfig};
@@ -227,6 +228,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
 fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, ChainWriter) {
     let genesis = Genesis::open(&workspace.get_path("old/genesis")).unwrap();
     let options = ChainOptions {
+        clock: SystemClock::create_shared(),
         rules: Default::default(),
         data_directory: workspace.get_path(&format!("old/nodes/{index}/data")),
         is_archive: true,

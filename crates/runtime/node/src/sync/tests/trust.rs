@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_block_fixture::create_block;
+use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, VerifiedSnapshot, open_chain};
 use dervanta_consensus::ValidatorSigner;
@@ -252,6 +253,7 @@ fn open_data_directory(
 ) -> (Arc<Chain>, ChainWriter) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let options = ChainOptions {
+        clock: SystemClock::create_shared(),
         rules: Default::default(),
         data_directory: path.into(),
         is_archive,
