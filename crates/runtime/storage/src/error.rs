@@ -92,7 +92,8 @@ impl StorageError {
             if cause.raw_os_error() == Some(EIO))
     }
 
-    pub(crate) fn is_file_missing(&self) -> bool {
+    /// Returns whether the file or one of its directories does not exist.
+    pub fn is_file_missing(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
     }
 
@@ -137,5 +138,13 @@ pub(crate) fn discard_corruption<T>(result: Result<T>) -> Result<Option<T>> {
         Ok(value) => Ok(Some(value)),
         Err(error) if error.is_corruption() => Ok(None),
         Err(error) => Err(error),
+    }
+}
+
+/// Maps a missing file to `None`.
+pub(crate) fn discard_missing_file<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_file_missing() => Ok(None),
+        result => result.map(Some),
     }
 }

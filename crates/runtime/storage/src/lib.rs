@@ -8,6 +8,8 @@
 //! corruption, and refuses all writes after a failed write or fsync. A store assumes that it is
 //! the only user of its files; [`DirectoryLock`] enforces that between processes. The file formats
 //! are specified in `docs/spec/storage.md`.
+//!
+//! All I/O goes through the [`FileSystem`] of a [`StoragePath`], which tests replace.
 
 mod error;
 mod file_system;
@@ -21,7 +23,8 @@ mod write_guard;
 
 pub use error::{Result, StorageError};
 pub use file_system::{
-    create_directory, create_directory_with_mode, read_file_within, write_file_atomically,
+    DataFile, EntryKind, FileSystem, OpenFile, OpenMode, StagedFile, StoragePath, create_directory,
+    create_directory_with_mode, read_file_within, write_file_atomically,
 };
 pub use height_log::{HeightLog, HeightSet, MAX_HEIGHT_RECORD_BYTES};
 pub use lock::DirectoryLock;

@@ -8,12 +8,9 @@
 
 mod file_identity;
 
-use std::os::unix::fs::{MetadataExt, lchown};
-use std::path::Path;
-
 use self::file_identity::FileIdentity;
 use crate::error::{Result, StorageError};
-use crate::file_system::{DataFile, StagedFile, sync_parent_directory};
+use crate::file_system::{DataFile, StagedFile, StoragePath};
 use crate::header::{DATA_OFFSET, HeaderFormat};
 use crate::record::{Record, read_record, validate_payload_size, write_record};
 use crate::write_guard::WriteGuard;
@@ -55,21 +52,21 @@ pub struct SafetyLog {
 impl SafetyLog {
     /// Atomically and durably replaces the file at `path` with a log of `records`, with mode 0600.
     /// Like a log of an earlier release, it is unbound until its first [`rewrite`](Self::rewrite).
-    pub fn create(path: impl AsRef<Path>, records: &[Vec<u8>]) -> Result<Self> {
-        LogFile::create(path.as_ref(), records, Binding::None).map(Self::new)
+    pub fn create(path: impl Into<StoragePath>, records: &[Vec<u8>]) -> Result<Self> {
+        LogFile::create(&path.into(), records, Binding::None).map(Self::new)
     }
 
     /// Creates an empty log like [`create`](Self::create), and binds it to its file.
-    pub fn create_bound(path: impl AsRef<Path>) -> Result<Self> {
-        LogFile::create(path.as_ref(), &[], Binding::OwnFile).map(Self::new)
+    pub fn create_bound(path: impl Into<StoragePath>) -> Result<Self> {
+        LogFile::create(&path.into(), &[], Binding::OwnFile).map(Self::new)
     }
 
     /// Loads the log at `path` and discards a torn tail.
     ///
     /// An I/O failure or an unknown format version is an error, not [`OpenedSafetyLog::Corrupt`],
     /// so that the caller does not replace a log that may be intact.
-    pub fn open(path: impl AsRef<Path>) -> Result<OpenedSafetyLog> {
-        let file = match DataFile::open_writable(path.as_ref()) {
+    pub fn open(path: impl Into<StoragePath>) -> Result<OpenedSafetyLog> {
+        let file = match DataFile::open_writable(&path.into()) {
             Err(error) if error.is_file_missing() => return Ok(OpenedSafetyLog::Missing),
             result => result?,
         };
@@ -101,7 +98,7 @@ impl SafetyLog {
     /// Atomically and durably replaces all records, including unsynced ones, with `records`,
     /// and binds the log to its new file.
     pub fn rewrite(&mut self, records: &[Vec<u8>]) -> Result<()> {
-        let path = self.log_file.file.get_path();
+        let path = self.log_file.file.get_storage_path();
         self.log_file =
             self.write_guard.run_write(|| LogFile::create(path, records, Binding::OwnFile))?;
         Ok(())
@@ -144,20 +141,18 @@ impl LogFile {
         Self { file, record_count: 0, size_bytes: DATA_OFFSET, is_synced: true, is_copy: false }
     }
 
-    fn create(path: &Path, records: &[Vec<u8>], binding: Binding) -> Result<Self> {
+    fn create(path: &StoragePath, records: &[Vec<u8>], binding: Binding) -> Result<Self> {
         let staged = StagedFile::create(path, FILE_MODE)?;
         // If root repairs a service's log, the service must still be able to open it. No other
         // user can give a file away, or needs to.
-        if let Ok(directory) = path.with_file_name(".").metadata() {
-            _ = lchown(staged.file.get_path(), Some(directory.uid()), None);
-        }
+        _ = path.get_file_system().inherit_owner(staged.file.get_path());
         let mut log_file = Self::new_empty(staged.file.clone());
         records.iter().try_for_each(|record| log_file.append(record))?;
         HEADER_FORMAT.initialize_header(&staged.file, [log_file.size_bytes])?;
         match binding {
             Binding::None => {}
             Binding::OwnFile => {
-                FileIdentity::inspect_file(staged.file.get_path())?.write_stored(&staged.file)?
+                FileIdentity::inspect_file(&staged.file)?.write_stored(&staged.file)?
             }
             Binding::OtherFile(identity) => {
                 identity.write_stored(&staged.file)?;
@@ -169,10 +164,10 @@ impl LogFile {
 
     fn recover(file: DataFile) -> Result<(Self, Vec<Vec<u8>>)> {
         let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
-        let identity = FileIdentity::inspect_file(file.get_path())?;
+        let identity = FileIdentity::inspect_file(&file)?;
         let other_identity = match FileIdentity::read_stored(&file)? {
             // Earlier releases store none.
-            None => FileIdentity::infer_original(file.get_path())?,
+            None => FileIdentity::infer_original(file.get_path()),
             stored => stored.filter(|stored| stored.contradicts(&identity)),
         };
         let mut log_file = Self { is_copy: other_identity.is_some(), ..Self::new_empty(file) };
@@ -184,7 +179,7 @@ impl LogFile {
                 Err(error) => return Err(error),
             }
         }
-        let path = log_file.file.get_path();
+        let path = log_file.file.get_storage_path();
         if log_file.file.read_size_bytes()? != synced_bytes {
             // An fsync is not sufficient for the tail: if the previous process stopped on a failed
             // fsync, the page cache can hold records that are marked clean but are not on disk.
@@ -192,7 +187,7 @@ impl LogFile {
             return Ok((Self::create(path, &records, binding)?, records));
         }
         log_file.file.sync_data()?;
-        sync_parent_directory(path)?;
+        path.get_parent().sync_directory()?;
         Ok((log_file, records))
     }
 

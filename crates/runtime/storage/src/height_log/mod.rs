@@ -10,14 +10,13 @@ mod segment;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::path::Path;
 
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
 pub use self::repair::HeightSet;
 use self::segment::{MAX_SEGMENT_HEIGHTS, Segment};
 use crate::error::{Result, StorageError, discard_corruption};
-use crate::file_system::{DataFile, HeightDirectory};
+use crate::file_system::{DataFile, HeightDirectory, StoragePath};
 use crate::record::{Payload, RecordReader, validate_payload_size};
 use crate::write_guard::WriteGuard;
 
@@ -65,16 +64,16 @@ impl HeightLog {
     /// Opens or creates the log in `directory` and discards a torn tail.
     ///
     /// Only the last segment is opened. Damage is reported by [`read`](Self::read).
-    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        let (directory, first_heights) = HeightDirectory::open(directory.as_ref(), "segment")?;
+    pub fn open(directory: impl Into<StoragePath>) -> Result<Self> {
+        let (directory, first_heights) = HeightDirectory::open(directory.into(), "segment")?;
         let tail = first_heights.last().map(|&height| recover_tail(&directory, height));
         Ok(Self::from_parts(directory, first_heights, tail.transpose()?))
     }
 
     /// Opens the log in `directory` for reads, and changes no file.
-    pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
+    pub fn open_read_only(directory: impl Into<StoragePath>) -> Result<Self> {
         let (directory, first_heights) =
-            HeightDirectory::open_read_only(directory.as_ref(), "segment")?;
+            HeightDirectory::open_read_only(directory.into(), "segment")?;
         let tail = first_heights.last().map(|&height| {
             Segment::load(DataFile::open_read_only(&directory.get_file_path(height))?, height)
         });
@@ -87,7 +86,7 @@ impl HeightLog {
         tail: Option<Segment>,
     ) -> Self {
         let log = Self {
-            write_guard: Mutex::new(WriteGuard::new(&directory.path)),
+            write_guard: Mutex::new(WriteGuard::new(directory.get_path())),
             index: RwLock::new(SegmentIndex { first_heights, tail }),
             damaged_heights: Mutex::default(),
             directory,
@@ -159,7 +158,7 @@ impl HeightLog {
     /// Performs [`append`](Self::append) for a record in several parts.
     pub fn append_payload(&self, height: u64, record: &(impl Payload + ?Sized)) -> Result<()> {
         self.write_guard.lock().run_write(|| {
-            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)?;
             self.append_record(height, record)
         })
     }
@@ -257,7 +256,7 @@ impl HeightLog {
     pub fn find_suffix_within(&self, max_bytes: u64) -> Option<u64> {
         let first_heights = self.index.read().first_heights.clone();
         let suffix = first_heights.into_iter().rev().scan(max_bytes, |free_bytes, height| {
-            let size_bytes = self.directory.get_file_path(height).metadata().ok()?.len();
+            let size_bytes = self.directory.get_file_path(height).read_size_bytes().ok()??;
             *free_bytes = free_bytes.checked_sub(size_bytes)?;
             Some(height)
         });
@@ -276,7 +275,8 @@ impl HeightLog {
                 let next_height = index.first_heights.range(first_height..).nth(1).copied();
                 (first_height, next_height.unwrap_or(index.get_range()?.end() + 1))
             };
-            let size_bytes = self.directory.get_file_path(first_height).metadata().ok()?.len();
+            let size_bytes =
+                self.directory.get_file_path(first_height).read_size_bytes().ok()??;
             Some(size_bytes / (end_height - first_height))
         };
         let total_bytes: u64 = (0..ESTIMATE_SAMPLE_COUNT).map(read_sample).sum::<Option<_>>()?;
@@ -309,7 +309,7 @@ impl HeightLog {
         drop(index);
         match result {
             Err(error) if error.is_file_missing() => {
-                Err(StorageError::new_corrupt(&path, "segment file is missing"))
+                Err(StorageError::new_corrupt(path.get_path(), "segment file is missing"))
             }
             result => Segment::load(result?, first_height),
         }
@@ -348,7 +348,7 @@ impl HeightLog {
     }
 
     fn create_input_error(&self, operation: &'static str, cause: String) -> StorageError {
-        StorageError::new_invalid_input(operation, &self.directory.path, cause)
+        StorageError::new_invalid_input(operation, self.directory.get_path(), cause)
     }
 }
 

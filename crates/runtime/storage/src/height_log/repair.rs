@@ -60,7 +60,7 @@ impl HeightLog {
     /// A record above the range is durable after the next [`sync`](Self::sync), and any other at once.
     pub fn write(&self, height: u64, record: &[u8]) -> Result<()> {
         self.write_guard.lock().run_write(|| {
-            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)?;
             match self.get_range() {
                 Some(range) if height < *range.start() => {
                     self.mark_damaged(height..=range.start() - 1);
@@ -82,7 +82,7 @@ impl HeightLog {
     /// Atomically and durably replaces the record of `height`, which must be inside the range.
     pub fn repair(&self, height: u64, record: &[u8]) -> Result<()> {
         self.write_guard.lock().run_write(|| {
-            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)?;
             self.replace_record(height, record)
         })
     }

@@ -5,11 +5,12 @@
 //! Records also carry their own height and length, so a scan replaces a damaged header.
 
 use std::ops::Deref;
-use std::path::Path;
 
 use super::MAX_HEIGHT_RECORD_BYTES;
 use crate::error::{Result, StorageError, discard_corruption};
-use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile, keep_unreadable_file};
+use crate::file_system::{
+    DataFile, PUBLIC_FILE_MODE, StagedFile, StoragePath, keep_unreadable_file,
+};
 use crate::header::{DATA_OFFSET, HeaderFormat};
 use crate::record::{Payload, RecordReader, get_record_size_bytes, read_record, write_record};
 
@@ -36,7 +37,7 @@ impl Segment {
     /// Atomically and durably writes the heights `first_height..=last_height` to `path`.
     /// `read_payload` returns `None` for a lost record.
     pub fn create<Pointer: Deref<Target: Payload>>(
-        path: &Path,
+        path: &StoragePath,
         first_height: u64,
         last_height: u64,
         mut read_payload: impl FnMut(u64) -> Result<Option<Pointer>>,
@@ -191,14 +192,14 @@ impl Segment {
             _ => match self.read(height) {
                 Err(error) if error.is_unreadable() && replacement.is_some() => {
                     if !std::mem::replace(&mut is_file_kept, true) {
-                        keep_unreadable_file(self.file.get_path())?;
+                        keep_unreadable_file(self.file.get_storage_path())?;
                     }
                     Ok(None)
                 }
                 result => discard_corruption(result),
             },
         };
-        Self::create(self.file.get_path(), self.first_height, last_height, read_payload)
+        Self::create(self.file.get_storage_path(), self.first_height, last_height, read_payload)
     }
 }
 

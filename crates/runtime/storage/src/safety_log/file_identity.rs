@@ -1,7 +1,6 @@
 //! The properties of a file that no copy of it has.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -13,8 +12,6 @@ use crate::header::{append_checksum, strip_checksum};
 const IDENTITY_OFFSET: u64 = 512;
 const FIELD_COUNT: usize = 3;
 const ENCODED_BYTES: usize = FIELD_COUNT * size_of::<u64>() + size_of::<u32>();
-/// The serial number of a virtio disk, of an NVMe disk, and of the disk of a partition of either.
-const SERIAL_PATHS: [&str; 4] = ["serial", "device/serial", "../serial", "../device/serial"];
 
 /// The inode number, the creation time and the checksum of the disk's serial number. A field is 0
 /// if the system does not report it.
@@ -22,20 +19,19 @@ const SERIAL_PATHS: [&str; 4] = ["serial", "device/serial", "../serial", "../dev
 pub(super) struct FileIdentity([u64; FIELD_COUNT]);
 
 impl FileIdentity {
-    /// Returns the identity that the file at `path` has now.
-    pub fn inspect_file(path: &Path) -> Result<Self> {
-        let metadata = fs::metadata(path).add_context("stat", path)?;
-        let creation_time_ns = convert_time_ns(metadata.created());
-        Ok(Self([metadata.ino(), creation_time_ns, read_serial_checksum(metadata.dev())]))
+    /// Returns the identity that `file` has now.
+    pub fn inspect_file(file: &DataFile) -> Result<Self> {
+        let (file_system, path) = (file.get_storage_path().get_file_system(), file.get_path());
+        file_system.read_file_identity(path).add_context("stat", path).map(Self)
     }
 
     /// Returns an identity for the original of the file at `path`, if that file was created after
     /// its last write. Only a copy that preserves the modification time has that order.
-    pub fn infer_original(path: &Path) -> Result<Option<Self>> {
-        let metadata = fs::metadata(path).add_context("stat", path)?;
+    pub fn infer_original(path: &Path) -> Option<Self> {
+        let metadata = fs::metadata(path).ok()?;
         let write_time_ns = convert_time_ns(metadata.modified()).max(1);
         let is_copy = write_time_ns < convert_time_ns(metadata.created());
-        Ok(is_copy.then_some(Self([0, write_time_ns, 0])))
+        is_copy.then_some(Self([0, write_time_ns, 0]))
     }
 
     /// Returns the identity that is stored in `file`, if there is one.
@@ -59,14 +55,6 @@ impl FileIdentity {
 fn convert_time_ns(time: std::io::Result<SystemTime>) -> u64 {
     let age = time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     age.map_or(0, |age| age.as_nanos() as u64)
-}
-
-/// A volume that is created from a disk snapshot keeps its inodes, but gets a new serial number.
-fn read_serial_checksum(device: u64) -> u64 {
-    let (major, minor) = (rustix::fs::major(device as _), rustix::fs::minor(device as _));
-    let read_serial = |name| fs::read(format!("/sys/dev/block/{major}:{minor}/{name}")).ok();
-    let serial = SERIAL_PATHS.into_iter().find_map(read_serial).unwrap_or_default();
-    crc32fast::hash(serial.trim_ascii()).into()
 }
 
 #[cfg(test)]

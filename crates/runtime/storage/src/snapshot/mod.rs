@@ -6,7 +6,6 @@ mod reader;
 mod writer;
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,7 +16,7 @@ pub use self::format::{MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotManifes
 pub use self::reader::SnapshotReader;
 pub use self::writer::SnapshotWriter;
 use crate::error::{Result, StorageError};
-use crate::file_system::{DataFile, HeightDirectory, PUBLIC_FILE_MODE, StagedFile};
+use crate::file_system::{DataFile, HeightDirectory, PUBLIC_FILE_MODE, StagedFile, StoragePath};
 use crate::write_guard::WriteGuard;
 
 /// A directory of snapshots. Clones share the store and may be used on any thread.
@@ -40,18 +39,18 @@ struct StoreState {
 
 impl SnapshotStore {
     /// Opens or creates the store in `directory` and removes unfinished snapshots.
-    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        HeightDirectory::open(directory.as_ref(), "snapshot").map(Self::from_directory)
+    pub fn open(directory: impl Into<StoragePath>) -> Result<Self> {
+        HeightDirectory::open(directory.into(), "snapshot").map(Self::from_directory)
     }
 
     /// Opens the store in `directory` for reads, and changes no file.
-    pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
-        HeightDirectory::open_read_only(directory.as_ref(), "snapshot").map(Self::from_directory)
+    pub fn open_read_only(directory: impl Into<StoragePath>) -> Result<Self> {
+        HeightDirectory::open_read_only(directory.into(), "snapshot").map(Self::from_directory)
     }
 
     fn from_directory((directory, heights): (HeightDirectory, BTreeSet<u64>)) -> Self {
         let state = StoreState {
-            write_guard: WriteGuard::new(&directory.path),
+            write_guard: WriteGuard::new(directory.get_path()),
             directory,
             heights: Mutex::new(heights),
             directory_mutex: Mutex::new(()),
@@ -86,7 +85,7 @@ impl SnapshotStore {
                 manifest.chunk_hashes.len()
             );
             let path = self.state.directory.get_file_path(height);
-            return Err(StorageError::new_invalid_input("download", &path, cause));
+            return Err(StorageError::new_invalid_input("download", path.get_path(), cause));
         }
         Ok(SnapshotDownload::new(self.stage_snapshot(height)?, manifest))
     }
@@ -135,7 +134,10 @@ impl SnapshotStore {
         let directory = &self.state.directory;
         let file = match DataFile::open_read_only(&directory.get_file_path(height)) {
             Err(error) if error.is_file_missing() => {
-                return Err(StorageError::SnapshotMissing { path: directory.path.clone(), height });
+                return Err(StorageError::SnapshotMissing {
+                    path: directory.get_path().into(),
+                    height,
+                });
             }
             result => result?,
         };

@@ -90,7 +90,7 @@ impl<T: Content> SignedFile<T> {
         let signature = identity.signing_key.sign(T::NAMESPACE, &payload);
         let author = identity.signing_key.get_public_key();
         let file = Self { version: FILE_VERSION, author, scope, content, signature };
-        dervanta_storage::create_directory(&path.with_file_name(""))?;
+        dervanta_storage::create_directory(path.with_file_name(""))?;
         Ok(write_file_atomically(path, &serde_json::to_vec_pretty(&file)?, 0o644)?)
     }
 
