@@ -8,12 +8,12 @@ use std::sync::atomic::Ordering;
 use dervanta_storage::{HeightLog, HeightSet};
 use dervanta_types::{FinalBlock, Height};
 
-use super::Chain;
+use super::StoredChain;
 
-/// Number of heights at the end of each gap that [`Chain::get_damaged_heights`] lists.
+/// Number of heights at the end of each gap that [`StoredChain::get_damaged_heights`] lists.
 const LISTED_HEIGHT_COUNT: usize = 16;
 
-impl Chain {
+impl StoredChain {
     /// Returns whether the node keeps every block, by its options or by its data directory.
     pub fn is_archive(&self) -> bool {
         self.store.is_archive()
@@ -44,7 +44,7 @@ impl Chain {
     /// Returns the stored block after the tip. Recovery keeps the blocks above a damaged one, and
     /// they can be executed once a peer has supplied that one.
     pub fn load_unexecuted_block(&self) -> Option<FinalBlock> {
-        let height = self.get_height().get_next();
+        let height = self.head.get_height().get_next();
         self.store.read_block(height).filter(|_| !self.store.is_forged(height))
     }
 
@@ -61,6 +61,10 @@ impl Chain {
         Height(self.store.unavailable_height.load(Ordering::Relaxed).max(forgery_end_height))
     }
 
+    pub(super) fn get_missing_results_heights(&self) -> HeightSet {
+        self.get_missing_heights(&self.store.results)
+    }
+
     /// Returns the heights whose blocks are missing or withheld.
     pub(super) fn get_unreadable_block_heights(&self) -> HeightSet {
         let withheld_heights = self.store.unlinked.get_withheld_heights();
@@ -75,7 +79,7 @@ impl Chain {
         {
             heights.insert(1..=range.start() - 1);
         }
-        heights.remove(self.get_height().get_next().0..=u64::MAX);
+        heights.remove(self.head.get_height().get_next().0..=u64::MAX);
         self.store
             .unlinked
             .get_withheld_heights()

@@ -5,52 +5,30 @@ use std::sync::Arc;
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_crypto::merkle::MerkleRoot;
-use dervanta_types::api::{ApiError, ErrorCode, HistoryResponse};
+use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 
-use super::Chain;
+use super::StoredChain;
+use super::head::check_finality;
 
 /// A view of the history up to one final height. It holds no lock.
 pub struct HistoryReader<'a> {
-    chain: &'a Chain,
+    chain: &'a StoredChain,
     history: History,
     tip_height: Height,
     access: Access,
 }
 
-impl Chain {
+impl StoredChain {
     /// Returns a view of the history up to the tip.
     pub fn open_history(&self, access: Access) -> HistoryReader<'_> {
-        let state = self.read_state();
+        let state = self.head.read_state();
         HistoryReader {
             chain: self,
             history: state.history.clone(),
             tip_height: state.tip.height,
             access,
         }
-    }
-
-    /// Proves the entry of `height` under the root of `root_height`, or else of the newest certified
-    /// state.
-    pub(super) fn prove_history(
-        &self,
-        height: Height,
-        root_height: Option<Height>,
-        access: Access,
-    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
-        let state = self
-            .get_newest_certified_state()
-            .filter(|state| root_height.is_none() && state.get_height() >= height);
-        let reader = self.open_history(access);
-        reader.load_record(height)?;
-        let root_height =
-            root_height.or(state.map(|state| state.get_height())).ok_or_else(|| {
-                let message = format!("no state certificate from height {height} has arrived");
-                self.create_error(ErrorCode::Unavailable, message)
-            })?;
-        let (root, proof) =
-            (reader.load_root(root_height)?, reader.prove_entry(height, root_height)?);
-        Ok(HistoryResponse { height: self.get_height(), state, root, proof })
     }
 }
 
@@ -68,14 +46,14 @@ impl HistoryReader<'_> {
         }
         if height == Height(0) {
             let message = "height 0 has no history entry; see /v1/genesis";
-            return Err(chain.create_error(ErrorCode::NotFound, message.into()).into());
+            return Err(chain.head.create_error(ErrorCode::NotFound, message.into()).into());
         }
         check_finality(height, self.tip_height)?;
         if self.awaits_migration() {
             let message = format!(
                 "height {height} has no history entry until the first block of protocol version 2"
             );
-            return Err(chain.create_error(ErrorCode::Unavailable, message).into());
+            return Err(chain.head.create_error(ErrorCode::Unavailable, message).into());
         }
         // A pruning node keeps older records only for its peers.
         let first_height = chain.store.get_first_provable_height(chain.get_oldest_height().0);
@@ -105,17 +83,8 @@ impl HistoryReader<'_> {
             load_error.take().unwrap_or_else(|| {
                 let message =
                     format!("the history of root_height {root_height} lacks height {height}");
-                self.chain.create_error(ErrorCode::InvalidRequest, message).into()
+                self.chain.head.create_error(ErrorCode::InvalidRequest, message).into()
             })
         })
     }
-}
-
-/// Fails if `height` is above `tip_height`.
-pub(super) fn check_finality(height: Height, tip_height: Height) -> Result<(), ApiError> {
-    if height <= tip_height {
-        return Ok(());
-    }
-    let message = format!("height {height} is not final at this node");
-    Err(ApiError { code: ErrorCode::NotFinal, message, height: tip_height })
 }

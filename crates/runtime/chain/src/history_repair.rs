@@ -6,12 +6,12 @@ use dervanta_api::Access;
 use dervanta_storage::HeightSet;
 use dervanta_types::{Height, HistoryRecord};
 
-use super::{Chain, ChainError};
+use super::{ChainError, StoredChain};
 
-impl Chain {
+impl StoredChain {
     /// Returns the record of `height` for a peer's repair, also if it is pruned for clients.
     pub fn read_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>> {
-        let record = self.read_state().history.get_record(height).cloned();
+        let record = self.head.read_state().history.get_record(height).cloned();
         record.or_else(|| self.store.read_history_record(height).map(Arc::new))
     }
 

@@ -11,73 +11,77 @@ use dervanta_state::{State, Tip};
 use dervanta_types::{BlockId, ChainId, DrawRecord, Height, SettledDraw, TransactionId};
 
 use super::recovery::{is_connected, load_snapshot};
-use super::{Chain, ChainError, ChainState};
+use super::{Chain, ChainError, ChainState, StoredChain};
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
-        self.genesis.chain_id
+        self.stored.genesis.chain_id
     }
 
     fn get_height(&self) -> Height {
-        Chain::get_height(self)
+        self.head.get_height()
     }
 
     fn get_max_expiry_distance(&self) -> u64 {
-        self.read_state().get_parameters().get_max_expiry_distance()
+        self.head.read_state().get_parameters().get_max_expiry_distance()
     }
 
     fn is_pending(&self, id: &TransactionId) -> bool {
-        self.pending.lock().contains_id(id)
+        self.mempool.is_pending(id)
     }
 
     fn read_ledger(&self) -> Arc<Ledger> {
-        self.read_state().ledger.load_shared().clone()
+        self.head.read_state().ledger.load_shared().clone()
     }
 
     fn find_replay_height(&self, height: Height) -> Option<Height> {
-        self.list_replay_heights(height).first().copied()
+        self.stored.list_replay_heights(height).first().copied()
     }
 
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
-        self.store.blocks.find_lost_records();
-        !self.get_unreadable_block_heights().overlaps(&(heights.start().0..=heights.end().0))
+        self.stored.store.blocks.find_lost_records();
+        !self.stored.get_unreadable_block_heights().overlaps(&(heights.start().0..=heights.end().0))
     }
 
     fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool {
-        self.store.unlinked.get_withheld_heights().overlaps(&(heights.start().0..=heights.end().0))
+        self.stored
+            .store
+            .unlinked
+            .get_withheld_heights()
+            .overlaps(&(heights.start().0..=heights.end().0))
     }
 
     fn find_block_id(&self, height: Height) -> Option<BlockId> {
-        let Tip { height: tip_height, block_id, .. } = self.read_state().tip;
+        let Tip { height: tip_height, block_id, .. } = self.head.read_state().tip;
         if height < tip_height {
-            self.find_stored_id(height)
+            self.stored.find_stored_id(height)
         } else {
             (height == tip_height).then_some(block_id)
         }
     }
 
     fn is_height_unverified(&self, height: Height) -> bool {
-        self.get_expired_height().is_some_and(|expired_height| expired_height < height)
+        self.stored.get_expired_height().is_some_and(|expired_height| expired_height < height)
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
-        let tip = Some(self.read_state()).filter(|state| state.tip.height <= height);
+        let tip = Some(self.head.read_state()).filter(|state| state.tip.height <= height);
         let state = tip
             .map(|state| state.replicated.clone())
-            .or_else(|| self.load_nearest_state(height))?;
-        Some(Box::new(StateReplay { chain: self, state }))
+            .or_else(|| self.stored.load_nearest_state(height))?;
+        Some(Box::new(StateReplay { chain: self.stored.clone(), state }))
     }
 
     fn retain_blocks_after(&self, height: Height) {
-        self.indexed_height.store(height.0, Ordering::Relaxed);
+        self.stored.indexed_height.store(height.0, Ordering::Relaxed);
     }
 
     fn retain_proofs_from(&self, height: Height) {
-        self.store.min_provable_height.store(height.0, Ordering::Relaxed);
+        self.stored.store.min_provable_height.store(height.0, Ordering::Relaxed);
     }
 }
 
-impl Chain {
+impl StoredChain {
     /// Pruning waits for the marketplace index only while that lags by at most this many heights.
     pub const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
 
@@ -99,7 +103,7 @@ impl Chain {
         heights
             .filter(|&height| height >= self.get_unavailable_height())
             .filter(|&height| {
-                height == self.get_height() || is_connected(&self.store.blocks, height)
+                height == self.head.get_height() || is_connected(&self.store.blocks, height)
             })
             .collect()
     }
@@ -152,11 +156,11 @@ fn select_index_base(
     // An index that was disabled before this start needs time to catch up.
     let progress_height = indexed_height.max(start_height.0);
     let lag = tip_height.0.checked_sub(progress_height.max(base_height))?;
-    (lag <= Chain::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
+    (lag <= StoredChain::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
 }
 
 struct StateReplay {
-    chain: Arc<Chain>,
+    chain: Arc<StoredChain>,
     state: State,
 }
 
@@ -209,7 +213,7 @@ impl Replay for StateReplay {
             results.finished_draws = results.settled_draws.iter().map(load_record).collect();
         }
         // The node's equal state replaces the copy, so an index that keeps up holds no second ledger.
-        let tip = chain.read_state();
+        let tip = chain.head.read_state();
         if tip.get_statement() == state.get_statement() {
             state.clone_from(&tip.replicated);
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use dervanta_storage::SnapshotReader;
 use dervanta_types::Height;
 
-use super::Chain;
+use super::StoredChain;
 
 /// Leases on any removed snapshots. Each that stays open keeps its disk space.
 const SHARED_LEASE_COUNT: usize = 2;
@@ -25,18 +25,23 @@ pub struct SnapshotLeases(BTreeMap<Height, (SnapshotReader, Height)>);
 
 impl SnapshotLeases {
     /// Returns a verified chunk of a stored or leased snapshot, and renews the lease.
-    pub fn read_chunk(&mut self, chain: &Chain, height: Height, index: usize) -> Option<Vec<u8>> {
+    pub fn read_chunk(
+        &mut self,
+        chain: &StoredChain,
+        height: Height,
+        index: usize,
+    ) -> Option<Vec<u8>> {
         let open_snapshot =
             || chain.remove_if_damaged(height, chain.store.snapshots.open_snapshot(height.0));
         let reader = self.0.remove(&height).map(|(reader, _)| reader).or_else(open_snapshot)?;
         let chunk = chain.remove_if_damaged(height, reader.read_chunk(index));
-        self.0.insert(height, (reader, chain.get_height()));
+        self.0.insert(height, (reader, chain.head.get_height()));
         chain.defer_pruning(height);
         chunk
     }
 
     /// Closes the snapshots that are unused for one snapshot interval, or whose next block is pruned.
-    pub fn remove_expired(&mut self, chain: &Chain) {
+    pub fn remove_expired(&mut self, chain: &StoredChain) {
         let (mut reserved_heights, mut shared_count) = (chain.list_snapshot_heights(), 0);
         let (newest_height, interval) =
             (reserved_heights.last().copied().unwrap_or_default(), chain.options.snapshot_interval);
@@ -46,7 +51,7 @@ impl SnapshotLeases {
             ))
         }));
         self.0.retain(|height, (_, request_height)| {
-            let idle_height_count = chain.get_height().0 - request_height.0;
+            let idle_height_count = chain.head.get_height().0 - request_height.0;
             let is_useful =
                 idle_height_count <= interval && chain.get_oldest_height() <= height.get_next();
             let is_reserved = reserved_heights.contains(height);
@@ -56,7 +61,7 @@ impl SnapshotLeases {
     }
 }
 
-impl Chain {
+impl StoredChain {
     /// Asks the next pruning to keep the blocks from `height`, which a peer is fetching.
     pub fn defer_pruning(&self, height: Height) {
         self.store.lowest_requested_height.fetch_min(height.0, Ordering::Relaxed);

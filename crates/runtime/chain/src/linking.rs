@@ -4,21 +4,20 @@
 
 use std::sync::atomic::Ordering;
 
-use dervanta_api::Backend;
 use dervanta_sync::PinnedBlock;
 use dervanta_types::{BlockId, Height, HistoryBlock, HistoryRecord};
 
 use super::unlinked_ranges::UnlinkedRange;
-use super::{Chain, ChainError};
+use super::{ChainError, StoredChain};
 
-impl Chain {
+impl StoredChain {
     /// Serves each withheld range whose last block is `pinned_block`, or is named by the block or the
     /// history record above it.
     pub fn link_ranges(&self, pinned_block: Option<PinnedBlock>) -> Result<(), ChainError> {
         let store = &self.store;
         for range in store.unlinked.list_ranges() {
             let UnlinkedRange { first_height, last_height, last_block_id } = range;
-            if last_height >= self.get_height() {
+            if last_height >= self.head.get_height() {
                 continue;
             }
             let pinned_block = pinned_block.filter(|block| block.height == last_height);
@@ -51,7 +50,7 @@ impl Chain {
     /// snapshot, or a crash before its publication, leaves such a range.
     pub fn find_height_below_unlinked_tip(&self) -> Option<Height> {
         let ranges = self.store.unlinked.list_ranges().into_iter();
-        (ranges.filter(|range| range.last_height >= self.get_height()))
+        (ranges.filter(|range| range.last_height >= self.head.get_height()))
             .filter_map(|range| range.first_height.get_previous())
             .min()
     }
@@ -89,7 +88,7 @@ impl Chain {
         snapshot_height: Height,
     ) -> Result<(), ChainError> {
         let (store, stored_height) = (&self.store, self.get_stored_height());
-        let tip = &self.read_state().tip;
+        let tip = &self.head.read_state().tip;
         let executed_range = (expired_height < tip.height).then(|| UnlinkedRange {
             first_height: expired_height.get_next(),
             last_height: tip.height,

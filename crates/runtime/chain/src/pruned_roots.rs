@@ -13,7 +13,7 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{Hash, hash_bytes};
 use dervanta_types::{BlockId, Height, HistoryBlock};
 
-use super::Chain;
+use super::StoredChain;
 
 const FILE_NAME: &str = "pruned-roots";
 /// An entry is the root's hash, the block ID, and a checksum of both and of the height.
@@ -21,7 +21,7 @@ const ENTRY_BYTES: usize = 32 + 32 + 8;
 /// Bounds the file at 302 MB, whatever the evidence period.
 const MAX_ENTRY_COUNT: u64 = 1 << 22;
 
-impl Chain {
+impl StoredChain {
     /// Returns the history root and the block ID of `height`, even if that height is pruned.
     pub fn load_height_digests(&self, height: Height) -> Option<(MerkleRoot, BlockId)> {
         self.load_retained_digests(height).or_else(|| self.read_pruned_digests(height))
@@ -59,7 +59,7 @@ impl Chain {
         file.read_exact_at(&mut entry, self.get_entry_offset(height)).ok()?;
         let (hash, rest) = entry.split_first_chunk()?;
         let (hash, block_id) = (Hash(*hash), BlockId(*rest.first_chunk()?));
-        (height <= self.get_height() && encode_entry(height, &hash, &block_id) == entry)
+        (height <= self.head.get_height() && encode_entry(height, &hash, &block_id) == entry)
             .then_some((MerkleRoot { leaf_count: height.0, hash }, block_id))
     }
 

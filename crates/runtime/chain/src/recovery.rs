@@ -15,7 +15,7 @@ use dervanta_storage::{HeightLog, StorageError};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height};
 
-use super::certification::CertificateRecovery;
+use super::head::CertificateRecovery;
 use super::recent::RECENT_BLOCK_COUNT;
 use super::store::Store;
 use super::{AppliedBlock, ChainError, ChainState};

@@ -5,9 +5,9 @@ use dervanta_sync::ResultsDigest;
 use dervanta_types::encoding::{Versioned, encode_versioned};
 use dervanta_types::{BlockResults, Height};
 
-use super::{Chain, ChainError};
+use super::{ChainError, StoredChain};
 
-impl Chain {
+impl StoredChain {
     /// Returns the results of `height` in the current format, whichever release stored them.
     pub fn read_results_record(&self, height: Height) -> Option<Vec<u8>> {
         let record = self.store.read_results_bytes(height)?;

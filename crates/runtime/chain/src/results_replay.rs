@@ -9,9 +9,9 @@ use dervanta_storage::HeightSet;
 use dervanta_types::Height;
 
 use super::recovery::load_snapshot;
-use super::{Chain, ChainError};
+use super::{ChainError, StoredChain};
 
-impl Chain {
+impl StoredChain {
     /// Executes the lowest run of stored blocks that yields missing records, and returns whether
     /// there is one. It holds a second state in memory meanwhile.
     ///
@@ -83,7 +83,7 @@ impl Chain {
             let BlockOutput { executed_block, mut history_records, .. } =
                 state.execute_block_with(&self.options.rules, &block);
             if block.header.version == 1
-                && self.read_state().tip.version > 1
+                && self.head.read_state().tip.version > 1
                 && height.0 == self.find_version1_history_source()
             {
                 let last_height = self.get_version_2_height().get_previous().unwrap_or_default();
@@ -141,6 +141,6 @@ impl Chain {
     }
 
     fn get_version_2_height(&self) -> Height {
-        self.read_state().membership.get_version_2_height()
+        self.head.read_state().membership.get_version_2_height()
     }
 }

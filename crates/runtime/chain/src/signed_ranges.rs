@@ -3,16 +3,16 @@
 use dervanta_membership::GroupTerm;
 use dervanta_types::{Height, HistoryBlock, StateStatement};
 
-use super::{Chain, ChainError};
+use super::{ChainError, StoredChain};
 
 /// Number of a range's highest blocks that are searched, since a header can lack its parent's signature.
 const MAX_BLOCK_COUNT: usize = 16;
 
-impl Chain {
+impl StoredChain {
     /// Serves each withheld range up to its highest block that a bonded group has signed. Only a
     /// current tip shows which groups are bonded, so without one it only returns `false`.
     pub fn link_signed_blocks(&self) -> Result<bool, ChainError> {
-        if !self.head.lock().is_synced() {
+        if !self.head.is_synced() {
             return Ok(false);
         }
         let unlinked = &self.store.unlinked;
@@ -48,9 +48,10 @@ impl Chain {
             state_root: child.parent_state_root,
         };
         let message = statement.compute_message(&self.genesis.chain_id);
-        let terms = self.read_state().membership.get_group_terms().to_vec();
+        let terms = self.head.read_state().membership.get_group_terms().to_vec();
         let max_age_ms = self.genesis.header.get_max_key_age_ms();
-        let min_retirement_time_ms = self.get_clock().get_unix_time_ms().saturating_sub(max_age_ms);
+        let min_retirement_time_ms =
+            self.head.get_clock().get_unix_time_ms().saturating_sub(max_age_ms);
         let get_timestamp_ms = |height| self.get_min_timestamp_ms(height);
         (terms.iter())
             .filter(|term| {

@@ -6,23 +6,18 @@ use std::sync::Arc;
 use dervanta_api::Access;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_state::State;
-use dervanta_sync::{LocalChain, TipTrust};
+use dervanta_sync::LocalChain;
 use dervanta_types::{
     BlockId, Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest, StateStatement,
 };
 
-use super::Chain;
+use super::{Chain, StoredChain};
 
-impl Chain {
-    /// Applies the verdict of the operator's checkpoints.
-    pub fn set_tip_trust(&self, trust: TipTrust) {
-        self.head.lock().set_tip_trust(trust);
-    }
-
+impl StoredChain {
     /// Sets the height of the expired tip that the node extends on its way to a checkpoint. Validators
     /// without a bond may have signed the blocks above it.
     pub fn set_expired_height(&self, height: Option<Height>) {
-        let tip = self.read_state().get_statement();
+        let tip = self.head.read_state().get_statement();
         let mut expired_tip = self.store.expired_tip.lock();
         *expired_tip = height.map(|height| {
             let mut statements =
@@ -39,7 +34,7 @@ impl Chain {
 
     /// Returns the highest height that has any record. It is above the tip after a damaged block.
     pub fn get_stored_height(&self) -> Height {
-        self.store.get_last_height().unwrap_or_default().max(self.get_height())
+        self.store.get_last_height().unwrap_or_default().max(self.head.get_height())
     }
 
     fn create_genesis_statement(&self) -> StateStatement {
@@ -50,55 +45,49 @@ impl Chain {
             state_root: self.genesis.header.state.compute_root(),
         }
     }
-
-    /// Returns whether the node may vote and accept blocks. Validators whose bonds have unlocked can
-    /// extend an expired tip, so that needs a checkpoint.
-    pub fn may_follow_chain(&self) -> bool {
-        self.head.lock().may_follow_chain()
-    }
 }
 
 impl LocalChain for Chain {
     fn read_state(&self) -> Arc<impl Deref<Target = State>> {
-        Chain::read_state(self)
+        self.head.read_state()
     }
 
     fn get_unix_time_ms(&self) -> u64 {
-        self.get_clock().get_unix_time_ms()
+        self.head.get_clock().get_unix_time_ms()
     }
 
     fn get_oldest_height(&self) -> Height {
-        Chain::get_oldest_height(self)
+        self.stored.get_oldest_height()
     }
 
     fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
-        Chain::load_final_block(self, height)
+        self.stored.load_final_block(height)
     }
 
     fn load_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>> {
-        self.open_history(Access::Disk).load_record(height).ok()
+        self.stored.open_history(Access::Disk).load_record(height).ok()
     }
 
     fn load_history_root(&self, height: Height) -> Option<MerkleRoot> {
-        self.load_height_digests(height).map(|(root, _)| root)
+        self.stored.load_height_digests(height).map(|(root, _)| root)
     }
 
     fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64> {
-        Chain::estimate_block_bytes(self, base_height, last_height)
+        self.stored.estimate_block_bytes(base_height, last_height)
     }
 
     fn list_snapshot_heights(&self) -> Vec<Height> {
-        let heights = Chain::list_snapshot_heights(self).into_iter();
-        heights.filter_map(|height| self.store.unlinked.filter_height(height)).collect()
+        let heights = self.stored.list_snapshot_heights().into_iter();
+        heights.filter_map(|height| self.stored.store.unlinked.filter_height(height)).collect()
     }
 
     fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {
-        Chain::read_snapshot_manifest(self, height)
+        self.stored.read_snapshot_manifest(height)
     }
 
     fn certify_state(&self, trusted_height: Height) -> Option<Certification> {
-        let state = self.get_newest_certified_state()?;
-        let key_path = self.find_key_path(trusted_height, state.certificate.group_id).ok()?;
+        let state = self.head.get_newest_certified_state()?;
+        let key_path = self.head.find_key_path(trusted_height, state.certificate.group_id).ok()?;
         Some(Certification { key_path, state })
     }
 }

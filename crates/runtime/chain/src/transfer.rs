@@ -1,17 +1,15 @@
 //! Serves snapshots to peers, and verifies and installs theirs.
 
-use std::sync::Arc;
-
 use dervanta_state::State;
 use dervanta_storage::{SnapshotDownload, SnapshotManifest, StorageError};
 use dervanta_types::{FinalBlock, Header, Height};
 
-use super::{Chain, ChainError, ChainState};
+use super::{ChainError, ChainState, StoredChain};
 
 /// A staged snapshot that matches a final header, with the state that it holds.
 pub struct VerifiedSnapshot {
-    download: SnapshotDownload,
-    state: ChainState,
+    pub(super) download: SnapshotDownload,
+    pub(super) state: ChainState,
 }
 
 impl VerifiedSnapshot {
@@ -26,10 +24,10 @@ impl VerifiedSnapshot {
     }
 }
 
-impl Chain {
+impl StoredChain {
     /// Returns the decoded form of [`Self::read_final_block`].
     pub fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
-        (height <= self.get_height()).then(|| self.store.read_block(height))?
+        (height <= self.head.get_height()).then(|| self.store.read_block(height))?
     }
 
     /// Estimates the size of the blocks above `base_height` up to `last_height`, if all are retained.
@@ -77,43 +75,6 @@ impl Chain {
         state.check_header(anchor).map_err(|error| reject(error.to_string()))?;
         state.tip.certificate = anchor.parent_certificate.clone();
         Ok(VerifiedSnapshot { download, state: state.into() })
-    }
-
-    /// Replaces the state with `snapshot`, which is above the tip. An archive keeps its logs, with
-    /// a gap, and so does a node whose stored blocks reach beyond `snapshot`. The caller has checked
-    /// [`Self::may_install_snapshot`].
-    ///
-    /// Recovery starts from the newest snapshot, so a crash at any step recovers either the old tip
-    /// or `snapshot`.
-    pub(super) fn replace_state(&self, snapshot: VerifiedSnapshot) -> Result<(), ChainError> {
-        let (store, height) = (&self.store, snapshot.get_height());
-        store.results.sync()?;
-        store.history.sync_files()?;
-        // No certificate of the old tip can arrive while this lock is held.
-        let mut certificate_file = self.certificate_file.lock();
-        if let Some(expired_height) = self.get_expired_height()
-            && expired_height < self.get_stored_height()
-        {
-            self.record_unlinked_ranges(expired_height, height)?;
-            self.validator_owners.clear_owners()?;
-            certificate_file.clear_states().map_err(ChainError::Certificates)?;
-            self.head.lock().clear_signatures();
-        }
-        store.record_installation(height)?;
-        snapshot.download.finish()?;
-        store.unlinked.set_base_height(height);
-        if self.is_archive()
-            || store.blocks.get_range().is_some_and(|range| *range.end() > height.0)
-        {
-            store.extend_logs(height, &snapshot.state.history)?;
-        } else {
-            store.remove_replaced_chain()?;
-            store.history.write_window(&snapshot.state.history)?;
-        }
-
-        let state = Arc::new(snapshot.state);
-        self.publish_state(state.clone(), |pending| pending.remove_skipped(&state.ledger));
-        Ok(())
     }
 
     pub(super) fn remove_if_damaged<T>(

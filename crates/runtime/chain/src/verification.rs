@@ -12,7 +12,8 @@ use dervanta_membership::Rejection;
 use dervanta_types::*;
 use rayon::prelude::*;
 
-use super::{Chain, ChainState};
+use crate::ChainState;
+use crate::head::ChainHead;
 
 static ORDER_SECRET: LazyLock<Hash> = LazyLock::new(|| Hash(rand::random()));
 
@@ -73,7 +74,17 @@ impl<'a> SignedEntry<'a> {
     }
 }
 
-impl Chain {
+/// Checks entries against the keys and the balances of the tip.
+pub struct EntryVerifier {
+    chain_id: ChainId,
+    head: Arc<ChainHead>,
+}
+
+impl EntryVerifier {
+    pub(crate) fn new(head: Arc<ChainHead>) -> Self {
+        Self { chain_id: head.get_genesis().chain_id, head }
+    }
+
     /// Returns whether every entry is well formed, has signers that exist at the tip, and has valid
     /// signatures. The tip must be at or above `check_height`.
     ///
@@ -94,9 +105,9 @@ impl Chain {
     fn verify_payloads(&self, batches: &[(&Batch, Height)]) -> bool {
         let entry_lists =
             Vec::from_iter(batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries())));
-        let (state, mut signed_entries) = (self.read_state(), Vec::new());
+        let (state, mut signed_entries) = (self.head.read_state(), Vec::new());
         for (&(batch, check_height), entries) in batches.iter().zip(&entry_lists) {
-            for (&id, entry) in batch.get_entry_ids(&self.genesis.chain_id).iter().zip(entries) {
+            for (&id, entry) in batch.get_entry_ids(&self.chain_id).iter().zip(entries) {
                 match SignedEntry::resolve_keys(&state, id, entry) {
                     Some(_) if has_stale_signer(&state, entry, check_height) => {}
                     Some(signed_entry) => signed_entries.push(signed_entry),
@@ -115,8 +126,8 @@ impl Chain {
 
     /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.
     pub fn verify_candidate(&self, entry: &Entry) -> Result<(), Rejection> {
-        let membership = self.read_state().membership.clone();
-        membership.verify_entry(&self.genesis.chain_id, entry)
+        let membership = self.head.read_state().membership.clone();
+        membership.verify_entry(&self.chain_id, entry)
     }
 
     /// Judges forwarded entries against the tip. One that the next block cannot execute is refused
@@ -130,7 +141,8 @@ impl Chain {
         check_height: Height,
     ) -> Vec<EntryVerdict> {
         let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
-            let (state, now_ms) = (self.read_state(), self.get_clock().get_unix_time_ms());
+            let (state, now_ms) =
+                (self.head.read_state(), self.head.get_clock().get_unix_time_ms());
             let results = entries.iter().map(|&(id, ref entry)| {
                 let admission = find_admission(&state, &id, entry, now_ms, &ORDER_SECRET)
                     .filter(|_| !has_stale_signer(&state, entry, check_height))?;
@@ -152,7 +164,7 @@ impl Chain {
     pub fn list_validator_transaction_ids(&self, block: &Block) -> Vec<TransactionId> {
         block
             .iter_validator_transactions()
-            .map(|transaction| transaction.body.compute_id(&self.genesis.chain_id))
+            .map(|transaction| transaction.body.compute_id(&self.chain_id))
             .collect()
     }
 }

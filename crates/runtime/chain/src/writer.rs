@@ -9,7 +9,7 @@ use dervanta_state::check_field;
 use dervanta_types::{Block, FinalBlock, Height};
 
 use super::execution_thread::{Execution, ExecutionThread};
-use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
+use super::{AppliedBlock, Chain, ChainError, ChainState, StoredChain, VerifiedSnapshot};
 use crate::membership_log::log_membership_event;
 use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
 
@@ -51,7 +51,7 @@ impl ChainWriter {
     /// Starts to execute `block`, if it extends the tip.
     fn start_execution(&self, block: Block) -> Result<Execution, ChainError> {
         let (state, rules) =
-            (ChainState::clone(&self.chain.read_state()), self.chain.options.rules);
+            (ChainState::clone(&self.chain.head.read_state()), self.chain.stored.options.rules);
         rules.check_next_block(&state)?;
         state.check_header(&block.header)?;
         Ok(self.execution_thread.start_execution(rules, state, block))
@@ -69,8 +69,8 @@ impl ChainWriter {
             _ => self.start_execution(block.block.clone())?,
         };
         // Nobody sees the result before the block is durable, so the two steps overlap.
-        chain.store.write_block(block)?;
-        chain.store.blocks.sync()?;
+        chain.stored.store.write_block(block)?;
+        chain.stored.store.blocks.sync()?;
         let (mut state, applied_block) = execution.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
         let results = &applied_block.results;
@@ -88,15 +88,15 @@ impl ChainWriter {
     /// earlier snapshot. Call it after each block.
     pub fn run_maintenance(&mut self) -> Result<(), ChainError> {
         self.write_results()?;
-        self.chain.release_unused_states();
+        self.chain.head.release_unused_states();
         if self.snapshot_thread.as_ref().is_some_and(JoinHandle::is_finished) {
             self.wait_for_snapshot()?;
         }
         let Some(parent_state) = self.parent_state.take() else { return Ok(()) };
-        let state = self.chain.read_state();
+        let state = self.chain.head.read_state();
         // The snapshot after a migration spares a restart from repeating it.
         let is_due = state.tip.version != parent_state.tip.version
-            || state.tip.height.0.is_multiple_of(self.chain.options.snapshot_interval);
+            || state.tip.height.0.is_multiple_of(self.chain.stored.options.snapshot_interval);
         if is_due && state.tip.version > 1 { self.start_snapshot(state) } else { Ok(()) }
     }
 
@@ -108,14 +108,14 @@ impl ChainWriter {
 
     /// Replaces the chain with `snapshot` if that is above the tip, and returns whether it is.
     pub fn install_snapshot(&mut self, snapshot: VerifiedSnapshot) -> Result<bool, ChainError> {
-        if snapshot.get_height() <= self.chain.get_height() {
+        if snapshot.get_height() <= self.chain.head.get_height() {
             return Ok(false);
         }
         self.wait_for_snapshot()?;
         self.write_results()?;
         (self.speculation, self.parent_state) = (None, None);
-        self.chain.replace_state(snapshot)?;
-        self.chain.release_unused_states();
+        replace_state(&self.chain, snapshot)?;
+        self.chain.head.release_unused_states();
         Ok(true)
     }
 
@@ -124,25 +124,23 @@ impl ChainWriter {
     /// The caller has verified the certificate and the body, as for [`Self::apply_block`].
     pub fn repair_block(&mut self, block: &FinalBlock) -> Result<(), ChainError> {
         let (chain, height) = (&*self.chain, block.get_height());
-        let _guard = chain.store.pruning_lock.lock();
-        if !chain.get_missing_heights(&chain.store.blocks).contains(&height.0) {
+        let _guard = chain.stored.store.pruning_lock.lock();
+        if !chain.stored.get_missing_heights(&chain.stored.store.blocks).contains(&height.0) {
             return Ok(());
         }
-        let tip = chain.read_state().tip.clone();
+        let tip = chain.head.read_state().tip.clone();
         if height == tip.height {
             check_field(height, "block_id", block.block.header.compute_id(), tip.block_id)?;
-            let mut state = chain.state.write();
-            let certificate = &mut Arc::make_mut(&mut state).replicated.tip.certificate;
-            certificate.get_or_insert_with(|| block.certificate.clone());
+            chain.head.restore_tip_certificate(&block.certificate);
         }
-        chain.store.write_block(block)?;
+        chain.stored.store.write_block(block)?;
         tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
         Ok(())
     }
 
     fn write_results(&mut self) -> Result<(), ChainError> {
         let results = self.unwritten_results.take();
-        results.map_or(Ok(()), |results| self.chain.store.append_results(&results))
+        results.map_or(Ok(()), |results| self.chain.stored.store.append_results(&results))
     }
 
     /// Writes the snapshot of `state` on its own thread, unless the previous one is still in progress.
@@ -170,8 +168,45 @@ impl Drop for ChainWriter {
     }
 }
 
+/// Replaces the state with `snapshot`, which is above the tip. An archive keeps its logs, with
+/// a gap, and so does a node whose stored blocks reach beyond `snapshot`. The caller has checked
+/// [`crate::StoredChain::may_install_snapshot`].
+///
+/// Recovery starts from the newest snapshot, so a crash at any step recovers either the old tip
+/// or `snapshot`.
+fn replace_state(chain: &Chain, snapshot: VerifiedSnapshot) -> Result<(), ChainError> {
+    let (store, height) = (&chain.stored.store, snapshot.get_height());
+    store.results.sync()?;
+    store.history.sync_files()?;
+    // No certificate of the old tip can arrive while this lock is held.
+    let mut certificate_file = chain.head.lock_certificate_file();
+    if let Some(expired_height) = chain.stored.get_expired_height()
+        && expired_height < chain.stored.get_stored_height()
+    {
+        chain.stored.record_unlinked_ranges(expired_height, height)?;
+        chain.proofs.validator_owners.clear_owners()?;
+        certificate_file.clear_states().map_err(ChainError::Certificates)?;
+        chain.head.clear_signatures();
+    }
+    store.record_installation(height)?;
+    snapshot.download.finish()?;
+    store.unlinked.set_base_height(height);
+    if chain.stored.is_archive()
+        || store.blocks.get_range().is_some_and(|range| *range.end() > height.0)
+    {
+        store.extend_logs(height, &snapshot.state.history)?;
+    } else {
+        store.remove_replaced_chain()?;
+        store.history.write_window(&snapshot.state.history)?;
+    }
+
+    let state = Arc::new(snapshot.state);
+    chain.publish_state(state.clone(), |pending| pending.remove_skipped(&state.ledger));
+    Ok(())
+}
+
 fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainError> {
-    let (Chain { store, options, .. }, height) = (chain, state.tip.height);
+    let (StoredChain { store, options, .. }, height) = (&*chain.stored, state.tip.height);
     let mut snapshot = store.snapshots.begin_snapshot(height.0)?;
     state
         .write_snapshot(&mut snapshot)
@@ -181,18 +216,18 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     store.results.sync()?;
     store.history.sync_files()?;
     // Nor does it read the certificates in the headers up to that height.
-    chain.store_certified_states()?;
+    chain.head.store_certified_states()?;
     snapshot.finish()?;
-    chain.snapshot_count.fetch_add(1, Ordering::Relaxed);
-    let index_base = chain.find_index_base(height).unwrap_or(u64::MAX);
+    chain.stored.snapshot_count.fetch_add(1, Ordering::Relaxed);
+    let index_base = chain.stored.find_index_base(height).unwrap_or(u64::MAX);
     // A peer can verify a snapshot only if a certified state covers the block after it.
     let certified_height =
-        chain.certificate_file.lock().get_states().logged.map(|state| state.get_height().0);
+        chain.head.lock_certificate_file().get_states().logged.map(|state| state.get_height().0);
     let provable_height = (store.snapshots.list_heights().into_iter())
         .rfind(|&snapshot_height| Some(snapshot_height) < certified_height);
     // Until such a state exists, only the state signatures in the headers of version 1 prove any.
-    let version2_height = chain.read_state().membership.get_version_2_height();
-    let replay_bases = chain.list_replay_bases();
+    let version2_height = chain.head.read_state().membership.get_version_2_height();
+    let replay_bases = chain.stored.list_replay_bases();
     let is_needed = |height| {
         height == index_base
             || Some(height) == provable_height
@@ -209,10 +244,10 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
         && !store.is_archive()
     {
         let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
-        let needed_height = index_base.min(chain.take_leased_height(height));
+        let needed_height = index_base.min(chain.stored.take_leased_height(height));
         let first_height = Height(retained_height.min(older_height).min(needed_height));
-        chain.store_pruned_roots(first_height).map_err(ChainError::PrunedRoots)?;
-        store.prune_before(first_height, chain.genesis.header.parameters.evidence_period)?;
+        chain.stored.store_pruned_roots(first_height).map_err(ChainError::PrunedRoots)?;
+        store.prune_before(first_height, chain.stored.genesis.header.parameters.evidence_period)?;
     }
     Ok(())
 }

@@ -34,5 +34,5 @@ async fn stores_results_without_a_copy_of_their_retired_ids() {
     node.writer.run_maintenance().unwrap();
     let bytes_per_id = read_peak_kib().saturating_sub(initial_kib) * 1024 / ID_COUNT;
     assert!(bytes_per_id < 16, "peak memory rose by {bytes_per_id} bytes for each retired ID");
-    assert!(node.chain.open_results_record(Height(1)).is_some());
+    assert!(node.chain.stored.open_results_record(Height(1)).is_some());
 }

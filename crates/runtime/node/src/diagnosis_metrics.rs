@@ -14,7 +14,7 @@ use crate::logging::count_dropped_lines;
 /// Returns the current values. It never waits, so the counts of a pause appear in a later scrape.
 pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     let status = chain.get_status();
-    let diagnosis = chain.get_shared_diagnosis().read_diagnosis(Demand::Scrape);
+    let diagnosis = chain.diagnosis.read_diagnosis(Demand::Scrape);
     let sync = diagnosis.sync.unwrap_or_default();
     let snapshot = sync.snapshot.unwrap_or_default();
     let is_member = diagnosis.participation != Participation::Observer;

@@ -62,7 +62,7 @@ impl Driver {
                 _ => {}
             }
             if self.replica.is_voting() != was_voting {
-                self.chain.set_voting(!was_voting);
+                self.chain.head.set_voting(!was_voting);
             }
             let is_incomplete = self.replica.get_safety_state().is_incomplete();
             if is_incomplete && !was_incomplete {
@@ -99,22 +99,22 @@ impl Driver {
     }
 
     fn read_now(&self) -> Now {
-        self.chain.get_clock().read_now(self.origin)
+        self.chain.head.get_clock().read_now(self.origin)
     }
 
     /// Publishes a new diagnosis if one is due.
     fn publish_diagnosis(&mut self) {
-        let (now, shared) = (self.origin.elapsed(), self.chain.get_shared_diagnosis());
+        let (now, shared) = (self.origin.elapsed(), &self.chain.diagnosis);
         if !self.monitor.is_update_due(now) {
             return;
         }
-        let state = self.chain.read_state();
+        let state = self.chain.head.read_state();
         let validators = state.membership.get_validator_set(state.tip.height.get_next());
         let status = HostStatus {
-            is_synced: self.chain.is_synced(),
-            is_suspended: !self.chain.may_follow_chain(),
+            is_synced: self.chain.head.is_synced(),
+            is_suspended: !self.chain.head.may_follow_chain(),
             validators: validators.clone(),
-            clock: self.chain.read_clock(),
+            clock: self.chain.head.read_clock(),
             snapshot: shared.get_snapshot_progress(),
             demand: shared.take_demand(),
         };
@@ -166,7 +166,7 @@ impl Driver {
     /// are ahead, and serves the blocks that it has.
     fn may_exchange(&self, message: &Message) -> bool {
         matches!(message, Message::Status(_) | Message::BlockRequest(_))
-            || self.chain.may_follow_chain()
+            || self.chain.head.may_follow_chain()
     }
 
     /// Logs a vote only after its sync. A crash before that discards the vote unsent, and the next
@@ -213,7 +213,7 @@ impl Driver {
             Action::SyncSafetyLog => self.journal.sync_records()?,
             Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
                 let is_valid =
-                    chain.verify_batch(&batch, height.get_previous().unwrap_or_default());
+                    chain.verifier.verify_batch(&batch, height.get_previous().unwrap_or_default());
                 Input::BatchVerified { height, reference, is_valid }
             }),
             Action::Lane(request) => self.lanes.post_request(request),
@@ -226,9 +226,11 @@ impl Driver {
                 _ = self.executor.send(ExecutorJob::Execute(block));
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
-            Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon)?,
+            Action::PublishBeacon(height, beacon) => {
+                self.chain.head.publish_beacon(height, beacon)?
+            }
             Action::PublishStateCertificate(certificate) => {
-                self.chain.publish_state_certificate(certificate)?;
+                self.chain.head.publish_state_certificate(certificate)?;
             }
         }
         Ok(())

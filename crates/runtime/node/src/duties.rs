@@ -39,15 +39,15 @@ pub(crate) struct ValidatorDuties {
 
 impl ValidatorDuties {
     pub fn needs_heartbeat(&self, chain: &Chain) -> bool {
-        let membership = &chain.read_state().membership;
+        let membership = &chain.head.read_state().membership;
         membership.needs_heartbeat(find_local_id(membership, &self.identity))
     }
 
     /// Warns a validator whose chain lacks the next version of its release until it consents.
     pub fn check_signal(&self, chain: &Chain) {
-        let membership = &chain.read_state().membership;
+        let membership = &chain.head.read_state().membership;
         let version = membership.get_upgrade().get_version(Height(u64::MAX)) + 1;
-        if version <= chain.get_protocol_status().supported_version
+        if version <= chain.head.get_protocol_status().supported_version
             && self.signal_version < Some(version)
             && membership.get_validator(find_local_id(membership, &self.identity)).is_some()
         {
@@ -64,7 +64,7 @@ impl ValidatorDuties {
     /// Makes the data path hold the address, region, readiness signal and evidence that the
     /// state calls for, and withdraws those that it has no use for any more.
     pub fn submit_transactions(&self, chain: &Chain, lanes: &LaneMailbox) {
-        let membership = &chain.read_state().membership;
+        let membership = &chain.head.read_state().membership;
         let mut submissions = self.submissions.lock();
         let compute_id = |held: &ValidatorTransaction| held.body.compute_id(&self.chain_id);
         for transaction in submissions.extract_if(.., |held| !membership.is_useful(held)) {

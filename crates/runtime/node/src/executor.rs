@@ -60,7 +60,7 @@ impl Executor {
             self.report_progress(Vec::new())?;
             info!(
                 event = "snapshot_installed",
-                height = self.chain.get_height().0,
+                height = self.chain.head.get_height().0,
                 "installed a snapshot"
             );
         }
@@ -69,7 +69,7 @@ impl Executor {
 
     pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
         // The replica hands over blocks until it learns of an installed snapshot.
-        if block.get_height() <= self.chain.get_height() {
+        if block.get_height() <= self.chain.head.get_height() {
             return Ok(());
         }
         self.execute_next_block(block)?;
@@ -78,7 +78,7 @@ impl Executor {
 
     /// Continues with the blocks that recovery kept above a damaged one, which no peer may hold.
     fn execute_stored_blocks(&mut self) -> Result<()> {
-        while let Some(block) = self.chain.load_unexecuted_block() {
+        while let Some(block) = self.chain.stored.load_unexecuted_block() {
             self.execute_next_block(&block)?;
         }
         Ok(())
@@ -90,12 +90,13 @@ impl Executor {
             pinned_block.check_header(&block.block.header)?;
         }
         self.lanes.post_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
-        let group_budget = GroupUsage::compute_budget(self.chain.read_state().get_parameters());
+        let group_budget =
+            GroupUsage::compute_budget(self.chain.head.read_state().get_parameters());
         let results = self.writer.apply_block(block)?.results;
         self.required_checkpoints.check_chain(&*self.chain)?;
-        let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
+        let mut included_ids = self.chain.verifier.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
-        let chain_id = self.chain.get_genesis().chain_id;
+        let chain_id = self.chain.head.get_genesis().chain_id;
         let transactions = block.block.iter_identified_transactions(&chain_id);
         if let Some(usage) =
             GroupUsage::measure_block(group_budget, transactions, &results.receipts)
@@ -103,7 +104,7 @@ impl Executor {
             self.lanes.post_input(dervanta_lanes::Input::GroupBudgetSpent(usage));
         }
         self.report_progress(included_ids)?;
-        let now_ms = self.chain.get_clock().get_unix_time_ms();
+        let now_ms = self.chain.head.get_clock().get_unix_time_ms();
         if now_ms.saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {
             info!(
                 event = "block_executed",
@@ -119,24 +120,28 @@ impl Executor {
 
     fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
         // The replica must not vote at a height whose rules the node lacks.
-        self.chain.check_protocol_support()?;
+        self.chain.head.check_protocol_support()?;
         let context = Box::new(build_context(&mut self.contexts, &self.chain)?);
         self.registry.follow_state(&self.chain);
-        let tip = Box::new(self.tips.build_tip(&self.chain.read_state()));
+        let tip = Box::new(self.tips.build_tip(&self.chain.head.read_state()));
         self.lanes.post_input(dervanta_lanes::Input::Executed { tip, included_ids });
         self.mailbox.post_input(Input::Executed(context));
         if self.duties.needs_heartbeat(&self.chain) {
             self.mailbox.post_input(Input::HeartbeatRequested);
         }
         self.duties.submit_transactions(&self.chain, &self.lanes);
-        self.key_setup.publish_state(self.chain.read_state().membership.clone());
-        self.contexts.prepare_next_epoch(&self.chain.read_state().membership);
+        self.key_setup.publish_state(self.chain.head.read_state().membership.clone());
+        self.contexts.prepare_next_epoch(&self.chain.head.read_state().membership);
         Ok(())
     }
 }
 
 /// Returns the context of the height after the tip of `chain`.
 pub(crate) fn build_context(builder: &mut ContextBuilder, chain: &Chain) -> Result<HeightContext> {
-    let load_polynomial = |group_id| chain.get_genesis().load_polynomial(group_id);
-    Ok(builder.build_context(&chain.read_state(), chain.get_oldest_height(), load_polynomial)?)
+    let load_polynomial = |group_id| chain.head.get_genesis().load_polynomial(group_id);
+    Ok(builder.build_context(
+        &chain.head.read_state(),
+        chain.stored.get_oldest_height(),
+        load_polynomial,
+    )?)
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dervanta_api::{Backend, IndexBackend};
-use dervanta_chain::Chain;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use dervanta_chain::{Chain, StoredChain};
 use dervanta_index::{ChainSource, Indexer, install_panic_hook};
 use dervanta_types::Height;
 use tokio::runtime::Runtime;
@@ -31,7 +31,7 @@ pub(crate) fn start_index(
     let mut progress = chain.subscribe_progress();
     let directory = options.data_directory.join(DIRECTORY_NAME);
     if !options.index {
-        if !chain.is_archive() && has_index_history(chain.get_height(), options) {
+        if !chain.stored.is_archive() && has_index_history(chain.head.get_height(), options) {
             defer_pruning(chain.clone(), runtime);
         }
         return Ok(None);
@@ -51,7 +51,7 @@ pub(crate) fn start_index(
 
 /// Keeps what a disabled index needs to continue without a gap, for as long as a lagging one would.
 fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
-    let end_height = Height(chain.get_height().0 + Chain::MAX_INDEX_LAG_HEIGHTS);
+    let end_height = Height(chain.head.get_height().0 + StoredChain::MAX_INDEX_LAG_HEIGHTS);
     tracing::warn!(
         event = "index_disabled",
         %end_height,
@@ -61,7 +61,7 @@ fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
     chain.retain_proofs_from(Height(0));
     let mut progress = chain.subscribe_progress();
     runtime.spawn(async move {
-        while chain.get_height() < end_height && progress.changed().await.is_ok() {}
+        while chain.head.get_height() < end_height && progress.changed().await.is_ok() {}
         chain.retain_blocks_after(Height(u64::MAX));
         chain.retain_proofs_from(Height(u64::MAX));
     });

@@ -33,7 +33,7 @@ pub(crate) struct LaneDriver {
 impl LaneDriver {
     /// Runs a data path that starts at `tip`, for as long as the process lives.
     pub async fn run_data_path(self, tip: ChainTip) {
-        let chain_id = self.chain.read_state().chain_id;
+        let chain_id = self.chain.head.read_state().chain_id;
         self.peers.extension.start_data_path(chain_id, &tip);
         let mut data_path = DataPath::new(chain_id, tip, Hash(rand::random()));
         loop {
@@ -42,7 +42,7 @@ impl LaneDriver {
     }
 
     async fn run_step(&self, data_path: &mut DataPath) {
-        let (extension, clock) = (&self.peers.extension, self.chain.get_clock());
+        let (extension, clock) = (&self.peers.extension, self.chain.head.get_clock());
         let (actions, deadline) = extension.poll_data_path(data_path, clock.read_now(self.origin));
         let tip_height = data_path.get_tip().height;
         actions.into_iter().for_each(|action| self.perform_action(action, tip_height));
@@ -76,14 +76,14 @@ impl LaneDriver {
             Action::SetLinks(peers) => self.peers.set_persistent_peers(LinkOwner::DataPath, &peers),
             Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, cause),
             Action::VerifyBatches(batches) => self.spawn_job(&self.workers, move |chain| {
-                Input::BatchesVerified(chain.verify_lane_batches(&batches))
+                Input::BatchesVerified(chain.verifier.verify_lane_batches(&batches))
             }),
             Action::CheckEntries(entries) => self.spawn_job(&self.workers, move |chain| {
-                Input::EntriesChecked(chain.check_entries(&entries, tip_height))
+                Input::EntriesChecked(chain.verifier.check_entries(&entries, tip_height))
             }),
             Action::VerifyCandidate(entry) => {
                 self.spawn_job(&self.candidate_workers, move |chain| Input::CandidateVerified {
-                    is_valid: chain.verify_candidate(&entry).is_ok(),
+                    is_valid: chain.verifier.verify_candidate(&entry).is_ok(),
                 })
             }
             Action::Notify(event) => {
@@ -91,14 +91,14 @@ impl LaneDriver {
                 self.replica_mailbox.post_lane_event(event)
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
-            Action::SetAdmissionLimit(limit) => self.chain.set_admission_limit(limit),
+            Action::SetAdmissionLimit(limit) => self.chain.mempool.set_admission_limit(limit),
         }
     }
 
     fn log_term_start(&self, event: &LaneEvent) {
         if let LaneEvent::BatchVerified(id, batch) = event
             && batch.header.sequence == 0
-            && let state = self.chain.read_state()
+            && let state = self.chain.head.read_state()
             && let Some(term) = state.membership.get_lane_schedule().get_term(batch.header.term)
         {
             let (producer, end_height) = (term.producer.0, term.end_height.0);

@@ -156,9 +156,9 @@ impl Metrics {
         let statistics = network.get_statistics();
         self.network_sent_bytes.inner().store(statistics.bytes_sent, Relaxed);
         self.network_received_bytes.inner().store(statistics.bytes_received, Relaxed);
-        self.snapshots.inner().store(chain.get_snapshot_count(), Relaxed);
+        self.snapshots.inner().store(chain.stored.get_snapshot_count(), Relaxed);
         self.connections.set(statistics.connection_count as i64);
-        self.overload_refusals.inner().store(chain.count_overload_refusals(), Relaxed);
+        self.overload_refusals.inner().store(chain.mempool.count_overload_refusals(), Relaxed);
         let mut output = String::new();
         prometheus_text::encode(&mut output, &read_process_metrics())
             .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))

@@ -6,7 +6,7 @@ use prometheus_client::registry::Registry;
 use dervanta_chain::Chain;
 
 pub(crate) fn read_protocol_metrics(chain: &Chain) -> Registry {
-    let status = chain.get_protocol_status();
+    let status = chain.head.get_protocol_status();
     let mut registry = Registry::with_prefix("dervanta");
     for (name, help, value) in [
         ("protocol_version", "Protocol version of the newest final block", status.version),

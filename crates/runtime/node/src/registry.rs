@@ -77,7 +77,7 @@ impl RegistryFollower {
 
     /// Applies the chain's current state. It precedes the replica's start of the next height.
     pub fn follow_state(&mut self, chain: &Chain) {
-        let membership = &chain.read_state().membership;
+        let membership = &chain.head.read_state().membership;
         let peer_count = iter_registered_peers(membership).count();
         let book_version = Some((membership.get_registry_hash(), peer_count));
         if std::mem::replace(&mut self.book_version, book_version) != book_version {

@@ -85,9 +85,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     };
     let submit = create_submit_callback(lanes.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
-    chain.check_protocol_support()?;
+    chain.head.check_protocol_support()?;
     restore_tip_trust(&chain, &options.data_directory)?;
-    let local_id = find_local_id(&chain.read_state().membership, &identity);
+    let local_id = find_local_id(&chain.head.read_state().membership, &identity);
     let key_setup =
         Arc::new(KeySetupHandle::new(genesis.chain_id, identity.clone(), &options.data_directory));
     let mut contexts = ContextBuilder::new(identity.clone(), key_setup.member_keys.clone());
@@ -100,7 +100,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         network_id: genesis.chain_id.0,
         wire_versions: crate::wire::WIRE_VERSIONS,
         listen_address: options.listen,
-        peers: list_peers(&chain.read_state().membership),
+        peers: list_peers(&chain.head.read_state().membership),
         seeds: options.seeds.clone(),
         conditions: if options.wan { LinkConditions::wan() } else { LinkConditions::default() },
     };
@@ -144,7 +144,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     duties.check_signal(&chain);
     key_setup.start_thread(chain.clone(), peers.clone(), lanes.clone())?;
     let mut tips = TipBuilder::new(identity.clone());
-    let tip = tips.build_tip(&chain.read_state());
+    let tip = tips.build_tip(&chain.head.read_state());
     let lane_driver = LaneDriver {
         origin,
         mailbox: lanes.clone(),
@@ -197,7 +197,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     peers.extension.attach_executor(Box::new(move |block| executor.lock().execute_block(block)));
     peers.extension.start_replica(&config, &context);
     let driver = Driver {
-        replica: Replica::new(config, safety, context, chain.get_clock().read_now(origin)),
+        replica: Replica::new(config, safety, context, chain.head.get_clock().read_now(origin)),
         origin,
         journal,
         mailbox,

@@ -110,20 +110,20 @@ pub async fn run_soak(options: &SoakOptions) -> Result<SoakReport> {
             .with_context(|| format!("the validator stopped:\n{}", read_log_tail(&log_path)))
     };
     for height in options.list_sample_heights() {
-        while producer.chain.get_height() < height {
+        while producer.chain.head.get_height() < height {
             advance_chain(&mut producer, true)?;
         }
         let sample = measure_node(&mut devnet, height).await?;
         eprintln!("{sample} after {:.0?}", start_time.elapsed());
         samples.push(sample);
     }
-    while has_added_validators(&producer.chain.read_state().membership) {
+    while has_added_validators(&producer.chain.head.read_state().membership) {
         advance_chain(&mut producer, false)?;
     }
-    let height = producer.chain.get_height();
+    let height = producer.chain.head.get_height();
     measurement::wait_for_height(&devnet, height).await?;
     let counts = producer.counts;
-    let first_draw = producer.chain.read_state().ledger.get_draw(DrawId(0));
+    let first_draw = producer.chain.head.read_state().ledger.get_draw(DrawId(0));
     ensure!(first_draw.is_none(), "draw 0 is still in the state");
     drop(producer);
     resume_consensus(&mut devnet, height).await?;

@@ -28,7 +28,7 @@ pub(super) struct Producer {
 impl Producer {
     /// Builds and executes the next block. Fails unless each of its transactions is applied.
     pub fn produce_block(&mut self, may_bond: bool) -> Result<FinalBlock> {
-        let state = self.chain.read_state();
+        let state = self.chain.head.read_state();
         let (chain_id, tip, height) = (&state.chain_id, &state.tip, state.tip.height.get_next());
         let key_setup = self.validators.advance_key_setup(&state);
         let churn = self.validators.generate_churn(&state, may_bond);

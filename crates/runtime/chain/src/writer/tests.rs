@@ -43,7 +43,7 @@ fn open_test_chain(directory: &std::path::Path) -> (Arc<Chain>, ChainWriter) {
 }
 
 fn create_empty_block(chain: &Chain, interval_ms: u64) -> FinalBlock {
-    let tip = &chain.read_state().tip;
+    let tip = &chain.head.read_state().tip;
     let header = Arc::new(Header {
         version: tip.version,
         height: tip.height.get_next(),
@@ -78,12 +78,12 @@ fn applies_blocks_while_the_snapshot_thread_is_stalled() {
     writer.wait_for_snapshot().unwrap();
 
     // The thread of the second snapshot cannot end, because it prunes the logs.
-    let guard = chain.store.pruning_lock.lock();
+    let guard = chain.stored.store.pruning_lock.lock();
     (2..=9).for_each(|_| apply_empty_block(&mut writer));
     drop(guard);
     writer.wait_for_snapshot().unwrap();
-    assert_eq!(chain.get_height(), Height(9));
-    assert_eq!(chain.list_snapshot_heights(), [Height(1), Height(2)]);
+    assert_eq!(chain.head.get_height(), Height(9));
+    assert_eq!(chain.stored.list_snapshot_heights(), [Height(1), Height(2)]);
 }
 
 #[test]
@@ -91,15 +91,15 @@ fn prepared_block_is_invisible_and_counts_only_if_it_becomes_final() {
     let directory = tempfile::tempdir().unwrap();
     let (chain, mut writer) = open_test_chain(directory.path());
     for prepared_interval_ms in [5000, 6000] {
-        let (parent, final_block) = (chain.read_state(), create_empty_block(&chain, 5000));
+        let (parent, final_block) = (chain.head.read_state(), create_empty_block(&chain, 5000));
         writer.prepare_block(create_empty_block(&chain, prepared_interval_ms).block);
         assert!(writer.speculation.is_some());
-        assert_eq!(chain.read_state().get_statement(), parent.get_statement());
+        assert_eq!(chain.head.read_state().get_statement(), parent.get_statement());
 
         writer.apply_block(&final_block).unwrap();
         let mut expected = parent.replicated.clone();
         expected.execute_block(&final_block);
-        assert_eq!(chain.read_state().get_statement(), expected.get_statement());
-        assert_eq!(chain.read_state().tip.certificate, Some(final_block.certificate));
+        assert_eq!(chain.head.read_state().get_statement(), expected.get_statement());
+        assert_eq!(chain.head.read_state().tip.certificate, Some(final_block.certificate));
     }
 }

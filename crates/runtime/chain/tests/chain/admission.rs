@@ -212,13 +212,13 @@ async fn refuses_only_new_transactions_beyond_the_limit_and_before_their_signatu
     node.commit_transactions(&included);
     assert_eq!(node.api.submit_transactions(&pending).await, Ok(vec![Pending]));
 
-    node.chain.set_admission_limit(Some(Default::default()));
+    node.chain.mempool.set_admission_limit(Some(Default::default()));
     excess[0].signature.0[0] ^= 1;
     assert_eq!(node.api.submit_transactions(&excess).await, Err((429, Overloaded)));
     assert_eq!(node.api.submit_transactions(&pending).await, Ok(vec![Pending]));
     assert_eq!(node.api.submit_transactions(&included).await, Ok(vec![Applied]));
-    assert_eq!(node.chain.count_overload_refusals(), 1);
-    node.chain.set_admission_limit(None);
+    assert_eq!(node.chain.mempool.count_overload_refusals(), 1);
+    node.chain.mempool.set_admission_limit(None);
     assert_eq!(node.api.submit_transactions(&excess).await, Err((400, InvalidSignature)));
 }
 
@@ -253,14 +253,15 @@ async fn verifies_batches_and_filters_candidates() {
     let entries = [&executable[..], &not_executable].concat();
     let expected_ids: Vec<_> = entries.iter().map(|entry| entry.compute_id(chain_id)).collect();
     let batch = Batch::from_entries(&entries);
-    assert!(node.chain.verify_batch(&batch, Height(0)));
-    assert_eq!(batch.get_entry_ids(&node.chain.read_state().chain_id), expected_ids);
+    assert!(node.chain.verifier.verify_batch(&batch, Height(0)));
+    assert_eq!(batch.get_entry_ids(&node.chain.head.read_state().chain_id), expected_ids);
     for entry in invalid.clone() {
         let entries = [entries.clone(), vec![entry]].concat();
-        assert!(!node.chain.verify_batch(&Batch::from_entries(&entries), Height(0)));
+        assert!(!node.chain.verifier.verify_batch(&Batch::from_entries(&entries), Height(0)));
     }
     let check_entry = |entry: &Entry| {
-        node.chain.check_entries(&[(entry.compute_id(chain_id), entry.clone())], Height(0))[0]
+        node.chain.verifier.check_entries(&[(entry.compute_id(chain_id), entry.clone())], Height(0))
+            [0]
     };
     assert!(executable.iter().all(|entry| matches!(check_entry(entry), EntryVerdict::Valid(_))));
     assert!(not_executable.iter().all(|entry| check_entry(entry) == EntryVerdict::Unusable));

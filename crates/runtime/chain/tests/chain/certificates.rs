@@ -131,7 +131,7 @@ async fn start_upgraded_node(fixture: &Fixture, certified_height: u64) -> Node {
 async fn known_issue_upgrade_in_a_pause_proves_no_snapshot_above_the_last_state_signature() {
     let fixture = create_fixture();
     let node = start_upgraded_node(&fixture, 8).await;
-    assert_eq!(node.chain.list_snapshot_heights(), [Height(10), Height(20)]);
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(10), Height(20)]);
     assert!(!list_proven_offers(&node).is_empty(), "known issue: no snapshot has a proof");
 }
 
@@ -156,7 +156,7 @@ async fn keeps_and_offers_a_provable_snapshot_while_no_state_is_certified() {
     assert_eq!(list_proven_offers(&node), [10]);
 
     node.commit_empty_blocks(9);
-    assert_eq!(node.chain.list_snapshot_heights(), [Height(40), Height(50)]);
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(40), Height(50)]);
 }
 
 #[tokio::test]
@@ -186,16 +186,16 @@ async fn serves_a_certificate_that_arrived_many_blocks_early() {
     let fixture = create_fixture();
     let mut peer = fixture.start_node().await;
     let blocks = peer.commit_empty_blocks(12);
-    let expected = peer.chain.get_newest_certified_state().unwrap();
+    let expected = peer.chain.head.get_newest_certified_state().unwrap();
     peer.stop_node().await;
     fs::remove_dir_all(&fixture.options.data_directory).unwrap();
 
     let mut node = fixture.start_node().await;
-    node.chain.publish_state_certificate(expected.certificate).unwrap();
+    node.chain.head.publish_state_certificate(expected.certificate).unwrap();
     blocks.iter().for_each(|block| node.apply_block(block));
-    node.chain.store_certified_states().unwrap();
+    node.chain.head.store_certified_states().unwrap();
     let node = restart_node(&fixture, node).await;
-    assert_eq!(node.chain.get_newest_certified_state(), Some(expected));
+    assert_eq!(node.chain.head.get_newest_certified_state(), Some(expected));
 }
 
 #[tokio::test]
@@ -207,5 +207,5 @@ async fn serves_an_unexpired_checkpoint_without_being_synced() {
     let node = restart_node(&fixture, node).await;
     assert!(!node.api.is_synced().await);
     let response: CheckpointResponse = node.api.get_json("/v1/checkpoint").await;
-    assert_eq!(response.checkpoint, node.chain.read_state().create_checkpoint());
+    assert_eq!(response.checkpoint, node.chain.head.read_state().create_checkpoint());
 }

@@ -72,10 +72,10 @@ async fn follows_a_wrong_step_and_its_correction_without_a_block() {
     let (node, clock) = start_synced_node(&mut fixture).await;
     for offset_ms in [3_600_000, -3_600_000] {
         clock.set_offset_ms(offset_ms);
-        assert!(!node.chain.is_synced(), "offset_ms={offset_ms}");
-        assert_eq!(node.chain.read_clock().is_behind, offset_ms < 0);
+        assert!(!node.chain.head.is_synced(), "offset_ms={offset_ms}");
+        assert_eq!(node.chain.head.read_clock().is_behind, offset_ms < 0);
         clock.set_offset_ms(0);
-        assert!(node.chain.is_synced(), "offset_ms={offset_ms}");
+        assert!(node.chain.head.is_synced(), "offset_ms={offset_ms}");
     }
 }
 
@@ -84,5 +84,5 @@ async fn tip_expires_by_the_wall_clock() {
     let mut fixture = Fixture::with_round_interval(5000);
     let (node, clock) = start_synced_node(&mut fixture).await;
     clock.set_offset_ms(30 * 86_400_000);
-    assert!(!node.chain.may_follow_chain());
+    assert!(!node.chain.head.may_follow_chain());
 }

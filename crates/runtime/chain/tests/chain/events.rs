@@ -167,7 +167,7 @@ async fn sends_next_beacon_once_and_waits_for_heights_ahead_of_the_node() {
     let mut node = fixture.start_node().await;
     let mut live_reader = open_events(&node, "").await;
     let mut future_reader = open_events(&node, "last_event_id=2-0").await;
-    node.chain.publish_beacon(Height(1), create_beacon(1)).unwrap();
+    node.chain.head.publish_beacon(Height(1), create_beacon(1)).unwrap();
     assert_eq!(live_reader.read_ids(1).await, ["1-0"]);
     node.commit_empty_blocks(2);
     assert_eq!(live_reader.read_ids(3).await, ["1-1", "2-0", "2-1"]);

@@ -32,16 +32,16 @@ async fn propose_and_leave(
     assert_eq!(description.fee_recipient, Some(AccountId(0)));
 
     for _ in 0..130 {
-        let expiry = node.chain.get_height().0 + 1;
+        let expiry = node.chain.head.get_height().0 + 1;
         let operations =
             [Operation::Exit { validator: PROPOSER }, Operation::Withdraw { validator: PROPOSER }];
         let transactions = operations.map(|operation| fixture.sign_operation(0, expiry, operation));
         // A bond's lock also has a duration.
-        let timestamp_ms = node.chain.read_state().tip.timestamp_ms + 5000;
+        let timestamp_ms = node.chain.head.read_state().tip.timestamp_ms + 5000;
         node.apply_block(&node.build_block(&transactions, timestamp_ms));
         node.certify_state();
     }
-    assert!(node.chain.read_state().membership.is_removed_validator(PROPOSER));
+    assert!(node.chain.head.read_state().membership.is_removed_validator(PROPOSER));
     description
 }
 
@@ -81,7 +81,7 @@ async fn node_that_has_pruned_the_bond_keeps_the_fee_recipient_across_a_restart(
     (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 131);
     let mut node = fixture.start_node().await;
     let expected = propose_and_leave(&fixture, &mut node, 40).await;
-    assert!(node.chain.get_oldest_height() > Height(1));
+    assert!(node.chain.stored.get_oldest_height() > Height(1));
 
     node.stop_node().await;
     let node = fixture.start_node().await;

@@ -73,7 +73,7 @@ impl Archive {
     /// Replaces the directory with one that has skipped the heights 26 to 80 by a snapshot sync.
     async fn sync_with_gap(&self) {
         let peer = self.fixture.start_node().await;
-        let payload = peer.chain.read_snapshot_chunk(Height(80), 0).unwrap();
+        let payload = peer.chain.stored.read_snapshot_chunk(Height(80), 0).unwrap();
         peer.stop_node().await;
         fs::remove_dir_all(&self.fixture.options.data_directory).unwrap();
         let mut node = self.fixture.start_node().await;
@@ -85,23 +85,23 @@ impl Archive {
 
     /// Supplies blocks as a peer does, until the node lacks nothing.
     fn fill_gaps(&self, node: &mut Node) -> Result<(), ChainError> {
-        while let Some(block) = self.blocks.get(node.chain.get_height().0 as usize) {
+        while let Some(block) = self.blocks.get(node.chain.head.get_height().0 as usize) {
             node.writer.apply_block(block)?;
             node.writer.run_maintenance()?;
             node.writer.wait_for_snapshot()?;
         }
         // The reads of the scrub find the damage.
-        node.chain.find_lost_records();
+        node.chain.stored.find_lost_records();
         for height in (1..=BLOCK_COUNT).map(Height) {
-            node.chain.read_final_block(height);
-            node.chain.is_history_damaged(height);
-            node.chain.scrub_results(height)?;
+            node.chain.stored.read_final_block(height);
+            node.chain.stored.is_history_damaged(height);
+            node.chain.stored.scrub_results(height)?;
         }
-        while let Some(height) = node.chain.get_damaged_heights().pop() {
+        while let Some(height) = node.chain.stored.get_damaged_heights().pop() {
             node.writer.repair_block(&self.blocks[height.0 as usize - 1])?;
         }
         let mut excluded_heights = Vec::new();
-        while node.chain.recompute_records(&mut excluded_heights)? {}
+        while node.chain.stored.recompute_records(&mut excluded_heights)? {}
         Ok(())
     }
 
@@ -220,7 +220,7 @@ async fn keeps_older_records_if_a_log_ends_below_the_newest_snapshot() {
         let intact_records = read_records(&archive.fixture);
         let node = archive.fixture.start_node().await;
         archive.assert_contains(&intact_records, log_name);
-        assert_eq!(node.chain.list_snapshot_heights(), [Height(80), Height(100)]);
+        assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(80), Height(100)]);
         archive.assert_complete_after_repair(node, log_name).await;
     }
 }
@@ -231,14 +231,14 @@ async fn keeps_the_blocks_above_a_damaged_one_and_serves_none_before_it_is_execu
     fs::remove_dir_all(archive.fixture.get_data_path("snapshots")).unwrap();
     flip_bit(&archive.get_segment_path("blocks", 33), 4200);
     let mut node = archive.fixture.start_node().await;
-    assert_eq!(node.chain.get_height(), Height(32));
+    assert_eq!(node.chain.head.get_height(), Height(32));
     assert_eq!(node.api.get_refusal("/v1/blocks/34").await, (404, NotFinal));
-    assert_eq!(node.chain.load_unexecuted_block(), None);
+    assert_eq!(node.chain.stored.load_unexecuted_block(), None);
     node.apply_block(&archive.blocks[32]);
-    while let Some(block) = node.chain.load_unexecuted_block() {
+    while let Some(block) = node.chain.stored.load_unexecuted_block() {
         node.apply_block(&block);
     }
-    assert_eq!(node.chain.get_height(), Height(BLOCK_COUNT));
+    assert_eq!(node.chain.head.get_height(), Height(BLOCK_COUNT));
     node.stop_node().await;
     archive.assert_contains(&archive.records, "after the repair");
 }
@@ -250,8 +250,8 @@ async fn starts_from_the_older_snapshot_and_keeps_an_unreadable_one() {
     let path = archive.fixture.get_data_path(&format!("snapshots/{:020}.snapshot", 100));
     make_unreadable(&path);
     let node = archive.fixture.start_node().await;
-    assert_eq!(node.chain.get_height(), Height(BLOCK_COUNT));
-    assert_eq!(node.chain.list_snapshot_heights(), [Height(80)]);
+    assert_eq!(node.chain.head.get_height(), Height(BLOCK_COUNT));
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(80)]);
     assert!(path.is_symlink());
 }
 
@@ -260,11 +260,11 @@ async fn archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap() {
     let archive = Archive::create().await;
     archive.sync_with_gap().await;
     let node = archive.fixture.start_node().await;
-    node.chain.find_lost_records();
-    assert_eq!(node.chain.list_block_gaps(), [26..=80]);
+    node.chain.stored.find_lost_records();
+    assert_eq!(node.chain.stored.list_block_gaps(), [26..=80]);
     // The gap's results are recomputed from the snapshot below it.
-    assert_eq!(node.chain.list_snapshot_heights(), [20, 80, 100].map(Height));
-    assert!(node.chain.read_final_block(Height(25)).is_some());
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [20, 80, 100].map(Height));
+    assert!(node.chain.stored.read_final_block(Height(25)).is_some());
     for path in ["/v1/blocks/26", "/v1/history/blocks/26?root_height=26"] {
         assert_eq!(node.api.get_refusal(path).await, (503, Unavailable));
     }
@@ -277,7 +277,7 @@ async fn archive_proves_the_heights_below_a_gap_with_a_pruning_peers_history_rec
     let mut archive = Archive::create().await;
     archive.sync_with_gap().await;
     let node = archive.fixture.start_node().await;
-    node.chain.find_lost_records();
+    node.chain.stored.find_lost_records();
     node.certify_state();
     assert_eq!(node.api.get_refusal("/v1/history/blocks/1").await, (503, Unavailable));
 
@@ -286,9 +286,9 @@ async fn archive_proves_the_heights_below_a_gap_with_a_pruning_peers_history_rec
     let mut peer = archive.fixture.start_node().await;
     archive.blocks.iter().for_each(|block| peer.apply_block(block));
     assert_eq!(peer.api.get_refusal("/v1/history/blocks/32").await, (410, Pruned));
-    while let Some(height) = node.chain.list_repairable_history_heights().pop() {
-        let record = peer.chain.read_history_record(height).unwrap();
-        assert!(node.chain.repair_history_record(&record).unwrap());
+    while let Some(height) = node.chain.stored.list_repairable_history_heights().pop() {
+        let record = peer.chain.stored.read_history_record(height).unwrap();
+        assert!(node.chain.stored.repair_history_record(&record).unwrap());
     }
     let response: api::HistoryResponse<LeafProof<HistoryEntry>> =
         node.api.get_json("/v1/history/blocks/1").await;
@@ -300,12 +300,12 @@ async fn index_waits_at_a_gap_and_skips_it_once_no_peer_supplies_its_blocks() {
     let archive = Archive::create().await;
     archive.sync_with_gap().await;
     let mut node = archive.fixture.start_node().await;
-    node.chain.find_lost_records();
+    node.chain.stored.find_lost_records();
     node.commit_empty_blocks(35);
-    assert_eq!(node.chain.list_snapshot_heights(), [20, 80, 120, 140].map(Height));
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [20, 80, 120, 140].map(Height));
     let (indexer, _) = start_index(&archive.fixture, &node).await;
     wait_for_history(&indexer, 25).await;
-    node.chain.set_unavailable_height(Some(Height(80)));
+    node.chain.stored.set_unavailable_height(Some(Height(80)));
     wait_for_history(&indexer, 140).await;
 }
 
@@ -316,7 +316,7 @@ async fn archive_prunes_only_after_its_digests_are_deleted_and_can_become_comple
     for expected_oldest_height in [1, 97] {
         let mut node = archive.fixture.start_node().await;
         archive.blocks.extend(node.commit_empty_blocks(20));
-        assert_eq!(node.chain.get_oldest_height(), Height(expected_oldest_height));
+        assert_eq!(node.chain.stored.get_oldest_height(), Height(expected_oldest_height));
         node.stop_node().await;
         _ = fs::remove_file(archive.fixture.get_data_path("results-digests"));
     }
@@ -337,7 +337,7 @@ async fn new_archive_indexes_the_draws_that_finished_before() {
     node.stop_node().await;
     archive.fixture.options.is_archive = true;
     let node = archive.fixture.start_node().await;
-    node.chain.index_earlier_results().unwrap();
+    node.chain.stored.index_earlier_results().unwrap();
     node.api.get_json::<serde_json::Value>("/v1/draws/0?allow_stale=true").await;
 }
 
@@ -369,8 +369,8 @@ async fn lists_the_highest_heights_of_a_gap_of_any_length() {
     for first_height in (33..=4225).step_by(32) {
         fs::remove_file(archive.get_segment_path("blocks", first_height)).unwrap();
     }
-    (1..=4300).for_each(|height| _ = node.chain.read_final_block(Height(height)));
-    assert_eq!(node.chain.get_damaged_heights().last(), Some(&Height(4256)));
+    (1..=4300).for_each(|height| _ = node.chain.stored.read_final_block(Height(height)));
+    assert_eq!(node.chain.stored.get_damaged_heights().last(), Some(&Height(4256)));
 }
 
 /// A large block ends a segment of the block log early, which a moved boundary stands for here.
@@ -386,8 +386,8 @@ async fn prunes_no_record_of_a_height_whose_block_it_retains() {
     (archive.fixture.options.is_archive, archive.fixture.options.retained_block_count) = (false, 5);
     let mut node = archive.fixture.start_node().await;
     node.commit_empty_blocks(15);
-    assert_eq!(node.chain.get_oldest_height(), Height(91));
-    assert!(node.chain.read_results_record(Height(91)).is_some());
+    assert_eq!(node.chain.stored.get_oldest_height(), Height(91));
+    assert!(node.chain.stored.read_results_record(Height(91)).is_some());
     for path in ["/v1/history/blocks/90", "/v1/history/blocks/91"] {
         node.api.get_json::<serde_json::Value>(path).await;
     }

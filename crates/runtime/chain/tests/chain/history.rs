@@ -42,7 +42,7 @@ async fn start_aged_node(is_archive: bool) -> (Fixture, Node, Vec<FinalBlock>) {
 #[tokio::test]
 async fn archive_proves_every_height_from_the_disk_under_any_later_root() {
     let (_fixture, node, blocks) = start_aged_node(true).await;
-    assert_eq!(node.chain.read_state().history.iter_records().count(), HISTORY_WINDOW_LENGTH);
+    assert_eq!(node.chain.head.read_state().history.iter_records().count(), HISTORY_WINDOW_LENGTH);
     for block in blocks {
         let height = block.get_height();
         let response: EntryResponse =
@@ -76,7 +76,7 @@ async fn archive_proves_every_height_from_the_disk_under_any_later_root() {
 async fn archive_serves_and_proves_draws_that_have_left_the_state() {
     let (_fixture, mut node, _) = start_aged_node(true).await;
     for id in [0, 1].map(DrawId) {
-        assert_eq!(node.chain.read_state().ledger.get_draw(id), None);
+        assert_eq!(node.chain.head.read_state().ledger.get_draw(id), None);
         let path = format!("/v1/draws/{id}?proof=true&allow_stale=true");
         let RecordResponse { record: draw, proof, .. } = node.api.get_json(&path).await;
         assert_eq!(proof, None);
@@ -113,19 +113,19 @@ async fn pruning_node_refers_to_an_archive_for_old_heights_and_draws() {
 #[tokio::test]
 async fn replaces_a_lost_segment_only_with_true_records_from_the_highest() {
     let (fixture, node, _) = start_aged_node(true).await;
-    let reader = node.chain.open_history(dervanta_api::Access::Disk);
+    let reader = node.chain.stored.open_history(dervanta_api::Access::Disk);
     let records =
         Vec::from_iter((1..=32).map(|height| reader.load_record(Height(height)).ok().unwrap()));
     let paths = std::fs::read_dir(fixture.get_data_path("history")).unwrap();
     std::fs::remove_file(paths.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
-    assert!(records.iter().all(|record| node.chain.is_history_damaged(record.get_height())));
-    assert!(!node.chain.repair_history_record(&records[0]).unwrap());
+    assert!(records.iter().all(|record| node.chain.stored.is_history_damaged(record.get_height())));
+    assert!(!node.chain.stored.repair_history_record(&records[0]).unwrap());
     for record in records.iter().rev() {
-        assert_eq!(node.chain.list_repairable_history_heights(), [record.get_height()]);
+        assert_eq!(node.chain.stored.list_repairable_history_heights(), [record.get_height()]);
         let mut false_record = HistoryRecord::clone(record);
         false_record.entry.draw_root.hash.0[0] ^= 1;
-        assert!(!node.chain.repair_history_record(&false_record).unwrap());
-        assert!(node.chain.repair_history_record(record).unwrap());
+        assert!(!node.chain.stored.repair_history_record(&false_record).unwrap());
+        assert!(node.chain.stored.repair_history_record(record).unwrap());
     }
     let response: EntryResponse = node.api.get_json("/v1/history/blocks/1").await;
     assert!(response.proof.is_under_root(&response.state.unwrap().summary.history));

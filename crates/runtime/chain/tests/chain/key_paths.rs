@@ -43,7 +43,7 @@ fn create_operation(setup: &KeySetup, index: u8) -> Option<ValidatorOperation> {
 async fn start_with_unlogged_group(fixture: &Fixture) -> Node {
     let mut node = fixture.start_node().await;
     for signed_height in (1..100).map(Height) {
-        let membership = node.chain.read_state().membership.clone();
+        let membership = node.chain.head.read_state().membership.clone();
         if membership.get_group_keys().iter().any(|key| key.group_id == NEW_GROUP_ID) {
             return node;
         }
@@ -88,7 +88,7 @@ async fn distinguishes_an_unlogged_key_from_an_unknown_group() {
 fn advance_to_new_group(node: &mut Node) {
     for _ in 0..100 {
         node.apply_block(&node.build_block(&[], get_unix_time_ms()));
-        if node.chain.read_state().tip.group.id == NEW_GROUP_ID {
+        if node.chain.head.read_state().tip.group.id == NEW_GROUP_ID {
             return;
         }
     }
@@ -100,7 +100,7 @@ async fn proves_an_unlogged_key_with_a_certificate_that_no_header_carried() {
     let fixture = create_fixture(Duration::from_millis(20));
     let mut node = start_with_unlogged_group(&fixture).await;
     node.certify_state();
-    let older_state = node.chain.get_newest_certified_state().unwrap();
+    let older_state = node.chain.head.get_newest_certified_state().unwrap();
     advance_to_new_group(&mut node);
     node.certify_state();
     node.stop_node().await;
@@ -138,7 +138,7 @@ async fn refuses_a_path_from_before_the_evidence_period() {
     let mut node = start_with_unlogged_group(&fixture).await;
     // The key log keeps an update for the evidence period in both heights and time.
     for _ in 0..200 {
-        let mut block = node.build_block(&[], node.chain.read_state().tip.timestamp_ms + 5000);
+        let mut block = node.build_block(&[], node.chain.head.read_state().tip.timestamp_ms + 5000);
         Arc::make_mut(&mut block.block.header).parent_state_signature = Some(create_beacon(0));
         node.apply_block(&block);
     }
@@ -151,11 +151,11 @@ async fn pruning_changes_the_start_keys_of_no_height() {
     let mut node = start_with_unlogged_group(&fixture).await;
     let mut roots_by_height = BTreeMap::new();
     for _ in 0..200 {
-        let mut block = node.build_block(&[], node.chain.read_state().tip.timestamp_ms + 5000);
+        let mut block = node.build_block(&[], node.chain.head.read_state().tip.timestamp_ms + 5000);
         Arc::make_mut(&mut block.block.header).parent_state_signature = Some(create_beacon(0));
         node.apply_block(&block);
         for height in (0..=block.get_height().0).map(Height) {
-            if let Ok(path) = node.chain.find_key_path(height, NEW_GROUP_ID) {
+            if let Ok(path) = node.chain.head.find_key_path(height, NEW_GROUP_ID) {
                 let expected_root = *roots_by_height.entry(height).or_insert(path.start_keys);
                 assert_eq!(path.start_keys, expected_root, "height is {height}");
             }

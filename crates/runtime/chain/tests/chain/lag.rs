@@ -68,7 +68,7 @@ async fn refusal_states_the_height_at_which_the_sender_did_not_exist() {
         9,
         Operation::CreateAccount { public_key, amount },
     )]);
-    assert!(node.chain.read_state().ledger.get_account(AccountId(4)).is_some());
+    assert!(node.chain.head.read_state().ledger.get_account(AccountId(4)).is_some());
     barrier.wait();
 
     let error = submission.join().unwrap().results.remove(0).error;
@@ -133,7 +133,7 @@ async fn serves_no_data_while_blocks_above_an_expired_tip_are_unverified() {
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(1);
     let expired_tip = node.get_statement();
-    node.chain.set_expired_height(Some(expired_tip.height));
+    node.chain.stored.set_expired_height(Some(expired_tip.height));
     let mut stream = node.api.build_get("/v1/events").send().await.unwrap();
     assert_eq!(stream.status(), 200);
     node.commit_empty_blocks(1);
@@ -158,13 +158,13 @@ async fn serves_no_data_while_blocks_above_an_expired_tip_are_unverified() {
     node.api.get_json::<GenesisHeader>("/v1/genesis").await;
 
     // After a restart, the state of the expired tip is no longer in memory.
-    node.chain.set_expired_height(None);
-    node.chain.set_expired_height(Some(expired_tip.height));
+    node.chain.stored.set_expired_height(None);
+    node.chain.stored.set_expired_height(Some(expired_tip.height));
     let (status, genesis_state) = (node.chain.get_status(), fixture.genesis.load_state().unwrap());
     let tip = &genesis_state.tip;
     assert_eq!((status.block_id, status.state_root), (tip.block_id, tip.state_root));
 
-    node.chain.set_expired_height(None);
+    node.chain.stored.set_expired_height(None);
     for path in paths {
         node.api.get_json::<serde_json::Value>(path).await;
     }

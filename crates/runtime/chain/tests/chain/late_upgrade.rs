@@ -36,27 +36,30 @@ impl Scenario {
     ) -> Self {
         let (mut fixture, directory) = unpack_devnet(version);
         let mut peer = fixture.start_node().await;
-        let old_height = Height(peer.chain.get_height().0 - lag_height_count);
-        peer.commit_empty_blocks((SNAPSHOT_HEIGHT.0 + 1 - peer.chain.get_height().0) as usize);
+        let old_height = Height(peer.chain.head.get_height().0 - lag_height_count);
+        peer.commit_empty_blocks((SNAPSHOT_HEIGHT.0 + 1 - peer.chain.head.get_height().0) as usize);
         fixture.options.data_directory.set_file_name("archive-data");
         let mut archive = fixture.start_node().await;
         copy_blocks(&peer, &mut archive, old_height);
-        let payload = peer.chain.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
-        let anchor = peer.chain.load_final_block(SNAPSHOT_HEIGHT.get_next()).unwrap();
-        archive.chain.set_expired_height(expired_height);
+        let payload = peer.chain.stored.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
+        let anchor = peer.chain.stored.load_final_block(SNAPSHOT_HEIGHT.get_next()).unwrap();
+        archive.chain.stored.set_expired_height(expired_height);
         install_snapshot(&mut archive, &payload, &anchor.block.header);
-        archive.chain.set_expired_height(None);
-        archive.chain.find_lost_records();
-        archive.chain.recompute_records(&mut Vec::new()).unwrap();
-        assert!(!archive.chain.recompute_records(&mut Vec::new()).unwrap());
+        archive.chain.stored.set_expired_height(None);
+        archive.chain.stored.find_lost_records();
+        archive.chain.stored.recompute_records(&mut Vec::new()).unwrap();
+        assert!(!archive.chain.stored.recompute_records(&mut Vec::new()).unwrap());
         Self { archive, peer, old_height, _directory: directory }
     }
 
     fn supply_history_records(&self) {
         let (archive, peer) = (&self.archive.chain, &self.peer.chain);
-        while let Some(height) = archive.list_repairable_history_heights().pop() {
+        while let Some(height) = archive.stored.list_repairable_history_heights().pop() {
             assert!(
-                archive.repair_history_record(&peer.read_history_record(height).unwrap()).unwrap()
+                archive
+                    .stored
+                    .repair_history_record(&peer.stored.read_history_record(height).unwrap())
+                    .unwrap()
             );
         }
     }
@@ -74,7 +77,7 @@ async fn link_at_current_tip(node: &mut Node) {
     loop {
         node.commit_empty_blocks(1);
         let was_synced = node.api.is_synced().await;
-        node.chain.link_signed_blocks().unwrap();
+        node.chain.stored.link_signed_blocks().unwrap();
         if was_synced && node.api.is_synced().await {
             return;
         }
@@ -83,15 +86,16 @@ async fn link_at_current_tip(node: &mut Node) {
 }
 
 fn count_served_blocks(node: &Node, last_height: Height) -> u64 {
-    (1..=last_height.0).filter_map(|height| node.chain.read_final_block(Height(height))).count()
-        as u64
+    (1..=last_height.0)
+        .filter_map(|height| node.chain.stored.read_final_block(Height(height)))
+        .count() as u64
 }
 
 #[tokio::test]
 async fn history_record_of_a_peer_links_the_blocks_of_version_1() {
     let scenario = Scenario::with_expired_height(1, 0, Some(Height(0))).await;
     scenario.supply_history_records();
-    scenario.archive.chain.link_ranges(None).unwrap();
+    scenario.archive.chain.stored.link_ranges(None).unwrap();
     assert_eq!(count_served_blocks(&scenario.archive, scenario.old_height), scenario.old_height.0);
 }
 
@@ -108,7 +112,8 @@ async fn signature_of_a_bonded_group_verifies_withheld_blocks() {
 async fn signature_verifies_no_other_block_and_none_at_an_old_tip() {
     let (mut fixture, _directory) = unpack_devnet(2);
     let peer = fixture.start_node().await;
-    let load_header = |height| peer.chain.load_final_block(Height(height)).unwrap().block.header;
+    let load_header =
+        |height| peer.chain.stored.load_final_block(Height(height)).unwrap().block.header;
     fixture.options.data_directory.set_file_name("archive-data");
     let mut archive = fixture.start_node().await;
     copy_blocks(&peer, &mut archive, Height(10));
@@ -119,11 +124,11 @@ async fn signature_verifies_no_other_block_and_none_at_an_old_tip() {
             Some(header.parent_state_signature.unwrap());
         archive.apply_block(&block);
     }
-    archive.chain.set_expired_height(Some(Height(0)));
-    let payload = peer.chain.read_snapshot_chunk(Height(64), 0).unwrap();
+    archive.chain.stored.set_expired_height(Some(Height(0)));
+    let payload = peer.chain.stored.read_snapshot_chunk(Height(64), 0).unwrap();
     install_snapshot(&mut archive, &payload, &load_header(65));
-    archive.chain.set_expired_height(None);
-    assert!(!archive.chain.link_signed_blocks().unwrap());
+    archive.chain.stored.set_expired_height(None);
+    assert!(!archive.chain.stored.link_signed_blocks().unwrap());
     assert_eq!(count_served_blocks(&archive, Height(13)), 0);
     link_at_current_tip(&mut archive).await;
     assert_eq!(count_served_blocks(&archive, Height(13)), 10);
@@ -135,8 +140,8 @@ async fn recomputes_the_history_of_version_1_without_the_first_block_of_version_
         let Scenario { archive, peer, old_height, .. } =
             &Scenario::create(1, lag_height_count).await;
         for height in (1..=old_height.0).map(Height) {
-            let expected = peer.chain.read_history_record(height).unwrap();
-            assert_eq!(archive.chain.read_history_record(height), Some(expected));
+            let expected = peer.chain.stored.read_history_record(height).unwrap();
+            assert_eq!(archive.chain.stored.read_history_record(height), Some(expected));
         }
     }
 }
@@ -172,7 +177,7 @@ async fn known_issue_upgraded_index_describes_no_block_that_was_pruned() {
     HeightLog::open(fixture.get_data_path("blocks")).unwrap().prune_before(33).unwrap();
     let node = fixture.start_node().await;
     let (indexer, api) = start_index(&fixture, &node).await;
-    wait_for_history(&indexer, node.chain.get_height().0).await;
+    wait_for_history(&indexer, node.chain.head.get_height().0).await;
     api.get_json::<serde_json::Value>("/v1/blocks/5/transactions").await;
     let status = api.build_get("/v1/blocks/5").send().await.unwrap().status();
     assert_eq!(status, 200, "known issue: earlier releases indexed no header");
@@ -185,7 +190,7 @@ async fn known_issue_last_block_below_a_gap_stays_withheld() {
         &mut Scenario::with_expired_height(2, 0, Some(Height(0))).await;
     link_at_current_tip(archive).await;
     assert!(
-        archive.chain.read_final_block(*old_height).is_some(),
+        archive.chain.stored.read_final_block(*old_height).is_some(),
         "known issue: no stored header signs the last block below the gap"
     );
 }

@@ -12,9 +12,9 @@ async fn requests_for_every_snapshot_end_no_reserved_lease() {
     let mut served_heights = Vec::new();
     for _ in 0..27 {
         node.commit_empty_blocks(10);
-        leases.remove_expired(&node.chain);
-        served_heights.push(node.chain.get_height());
-        served_heights.retain(|&height| leases.read_chunk(&node.chain, height, 0).is_some());
+        leases.remove_expired(&node.chain.stored);
+        served_heights.push(node.chain.head.get_height());
+        served_heights.retain(|&height| leases.read_chunk(&node.chain.stored, height, 0).is_some());
     }
     // Two shared leases, those of 16 and 4 intervals, and the stored snapshots.
     assert_eq!(served_heights, [10, 20, 160, 240, 260, 270].map(Height));
@@ -28,7 +28,7 @@ async fn estimates_the_bytes_of_retained_blocks() {
     let block = node.commit_transactions(&vec![fixture.sign_transfer(0, 50, 1); 10_000]);
     node.commit_empty_blocks(23);
     let estimate_bytes = |base_height, last_height| {
-        node.chain.estimate_block_bytes(Height(base_height), Height(last_height))
+        node.chain.stored.estimate_block_bytes(Height(base_height), Height(last_height))
     };
     let block_bytes = dervanta_types::encoding::get_encoded_size(&block) as u64;
     assert!((block_bytes..block_bytes * 11 / 10).contains(&estimate_bytes(0, 64).unwrap()));
@@ -49,20 +49,20 @@ async fn serves_a_replaced_snapshot_and_its_blocks_until_the_requests_end() {
     });
     node.commit_transactions(&Vec::from_iter(creations));
     node.commit_empty_blocks(39);
-    let (height, mut leases) = (node.chain.get_height(), SnapshotLeases::default());
-    let chunk = node.chain.read_snapshot_chunk(height, 0).unwrap();
+    let (height, mut leases) = (node.chain.head.get_height(), SnapshotLeases::default());
+    let chunk = node.chain.stored.read_snapshot_chunk(height, 0).unwrap();
     for _ in 0..6 {
-        assert!(leases.read_chunk(&node.chain, height, 0).as_ref() == Some(&chunk));
+        assert!(leases.read_chunk(&node.chain.stored, height, 0).as_ref() == Some(&chunk));
         node.commit_empty_blocks(10);
-        leases.remove_expired(&node.chain);
+        leases.remove_expired(&node.chain.stored);
     }
-    assert!(!node.chain.list_snapshot_heights().contains(&height));
-    assert!(node.chain.get_oldest_height() <= height);
+    assert!(!node.chain.stored.list_snapshot_heights().contains(&height));
+    assert!(node.chain.stored.get_oldest_height() <= height);
 
     node.commit_empty_blocks(10);
-    leases.remove_expired(&node.chain);
-    assert!(node.chain.get_oldest_height() > height);
-    assert!(leases.read_chunk(&node.chain, height, 0).is_none());
+    leases.remove_expired(&node.chain.stored);
+    assert!(node.chain.stored.get_oldest_height() > height);
+    assert!(leases.read_chunk(&node.chain.stored, height, 0).is_none());
 }
 
 #[tokio::test]
@@ -71,11 +71,11 @@ async fn endless_requests_do_not_prevent_pruning() {
     fixture.options.is_archive = false;
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(10);
-    let (height, mut leases) = (node.chain.get_height(), SnapshotLeases::default());
-    while leases.read_chunk(&node.chain, height, 0).is_some() {
-        assert!(node.chain.get_height().0 < 500, "the lease has not ended");
+    let (height, mut leases) = (node.chain.head.get_height(), SnapshotLeases::default());
+    while leases.read_chunk(&node.chain.stored, height, 0).is_some() {
+        assert!(node.chain.head.get_height().0 < 500, "the lease has not ended");
         node.commit_empty_blocks(10);
-        leases.remove_expired(&node.chain);
+        leases.remove_expired(&node.chain.stored);
     }
-    assert!(node.chain.get_oldest_height() > height);
+    assert!(node.chain.stored.get_oldest_height() > height);
 }

@@ -40,9 +40,10 @@ impl Scenario {
         let blocks = (heights.clone())
             .map(|height| peer.commit_transactions(&[fixture.sign_transfer(0, height + 3, 1)]))
             .collect();
-        let history_records =
-            heights.map(|height| peer.chain.read_history_record(Height(height)).unwrap()).collect();
-        let payload = peer.chain.read_snapshot_chunk(Height(SNAPSHOT_HEIGHT), 0).unwrap();
+        let history_records = heights
+            .map(|height| peer.chain.stored.read_history_record(Height(height)).unwrap())
+            .collect();
+        let payload = peer.chain.stored.read_snapshot_chunk(Height(SNAPSHOT_HEIGHT), 0).unwrap();
         peer.stop_node().await;
         fs::remove_dir_all(&fixture.options.data_directory).unwrap();
         Self { fixture, blocks, history_records, payload }
@@ -56,7 +57,7 @@ impl Scenario {
     async fn extend_expired_tip(&self, is_forged: bool) -> Node {
         let mut node = self.fixture.start_node().await;
         self.blocks[..EXPIRED_HEIGHT as usize].iter().for_each(|block| node.apply_block(block));
-        node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+        node.chain.stored.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
         for height in EXPIRED_HEIGHT + 1..=OLD_HEIGHT {
             match is_forged {
                 true => _ = node.commit_transactions(&[self.fixture.sign_transfer(0, height, 777)]),
@@ -68,21 +69,21 @@ impl Scenario {
 
     fn install_snapshot(&self, node: &mut Node) {
         install_snapshot(node, &self.payload, self.get_anchor());
-        node.chain.set_expired_height(None);
+        node.chain.stored.set_expired_height(None);
     }
 
     fn supply_blocks(&self, node: &mut Node) {
-        node.chain.find_lost_records();
-        while let Some(height) = node.chain.get_damaged_heights().pop() {
+        node.chain.stored.find_lost_records();
+        while let Some(height) = node.chain.stored.get_damaged_heights().pop() {
             node.writer.repair_block(&self.blocks[height.0 as usize - 1]).unwrap();
         }
     }
 
     fn supply_history_records(&self, node: &mut Node) {
-        node.chain.find_lost_records();
-        while let Some(height) = node.chain.list_repairable_history_heights().pop() {
+        node.chain.stored.find_lost_records();
+        while let Some(height) = node.chain.stored.list_repairable_history_heights().pop() {
             let record = &self.history_records[height.0 as usize - 1];
-            assert!(node.chain.repair_history_record(record).unwrap());
+            assert!(node.chain.stored.repair_history_record(record).unwrap());
         }
     }
 
@@ -117,15 +118,15 @@ impl Scenario {
 /// Tries to link, and requires that clients and peers get exactly the records up to `last_height`.
 async fn assert_served_until(node: &Node, last_height: u64) {
     let chain = &*node.chain;
-    chain.link_ranges(None).unwrap();
+    chain.stored.link_ranges(None).unwrap();
     for height in (1..=OLD_HEIGHT).map(Height) {
         let expected = height.0 <= last_height;
         let served_records = [
-            chain.read_final_block(height).is_some(),
-            chain.read_results_record(height).is_some(),
-            chain.open_results_record(height).is_some(),
-            chain.read_history_record(height).is_some(),
-            chain.load_height_digests(height).is_some(),
+            chain.stored.read_final_block(height).is_some(),
+            chain.stored.read_results_record(height).is_some(),
+            chain.stored.open_results_record(height).is_some(),
+            chain.stored.read_history_record(height).is_some(),
+            chain.stored.load_height_digests(height).is_some(),
         ];
         assert_eq!(served_records, [expected; 5], "height {height}");
         for path in [format!("/v1/blocks/{height}"), format!("/v1/beacons/{height}")] {
@@ -162,10 +163,10 @@ async fn recomputes_the_results_of_a_gap_and_continues_the_index_once_the_blocks
     wait_for_history(&indexer, OLD_HEIGHT).await;
     scenario.install_snapshot(&mut node);
     scenario.supply_blocks(&mut node);
-    assert!(!node.chain.recompute_records(&mut Vec::new()).unwrap());
-    node.chain.link_ranges(None).unwrap();
-    assert!(node.chain.recompute_records(&mut Vec::new()).unwrap());
-    assert!(node.chain.read_results_record(Height(SNAPSHOT_HEIGHT)).is_some());
+    assert!(!node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
+    node.chain.stored.link_ranges(None).unwrap();
+    assert!(node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
+    assert!(node.chain.stored.read_results_record(Height(SNAPSHOT_HEIGHT)).is_some());
     wait_for_history(&indexer, SNAPSHOT_HEIGHT).await;
     let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
     assert_eq!(page.entries.len(), SNAPSHOT_HEIGHT as usize);
@@ -191,7 +192,7 @@ async fn index_serves_no_forged_row_and_continues_above_the_forgery() {
     );
 
     scenario.supply_blocks(&mut node);
-    node.chain.link_ranges(None).unwrap();
+    node.chain.stored.link_ranges(None).unwrap();
     wait_for_history(&indexer, SNAPSHOT_HEIGHT + 1).await;
     let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
     assert_eq!((page.first_height, page.entries.len()), (Some(Height(SNAPSHOT_HEIGHT + 1)), 1));
@@ -202,20 +203,20 @@ async fn withholds_the_unverified_records_above_a_damaged_block() {
     for (is_forged, last_height) in [(false, OLD_HEIGHT), (true, EXPIRED_HEIGHT)] {
         let scenario = Scenario::create().await;
         let node = scenario.extend_expired_tip(is_forged).await;
-        let record = node.chain.read_final_block(Height(22)).unwrap();
+        let record = node.chain.stored.read_final_block(Height(22)).unwrap();
         // A start makes the unsynced records durable.
         scenario.restart_node(node).await.stop_node().await;
         scenario.damage_record("blocks", &record);
 
         let mut node = scenario.fixture.start_node().await;
-        assert_eq!(node.chain.get_height(), Height(21));
-        node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+        assert_eq!(node.chain.head.get_height(), Height(21));
+        node.chain.stored.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
         scenario.install_snapshot(&mut node);
         assert_served_until(&node, EXPIRED_HEIGHT).await;
         // The damaged block is requested once the range above it is linked.
         for _ in 0..2 {
             scenario.supply_blocks(&mut node);
-            node.chain.link_ranges(None).unwrap();
+            node.chain.stored.link_ranges(None).unwrap();
         }
         assert_served_until(&node, last_height).await;
     }
@@ -242,8 +243,8 @@ async fn install_snapshot_between_two_chains(scenario: &Scenario, log_names: &[&
         }
     }
     let mut node = scenario.fixture.start_node().await;
-    assert_eq!(node.chain.get_height(), Height(21));
-    node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+    assert_eq!(node.chain.head.get_height(), Height(21));
+    node.chain.stored.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
     scenario.install_snapshot(&mut node);
     node
 }
@@ -260,18 +261,18 @@ async fn withholds_forged_records_between_a_damaged_block_and_true_ones() {
 async fn withholds_forged_records_whose_blocks_are_all_lost() {
     let scenario = Scenario::create().await;
     let mut node = start_node_below_true_blocks(&scenario).await;
-    node.chain.set_expired_height(Some(Height(0)));
+    node.chain.stored.set_expired_height(Some(Height(0)));
     node.commit_empty_blocks(OLD_HEIGHT as usize);
     scenario.restart_node(node).await.stop_node().await;
     fs::remove_file(scenario.fixture.get_data_path(&format!("blocks/{:020}.segment", 1))).unwrap();
     fs::remove_dir_all(scenario.fixture.get_data_path("snapshots")).unwrap();
     let mut node = scenario.fixture.start_node().await;
-    node.chain.set_expired_height(Some(Height(0)));
+    node.chain.stored.set_expired_height(Some(Height(0)));
     scenario.install_snapshot(&mut node);
-    node.chain.link_ranges(None).unwrap();
+    node.chain.stored.link_ranges(None).unwrap();
     for height in (1..=OLD_HEIGHT).map(Height) {
-        assert!(node.chain.read_results_record(height).is_none(), "results of {height}");
-        assert!(node.chain.read_history_record(height).is_none(), "history of {height}");
+        assert!(node.chain.stored.read_results_record(height).is_none(), "results of {height}");
+        assert!(node.chain.stored.read_history_record(height).is_none(), "history of {height}");
     }
 }
 
@@ -281,7 +282,7 @@ async fn known_issue_forged_records_above_a_wholly_lost_height_are_served() {
     let scenario = Scenario::create().await;
     let node = install_snapshot_between_two_chains(&scenario, &["blocks", "history"]).await;
     assert!(
-        node.chain.read_final_block(Height(24)).is_none(),
+        node.chain.stored.read_final_block(Height(24)).is_none(),
         "known issue: no range covers the records above the damage"
     );
 }
@@ -293,13 +294,13 @@ async fn crash_during_an_installation_leaves_the_forged_blocks_unverified() {
     let mut node = scenario.extend_expired_tip(true).await;
     // The first attempt stops before the snapshot's publication, and the second just after it.
     for (failing_height, expected_height) in [(SNAPSHOT_HEIGHT, Some(EXPIRED_HEIGHT)), (10, None)] {
-        node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+        node.chain.stored.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
         let snapshot = verify_payload(&node, &scenario.payload, scenario.get_anchor()).unwrap();
         let file_name = format_snapshot_name(failing_height);
         interrupt_installation(&scenario.fixture, node, snapshot, &file_name).await;
         scenario.fixture.options.is_archive = expected_height.is_none();
         node = scenario.fixture.start_node().await;
-        assert_eq!(node.chain.find_height_below_unlinked_tip(), expected_height.map(Height));
+        assert_eq!(node.chain.stored.find_height_below_unlinked_tip(), expected_height.map(Height));
     }
     assert_served_until(&node, EXPIRED_HEIGHT).await;
 }
@@ -341,16 +342,16 @@ async fn links_logs_that_end_at_different_heights() {
     scenario.extend_expired_tip(false).await.stop_node().await;
     scenario.truncate_logs([("blocks", 21), ("history", 23)]);
     let mut node = scenario.fixture.start_node().await;
-    node.chain.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
+    node.chain.stored.set_expired_height(Some(Height(EXPIRED_HEIGHT)));
     scenario.install_snapshot(&mut node);
     for _ in 0..2 {
         scenario.supply_blocks(&mut node);
-        node.chain.link_ranges(None).unwrap();
+        node.chain.stored.link_ranges(None).unwrap();
     }
     // Nothing verifies the old results of the last two heights, nor their digests.
-    assert!(node.chain.read_results_record(Height(24)).is_none());
-    assert_eq!(node.chain.list_damaged_results(), []);
-    assert!(node.chain.recompute_records(&mut Vec::new()).unwrap());
+    assert!(node.chain.stored.read_results_record(Height(24)).is_none());
+    assert_eq!(node.chain.stored.list_damaged_results(), []);
+    assert!(node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
     assert_served_until(&node, OLD_HEIGHT).await;
 }
 
@@ -365,16 +366,19 @@ async fn true_blocks_replace_a_forged_range_whose_snapshot_is_lost() {
     // The first attempt ends within the range.
     for last_height in [OLD_HEIGHT - 3, OLD_HEIGHT + 1] {
         node = scenario.restart_node(node).await;
-        assert_eq!(node.chain.get_height(), Height(EXPIRED_HEIGHT));
+        assert_eq!(node.chain.head.get_height(), Height(EXPIRED_HEIGHT));
         for block in &scenario.blocks[EXPIRED_HEIGHT as usize..last_height as usize] {
             let expected = block.get_height().0 > OLD_HEIGHT;
-            assert_eq!(node.chain.load_unexecuted_block().is_some(), expected);
+            assert_eq!(node.chain.stored.load_unexecuted_block().is_some(), expected);
             node.apply_block(block);
         }
     }
     let node = scenario.restart_node(node).await;
-    assert_eq!(node.chain.get_height(), Height(SNAPSHOT_HEIGHT));
-    assert_eq!(node.chain.read_history_record(Height(20)).unwrap(), scenario.history_records[19]);
+    assert_eq!(node.chain.head.get_height(), Height(SNAPSHOT_HEIGHT));
+    assert_eq!(
+        node.chain.stored.read_history_record(Height(20)).unwrap(),
+        scenario.history_records[19]
+    );
 }
 
 #[tokio::test]
@@ -402,7 +406,7 @@ async fn index_discards_its_forged_rows_once_the_chain_has_other_blocks() {
         assert_eq!(api.get_refusal(&transaction_path).await.0, 503);
 
         scenario.blocks[..30].iter().for_each(|block| node.apply_block(block));
-        node.chain.link_ranges(None).unwrap();
+        node.chain.stored.link_ranges(None).unwrap();
         wait_for_history(&indexer, 30).await;
         assert_eq!(api.get_refusal(&transaction_path).await.0, 404);
         let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
@@ -418,17 +422,17 @@ async fn node_without_a_snapshot_installs_one_that_its_unverified_blocks_extend(
     let mut node = scenario.fixture.start_node().await;
     scenario.blocks.iter().for_each(|block| node.apply_block(block));
     let mut node = scenario.restart_without_snapshots(node).await;
-    assert_eq!(node.chain.get_height(), Height(0));
-    node.chain.set_expired_height(Some(Height(0)));
+    assert_eq!(node.chain.head.get_height(), Height(0));
+    node.chain.stored.set_expired_height(Some(Height(0)));
     for (block_id, expected) in [(BlockId([1; 32]), false), (scenario.get_anchor().parent_id, true)]
     {
         let block = PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id };
-        assert_eq!(node.chain.may_install_snapshot(block), expected);
+        assert_eq!(node.chain.stored.may_install_snapshot(block), expected);
     }
     scenario.install_snapshot(&mut node);
-    assert_eq!(node.chain.find_height_below_unlinked_tip(), None);
-    assert!(node.chain.read_final_block(Height(SNAPSHOT_HEIGHT)).is_some());
-    assert!(node.chain.load_unexecuted_block().is_some());
+    assert_eq!(node.chain.stored.find_height_below_unlinked_tip(), None);
+    assert!(node.chain.stored.read_final_block(Height(SNAPSHOT_HEIGHT)).is_some());
+    assert!(node.chain.stored.load_unexecuted_block().is_some());
 }
 
 #[tokio::test]
@@ -440,8 +444,8 @@ async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
     scenario.blocks.iter().for_each(|block| node.apply_block(block));
     node.commit_empty_blocks(SNAPSHOT_HEIGHT as usize);
     let later_height = Height(2 * SNAPSHOT_HEIGHT);
-    let payload = node.chain.read_snapshot_chunk(later_height, 0).unwrap();
-    let anchor = node.chain.load_final_block(later_height.get_next()).unwrap();
+    let payload = node.chain.stored.read_snapshot_chunk(later_height, 0).unwrap();
+    let anchor = node.chain.stored.load_final_block(later_height.get_next()).unwrap();
     node.stop_node().await;
     fs::remove_dir_all(&scenario.fixture.options.data_directory).unwrap();
 
@@ -449,11 +453,13 @@ async fn known_issue_node_refuses_a_snapshot_below_its_unverified_logs() {
     install_snapshot(&mut node, &payload, &anchor.block.header);
     node.apply_block(&anchor);
     let node = scenario.restart_without_snapshots(node).await;
-    assert_eq!(node.chain.get_height(), Height(0));
-    node.chain.set_expired_height(Some(Height(0)));
+    assert_eq!(node.chain.head.get_height(), Height(0));
+    node.chain.stored.set_expired_height(Some(Height(0)));
     let block_id = scenario.get_anchor().parent_id;
     assert!(
-        node.chain.may_install_snapshot(PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id }),
+        node.chain
+            .stored
+            .may_install_snapshot(PinnedBlock { height: Height(SNAPSHOT_HEIGHT), block_id }),
         "known issue: no stored record names the snapshot's block"
     );
 }

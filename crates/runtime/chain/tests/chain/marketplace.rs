@@ -46,7 +46,7 @@ pub async fn wait_for_history(indexer: &Indexer, height: u64) {
 /// Commits `block_count` blocks, each with one transfer to account 1.
 fn commit_transfers(fixture: &Fixture, node: &mut Node, block_count: usize) {
     for _ in 0..block_count {
-        let expiry = node.chain.get_height().0 + 1;
+        let expiry = node.chain.head.get_height().0 + 1;
         node.commit_transactions(&[fixture.sign_transfer(0, expiry, 1)]);
     }
 }
@@ -191,7 +191,7 @@ async fn stalled_index_reports_its_lag_and_keeps_its_blocks() {
     drop(indexer);
 
     commit_transfers(&fixture, &mut node, 80);
-    assert_eq!(node.chain.get_oldest_height(), Height(1));
+    assert_eq!(node.chain.stored.get_oldest_height(), Height(1));
     for path in ["/v1/listings", HISTORY_PATH, "/v1/blocks/4/transactions"] {
         assert_eq!(api.get_refusal(path).await, (503, HeightNotReached), "{path}");
     }
@@ -203,7 +203,7 @@ async fn stalled_index_reports_its_lag_and_keeps_its_blocks() {
 
     node.chain.retain_blocks_after(Height(83));
     commit_transfers(&fixture, &mut node, 10);
-    assert!(node.chain.get_oldest_height() > Height(1));
+    assert!(node.chain.stored.get_oldest_height() > Height(1));
 }
 
 #[tokio::test]
@@ -239,7 +239,7 @@ async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
     // An index reports this height while it opens its store.
     node.chain.retain_blocks_after(Height(0));
     commit_transfers(&fixture, &mut node, 10);
-    assert_eq!(node.chain.list_snapshot_heights(), [40, 70, 80].map(Height));
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [40, 70, 80].map(Height));
 
     let (indexer, api) = start_index(&fixture, &node).await;
     wait_for_history(&indexer, 85).await;
@@ -309,7 +309,7 @@ fn replay_reports_the_settled_draws_of_version_1() {
     let (chain, _writer) = open_chain(Arc::new(genesis), options, Box::new(drop)).unwrap();
 
     let mut replay = chain.clone().start_replay(Height(0)).unwrap();
-    let blocks = (0..chain.get_height().0).map(|_| replay.execute_block().unwrap());
+    let blocks = (0..chain.head.get_height().0).map(|_| replay.execute_block().unwrap());
     let records = Vec::from_iter(blocks.flat_map(|block| block.results.finished_draws));
     let draw = chain.read_ledger().get_draw(DrawId(0)).unwrap();
     assert!(matches!(draw.status, DrawStatus::Settled { .. }));

@@ -23,7 +23,7 @@ async fn is_synced_only_after_a_block_from_after_the_start() {
     assert_eq!((&account["height"], &account["balance"]), (&1.into(), &"2".into()));
 
     node.commit_empty_blocks(1);
-    node.chain.set_voting(true);
+    node.chain.head.set_voting(true);
     let status: StatusResponse = node.api.get_json("/ready").await;
     assert!(status.synced && status.voting);
     assert_eq!((status.validator_count, status.active_group_count), (4, 3));
@@ -67,7 +67,7 @@ async fn is_not_synced_while_the_newest_block_proves_the_clock_behind() {
 async fn applies_blocks_while_a_reader_holds_an_unchanged_state() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
-    let old_state = node.chain.read_state();
+    let old_state = node.chain.head.read_state();
     node.commit_transactions(&[fixture.sign_transfer(2, 5, 1)]);
     let response = node.chain.read_account(AccountId(2), true, Access::NonBlocking).unwrap();
     assert_eq!((response.height, response.record.balance), (Height(1), Amount(0)));
@@ -164,11 +164,11 @@ async fn serves_winners_with_the_beacon_and_tickets_after_settlement() {
     node.commit_transactions(&[100, 200, 300].map(|ticket_count| {
         fixture.sign_operation(1, 9, Operation::BuyTickets { draw: DrawId(0), ticket_count })
     }));
-    node.chain.publish_beacon(Height(4), create_beacon(4)).unwrap();
+    node.chain.head.publish_beacon(Height(4), create_beacon(4)).unwrap();
     assert_eq!(node.api.get_refusal("/v1/beacons/4").await, (404, NotFinal));
     assert_eq!(node.api.get_refusal("/v1/draws/0/winners").await, (404, NotFinal));
 
-    node.chain.publish_beacon(Height(3), create_beacon(3)).unwrap();
+    node.chain.head.publish_beacon(Height(3), create_beacon(3)).unwrap();
     let early_beacon: BeaconResponse = node.api.get_json("/v1/beacons/3").await;
     let early_winners: WinnersResponse = node.api.get_json("/v1/draws/0/winners").await;
     let first_page: TicketPage = node.api.get_json("/v1/draws/0/tickets?limit=2").await;

@@ -38,7 +38,7 @@ async fn write_history(fixture: &Fixture, block_count: u64) -> History {
 /// Checks that a node restarts at `expected_height`, takes the missing blocks, and keeps them.
 async fn check_recovery(fixture: &Fixture, history: &History, expected_height: usize) -> Node {
     let mut node = fixture.start_node().await;
-    assert_eq!(node.chain.get_height(), Height(expected_height as u64));
+    assert_eq!(node.chain.head.get_height(), Height(expected_height as u64));
     history.blocks[expected_height..].iter().for_each(|block| node.apply_block(block));
     node.stop_node().await;
     let node = fixture.start_node().await;
@@ -90,7 +90,7 @@ async fn recovers_from_a_crash_after_each_write() {
         let node = check_recovery(&fixture, &history, 20).await;
         check_receipts(&fixture, &node, &history.blocks).await;
         let expected_certificate = Some(history.blocks[19].certificate.clone());
-        assert_eq!(node.chain.read_state().tip.certificate, expected_certificate);
+        assert_eq!(node.chain.head.read_state().tip.certificate, expected_certificate);
     }
 }
 
@@ -177,9 +177,9 @@ async fn keeps_a_snapshot_above_a_shortened_log_and_the_log() {
     let history = write_history(&fixture, 25).await;
     HeightLog::open(fixture.get_data_path("blocks")).unwrap().truncate_after(15).unwrap();
     let node = check_recovery(&fixture, &history, 20).await;
-    node.chain.find_lost_records();
-    assert_eq!(node.chain.get_oldest_height(), Height(1));
-    assert_eq!(node.chain.list_block_gaps(), [16..=20]);
+    node.chain.stored.find_lost_records();
+    assert_eq!(node.chain.stored.get_oldest_height(), Height(1));
+    assert_eq!(node.chain.stored.list_block_gaps(), [16..=20]);
 }
 
 #[tokio::test]
@@ -189,11 +189,14 @@ async fn restarts_from_the_snapshot_if_the_log_is_lost() {
     let history = write_history(&fixture, 25).await;
     fs::remove_dir_all(fixture.get_data_path("blocks")).unwrap();
     let mut node = fixture.start_node().await;
-    assert_eq!(node.chain.get_damaged_heights(), [Height(20)]);
+    assert_eq!(node.chain.stored.get_damaged_heights(), [Height(20)]);
     node.writer.repair_block(&history.blocks[19]).unwrap();
-    assert!(node.chain.read_state().tip.certificate.is_some());
+    assert!(node.chain.head.read_state().tip.certificate.is_some());
     node.stop_node().await;
-    assert_eq!(check_recovery(&fixture, &history, 20).await.chain.get_oldest_height(), Height(20));
+    assert_eq!(
+        check_recovery(&fixture, &history, 20).await.chain.stored.get_oldest_height(),
+        Height(20)
+    );
 }
 
 #[tokio::test]
@@ -202,16 +205,19 @@ async fn withholds_a_corrupt_old_block_until_it_is_repaired() {
     let history = write_history(&fixture, 12).await;
     corrupt_block(&fixture, &history.blocks[2]);
     let mut node = check_recovery(&fixture, &history, 12).await;
-    assert_eq!(node.chain.read_final_block(Height(3)), None);
+    assert_eq!(node.chain.stored.read_final_block(Height(3)), None);
     for path in ["/v1/blocks/3", "/v1/blocks/3/body"] {
         assert_eq!(node.api.get_refusal(path).await, (503, Unavailable));
     }
     let beacon: api::BeaconResponse = node.api.get_json("/v1/beacons/3").await;
     assert_eq!(beacon.signature, history.blocks[2].block.header.beacon);
-    assert_eq!(node.chain.get_damaged_heights(), [Height(3)]);
+    assert_eq!(node.chain.stored.get_damaged_heights(), [Height(3)]);
     node.writer.repair_block(&history.blocks[2]).unwrap();
-    assert_eq!(node.chain.get_damaged_heights(), []);
-    assert_eq!(node.chain.read_final_block(Height(3)), Some(encode_versioned(&history.blocks[2])));
+    assert_eq!(node.chain.stored.get_damaged_heights(), []);
+    assert_eq!(
+        node.chain.stored.read_final_block(Height(3)),
+        Some(encode_versioned(&history.blocks[2]))
+    );
 }
 
 #[tokio::test]
@@ -299,7 +305,7 @@ async fn does_not_store_a_block_that_does_not_extend_the_state() {
         assert!(message.contains(field), "{message}");
     }
     node.apply_block(&valid_block);
-    assert_eq!(node.chain.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
+    assert_eq!(node.chain.stored.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
 }
 
 #[tokio::test]
@@ -403,9 +409,9 @@ async fn repairs_results_only_with_the_record_whose_digest_the_scrub_restored() 
     node.commit_transactions(&[fixture.sign_transfer(0, 5, 1)]);
     node.commit_empty_blocks(2);
     let (chain, height) = (&node.chain, Height(1));
-    let record = chain.read_results_record(height).unwrap();
+    let record = chain.stored.read_results_record(height).unwrap();
     std::fs::write(fixture.get_data_path("results-digests"), []).unwrap();
-    assert_eq!(chain.scrub_results(height).unwrap(), record.len());
+    assert_eq!(chain.stored.scrub_results(height).unwrap(), record.len());
 
     let entries = std::fs::read_dir(fixture.get_data_path("results")).unwrap();
     let path = entries.map(|entry| entry.unwrap().path()).min().unwrap();
@@ -413,12 +419,12 @@ async fn repairs_results_only_with_the_record_whose_digest_the_scrub_restored() 
         std::fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record);
     let file = std::fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&[!record[0]], offset.unwrap() as u64).unwrap();
-    let false_record = chain.read_results_record(Height(2)).unwrap();
+    let false_record = chain.stored.read_results_record(Height(2)).unwrap();
     for candidate in [&false_record, &record] {
-        assert_eq!(chain.read_results_record(height), None);
-        assert_eq!(chain.list_damaged_results().len(), 1);
-        chain.repair_results(height, candidate).unwrap();
+        assert_eq!(chain.stored.read_results_record(height), None);
+        assert_eq!(chain.stored.list_damaged_results().len(), 1);
+        chain.stored.repair_results(height, candidate).unwrap();
     }
-    assert_eq!(chain.read_results_record(height), Some(record));
-    assert_eq!(chain.list_damaged_results(), []);
+    assert_eq!(chain.stored.read_results_record(height), Some(record));
+    assert_eq!(chain.stored.list_damaged_results(), []);
 }

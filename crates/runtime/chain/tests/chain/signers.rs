@@ -44,12 +44,12 @@ async fn cosignature_is_valid_only_for_its_transaction_and_signer_index() {
     for signature in [other.cosignatures[0], valid.cosignatures[1], valid.signature] {
         let mut forged = valid.clone();
         forged.cosignatures[0] = signature;
-        assert!(!node.chain.verify_batch(&build_batch(&forged), Height(0)));
+        assert!(!node.chain.verifier.verify_batch(&build_batch(&forged), Height(0)));
         let entry = (fixture.create_query(&forged).id, Entry::Account(forged.clone()));
-        assert_eq!(node.chain.check_entries(&[entry], Height(0)), [EntryVerdict::Forged]);
+        assert_eq!(node.chain.verifier.check_entries(&[entry], Height(0)), [EntryVerdict::Forged]);
         assert_eq!(node.api.submit_transactions(&[forged]).await, Err((400, InvalidSignature)));
     }
-    assert!(node.chain.verify_batch(&build_batch(&valid), Height(0)));
+    assert!(node.chain.verifier.verify_batch(&build_batch(&valid), Height(0)));
     assert_eq!(node.api.submit_transactions(&[valid]).await, Ok(vec![Pending]));
 }
 
@@ -60,7 +60,7 @@ async fn key_change_invalidates_no_batch_and_incriminates_no_relay() {
     let (stale, new_key) = (fixture.sign_transfer(0, 9, 1), get_account_key(NEW_KEY_INDEX));
     let current = stale.body.clone().sign(&fixture.genesis.chain_id, &new_key);
     let (id, public_key) = (fixture.create_query(&stale).id, new_key.get_public_key());
-    assert!(node.chain.verify_batch(&build_batch(&stale), Height(0)));
+    assert!(node.chain.verifier.verify_batch(&build_batch(&stale), Height(0)));
     assert_eq!(node.api.submit_transactions(std::slice::from_ref(&stale)).await, Ok(vec![Pending]));
 
     let change = Operation::ChangeKey { public_key };
@@ -70,16 +70,19 @@ async fn key_change_invalidates_no_batch_and_incriminates_no_relay() {
         &[Cosigner::Key(public_key)],
         NEW_KEY_INDEX,
     )]);
-    assert!(node.chain.verify_batch(&build_batch(&stale), Height(0)));
-    assert!(!node.chain.verify_batch(&build_batch(&stale), Height(1)));
-    assert!(node.chain.verify_batch(&build_batch(&current), Height(1)));
+    assert!(node.chain.verifier.verify_batch(&build_batch(&stale), Height(0)));
+    assert!(!node.chain.verifier.verify_batch(&build_batch(&stale), Height(1)));
+    assert!(node.chain.verifier.verify_batch(&build_batch(&current), Height(1)));
     assert_eq!(
-        node.chain.check_entries(&[(id, Entry::Account(stale.clone()))], Height(1)),
+        node.chain.verifier.check_entries(&[(id, Entry::Account(stale.clone()))], Height(1)),
         [EntryVerdict::Unusable]
     );
     let entries = [(id, Entry::Account(current.clone()))];
-    assert_eq!(node.chain.check_entries(&entries, Height(0)), [EntryVerdict::Unusable]);
-    assert!(matches!(node.chain.check_entries(&entries, Height(1))[0], EntryVerdict::Valid(_)));
+    assert_eq!(node.chain.verifier.check_entries(&entries, Height(0)), [EntryVerdict::Unusable]);
+    assert!(matches!(
+        node.chain.verifier.check_entries(&entries, Height(1))[0],
+        EntryVerdict::Valid(_)
+    ));
 
     assert_eq!(node.api.submit_transactions(&[stale]).await, Err((400, InvalidSignature)));
     assert_eq!(node.api.submit_transactions(&[current]).await, Ok(vec![Pending]));
@@ -112,7 +115,7 @@ async fn sponsored_transaction_is_queued_for_its_payer() {
         .sign(chain_id, &get_account_key(0));
     transaction.sign_as(chain_id, 1, &get_account_key(2));
     let entry = (fixture.create_query(&transaction).id, Entry::Account(transaction));
-    let verdict = node.chain.check_entries(&[entry], Height(0))[0];
+    let verdict = node.chain.verifier.check_entries(&[entry], Height(0))[0];
     let EntryVerdict::Valid(admission) = verdict else { panic!("the verdict is {verdict:?}") };
     assert_eq!((admission.payer.index, admission.cost), (2, 2));
 }

@@ -44,9 +44,11 @@ async fn serves_retained_beacons_of_version_1_before_the_upgrade_and_after_pruni
     let (fixture, _directory) = unpack_devnet(1);
     let mut node = fixture.start_node().await;
     let mut state: State = fixture.genesis.load_state().unwrap();
-    let expected = Vec::from_iter((1..=node.chain.get_height().0).map(|height| {
-        let (block, group) =
-            (node.chain.load_final_block(Height(height)).unwrap(), state.tip.group.get_key());
+    let expected = Vec::from_iter((1..=node.chain.head.get_height().0).map(|height| {
+        let (block, group) = (
+            node.chain.stored.load_final_block(Height(height)).unwrap(),
+            state.tip.group.get_key(),
+        );
         state.execute_block(&block);
         (Header::clone(&block.block.header), group)
     }));
@@ -74,17 +76,19 @@ async fn snapshots_of_version_2_keep_their_stored_bytes() {
     let (fixture, _directory) = unpack_devnet(2);
     let chain = &fixture.start_node().await.chain;
     let mut state = fixture.genesis.load_state().unwrap();
-    let heights = chain.list_snapshot_heights();
+    let heights = chain.stored.list_snapshot_heights();
     assert!(!heights.is_empty());
     for height in heights {
         while state.tip.height < height {
-            state.execute_block(&chain.load_final_block(state.tip.height.get_next()).unwrap());
+            state.execute_block(
+                &chain.stored.load_final_block(state.tip.height.get_next()).unwrap(),
+            );
         }
         let mut bytes = Vec::new();
         state.write_snapshot(&mut bytes).unwrap();
-        let chunk_count = chain.read_snapshot_manifest(height).unwrap().chunk_hashes.len();
-        let chunks =
-            (0..chunk_count).flat_map(|index| chain.read_snapshot_chunk(height, index).unwrap());
+        let chunk_count = chain.stored.read_snapshot_manifest(height).unwrap().chunk_hashes.len();
+        let chunks = (0..chunk_count)
+            .flat_map(|index| chain.stored.read_snapshot_chunk(height, index).unwrap());
         assert!(chunks.eq(bytes), "the snapshot of height {height} has other bytes");
     }
 }
@@ -100,8 +104,8 @@ async fn start_version1_nodes(fixture: &mut Fixture, block_count: u64) -> (Node,
 }
 
 pub fn copy_blocks(server: &Node, node: &mut Node, last_height: Height) {
-    for height in node.chain.get_height().0 + 1..=last_height.0 {
-        node.apply_block(&server.chain.load_final_block(Height(height)).unwrap());
+    for height in node.chain.head.get_height().0 + 1..=last_height.0 {
+        node.apply_block(&server.chain.stored.load_final_block(Height(height)).unwrap());
     }
 }
 
@@ -115,19 +119,19 @@ struct ChainAtTime {
 
 impl LocalChain for ChainAtTime {
     fn read_state(&self) -> Arc<impl std::ops::Deref<Target = State>> {
-        self.chain.read_state()
+        self.chain.head.read_state()
     }
 
     fn get_unix_time_ms(&self) -> u64 {
-        self.chain.read_state().tip.timestamp_ms + self.tip_age_ms
+        self.chain.head.read_state().tip.timestamp_ms + self.tip_age_ms
     }
 
     fn get_oldest_height(&self) -> Height {
-        self.chain.get_oldest_height()
+        self.chain.stored.get_oldest_height()
     }
 
     fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
-        let mut block = self.chain.load_final_block(height)?;
+        let mut block = self.chain.stored.load_final_block(height)?;
         if self.unsigned_heights.contains(&height) {
             Arc::make_mut(&mut block.block.header).parent_state_signature = None;
         }
@@ -143,11 +147,11 @@ impl LocalChain for ChainAtTime {
     }
 
     fn list_snapshot_heights(&self) -> Vec<Height> {
-        self.chain.list_snapshot_heights()
+        self.chain.stored.list_snapshot_heights()
     }
 
     fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {
-        self.chain.read_snapshot_manifest(height)
+        self.chain.stored.read_snapshot_manifest(height)
     }
 
     fn certify_state(&self, _: Height) -> Option<Certification> {
@@ -163,7 +167,7 @@ fn run_survey(
     edit_offers: impl Fn(&mut Offers),
 ) -> Option<Offer> {
     run_survey_from_checkpoint(&*server.chain, node, tip_age_ms, None, edit_offers, |height| {
-        server.chain.load_final_block(height)
+        server.chain.stored.load_final_block(height)
     })
 }
 
@@ -189,13 +193,13 @@ fn run_fetcher(
     edit_offers: impl Fn(&mut Offers),
     load_block: impl Fn(Height) -> Option<FinalBlock>,
 ) -> Result<Option<Offer>, dervanta_sync::CheckpointError> {
-    let (height, peer) = (node.chain.get_height(), ValidatorId(0));
+    let (height, peer) = (node.chain.head.get_height(), ValidatorId(0));
     let chain = Arc::new(ChainAtTime {
         chain: node.chain.clone(),
         tip_age_ms,
         unsigned_heights: Vec::new(),
     });
-    let genesis = node.chain.get_genesis().header.clone();
+    let genesis = node.chain.head.get_genesis().header.clone();
     let mut trust_root = TrustRoot::new(chain, genesis, checkpoint, Arc::default());
     let mut fetcher = Fetcher::new(FetcherConfig {
         height,
@@ -262,15 +266,18 @@ async fn lagging_node_reaches_a_tip_of_version_1_from_a_snapshot() {
     let (mut fixture, _directory) = unpack_devnet(1);
     let (server, mut node) = start_version1_nodes(&mut fixture, 3).await;
     let offer = run_survey(&server, &node, 0, |_| {}).expect("the survey starts a download");
-    let payload = server.chain.read_snapshot_chunk(offer.height, 0).unwrap();
+    let payload = server.chain.stored.read_snapshot_chunk(offer.height, 0).unwrap();
     install_snapshot(&mut node, &payload, &offer.anchor);
-    assert!(verify_tip_certificate(&node.chain.read_state(), &fixture.genesis.chain_id));
+    assert!(verify_tip_certificate(&node.chain.head.read_state(), &fixture.genesis.chain_id));
     node.stop_node().await;
 
     let mut node = fixture.start_node().await;
-    assert_eq!(node.chain.get_height(), Height(48));
-    copy_blocks(&server, &mut node, server.chain.get_height());
-    assert_eq!(node.chain.read_state().get_statement(), server.chain.read_state().get_statement());
+    assert_eq!(node.chain.head.get_height(), Height(48));
+    copy_blocks(&server, &mut node, server.chain.head.get_height());
+    assert_eq!(
+        node.chain.head.read_state().get_statement(),
+        server.chain.head.read_state().get_statement()
+    );
 }
 
 #[tokio::test]
@@ -313,7 +320,7 @@ async fn later_state_signature_proves_a_distant_anchor_of_version_1() {
     let unsigned_heights = Vec::from_iter((1..=48).chain([50]).map(Height));
     let chain = ChainAtTime { chain: server.chain.clone(), tip_age_ms: 0, unsigned_heights };
     let find_height = |is_anchor_forged, is_child_forged| {
-        let mut anchor = server.chain.load_final_block(Height(49)).unwrap().block.header;
+        let mut anchor = server.chain.stored.load_final_block(Height(49)).unwrap().block.header;
         if is_anchor_forged {
             Arc::make_mut(&mut anchor).parent_state_root = Hash::ZERO;
         }
@@ -323,7 +330,7 @@ async fn later_state_signature_proves_a_distant_anchor_of_version_1() {
             offers.snapshots[0].certificate.vote.kind = VoteKind::Commit(anchor.compute_id());
         };
         let load_block = |height| {
-            let mut block = server.chain.load_final_block(height)?;
+            let mut block = server.chain.stored.load_final_block(height)?;
             if is_child_forged && height == Height(50) {
                 Arc::make_mut(&mut block.block.header).parent_id = anchor.compute_id();
             }
@@ -337,10 +344,10 @@ async fn later_state_signature_proves_a_distant_anchor_of_version_1() {
     assert_eq!(find_height(true, true), None);
 
     // Without any signature above the newest anchor, the node takes the older snapshot.
-    let unsigned_heights = Vec::from_iter((50..=server.chain.get_height().0).map(Height));
+    let unsigned_heights = Vec::from_iter((50..=server.chain.head.get_height().0).map(Height));
     let chain = ChainAtTime { unsigned_heights, ..chain };
     let offer = run_survey_from_checkpoint(&chain, &node, 0, None, |_| {}, |_| None).unwrap();
-    assert_eq!(offer.height, server.chain.list_snapshot_heights()[0]);
+    assert_eq!(offer.height, server.chain.stored.list_snapshot_heights()[0]);
 }
 
 /// The anchor's signer has retired below the requester's checkpoint, so no key path leads to it.
@@ -351,9 +358,10 @@ async fn checkpoint_above_an_anchor_of_version_1_proves_its_snapshot() {
         std::fs::remove_file(fixture.get_data_path(&format!("snapshots/{:020}.snapshot", 48)))
             .unwrap();
         let (mut server, mut node) = start_version1_nodes(&mut fixture, 3).await;
-        let expected_height = server.chain.list_snapshot_heights()[0];
+        let expected_height = server.chain.stored.list_snapshot_heights()[0];
         server.commit_empty_blocks(version2_block_count);
-        let (chain, checkpoint) = (&*server.chain, server.chain.read_state().create_checkpoint());
+        let (chain, checkpoint) =
+            (&*server.chain, server.chain.head.read_state().create_checkpoint());
         // It omits the fixture's certificates of version 2, whose signatures are invalid.
         let server = ChainAtTime {
             chain: server.chain.clone(),
@@ -361,7 +369,7 @@ async fn checkpoint_above_an_anchor_of_version_1_proves_its_snapshot() {
             unsigned_heights: Vec::new(),
         };
         let run_survey = |tip_age_ms| {
-            let load_block = |height| chain.load_final_block(height);
+            let load_block = |height| chain.stored.load_final_block(height);
             run_survey_from_checkpoint(
                 &server,
                 &node,
@@ -373,15 +381,15 @@ async fn checkpoint_above_an_anchor_of_version_1_proves_its_snapshot() {
         };
         assert_eq!(run_survey(checkpoint.timestamp_ms), None, "the checkpoint has expired");
         let offer = run_survey(0).expect("the survey starts a download");
-        let payload = chain.read_snapshot_chunk(offer.height, 0).unwrap();
+        let payload = chain.stored.read_snapshot_chunk(offer.height, 0).unwrap();
         install_snapshot(&mut node, &payload, &offer.anchor);
-        assert_eq!(node.chain.get_height(), expected_height);
+        assert_eq!(node.chain.head.get_height(), expected_height);
     }
 }
 
 /// Publishes a valid certificate of the tip, signed with the keys of the devnet in `directory`.
 fn sign_tip_state(server: &Node, directory: &TempDir) {
-    let state = server.chain.read_state();
+    let state = server.chain.head.read_state();
     let (statement, group) = (state.get_statement(), &state.tip.group);
     let message = statement.compute_message(&state.chain_id);
     let shares = Vec::from_iter((0..4).filter_map(|node_index| {
@@ -396,7 +404,7 @@ fn sign_tip_state(server: &Node, directory: &TempDir) {
     }));
     let signature = recover_signature(&shares, group.get_threshold()).unwrap();
     let certificate = StateCertificate { statement, group_id: group.id, signature };
-    server.chain.publish_state_certificate(certificate).unwrap();
+    server.chain.head.publish_state_certificate(certificate).unwrap();
 }
 
 fn apply_uncertified_block(server: &mut Node) {
@@ -423,13 +431,13 @@ async fn lagging_node_reaches_an_uncertified_first_block_of_version_2() {
     let (mut fixture, _directory) = unpack_devnet(1);
     let (mut server, mut node) = start_nodes_at_the_upgrade(&mut fixture).await;
     let offer = run_survey(&server, &node, 0, |_| {}).expect("the survey starts a download");
-    let payload = server.chain.read_snapshot_chunk(offer.height, 0).unwrap();
+    let payload = server.chain.stored.read_snapshot_chunk(offer.height, 0).unwrap();
     install_snapshot(&mut node, &payload, &offer.anchor);
     copy_blocks(&server, &mut node, Height(49));
     assert_eq!(node.get_statement(), server.get_statement());
 
     server.commit_empty_blocks(11);
-    assert_eq!(server.chain.list_snapshot_heights(), [50, 60].map(Height));
+    assert_eq!(server.chain.stored.list_snapshot_heights(), [50, 60].map(Height));
 }
 
 /// The history entry of that block has no ID, and every offered snapshot is above it.
@@ -438,14 +446,14 @@ async fn descendants_confirm_or_contradict_a_pinned_block_of_version_1() {
     let (mut fixture, directory) = unpack_devnet(1);
     let (mut server, node) = start_version1_nodes(&mut fixture, 0).await;
     let height = Height(25);
-    let true_id = server.chain.load_final_block(height).unwrap().block.header.compute_id();
+    let true_id = server.chain.stored.load_final_block(height).unwrap().block.header.compute_id();
     for expected_version in [1, 2] {
         if expected_version == 2 {
             (0..2).for_each(|_| apply_uncertified_block(&mut server));
             sign_tip_state(&server, &directory);
         }
         let find_offer = |block_id| {
-            let load_block = |height| server.chain.load_final_block(height);
+            let load_block = |height| server.chain.stored.load_final_block(height);
             let pinned_block = Some(PinnedBlock { height, block_id });
             run_fetcher(&*server.chain, &node, 0, None, pinned_block, |_| {}, load_block)
         };
@@ -466,12 +474,15 @@ async fn lagging_node_installs_a_snapshot_of_the_last_height_of_version_1() {
     let (server, mut node) = start_nodes_at_the_upgrade(&mut fixture).await;
     sign_tip_state(&server, &directory);
     let chain = &*server.chain;
-    let payload = chain.read_snapshot_chunk(Height(48), 0).unwrap();
+    let payload = chain.stored.read_snapshot_chunk(Height(48), 0).unwrap();
     let offer = run_survey(&server, &node, 0, |_| {}).expect("the survey starts a download");
     assert_eq!((offer.height, offer.anchor.version), (Height(48), 2));
     install_snapshot(&mut node, &payload, &offer.anchor);
     copy_blocks(&server, &mut node, Height(49));
-    assert_eq!(node.chain.read_state().get_statement(), chain.read_state().get_statement());
+    assert_eq!(
+        node.chain.head.read_state().get_statement(),
+        chain.head.read_state().get_statement()
+    );
 
     // Any other anchor of version 2 selects the format that is verified while it is read.
     let other_anchor = Header { parent_id: BlockId([0; 32]), ..Header::clone(&offer.anchor) };
@@ -484,8 +495,8 @@ async fn lagging_node_installs_a_snapshot_of_the_last_height_of_version_1() {
 async fn rejects_an_altered_snapshot_of_version_1() {
     let (fixture, _directory) = unpack_devnet(1);
     let chain = &fixture.start_node().await.chain;
-    let payload = chain.read_snapshot_chunk(Height(48), 0).unwrap();
-    let anchor = chain.load_final_block(Height(49)).unwrap().block.header;
+    let payload = chain.stored.read_snapshot_chunk(Height(48), 0).unwrap();
+    let anchor = chain.stored.load_final_block(Height(49)).unwrap().block.header;
     let find_error = |payload: &[u8], anchor: &Header| {
         State::read_peer_snapshot(fixture.genesis.chain_id, anchor, payload).err()
     };

@@ -145,11 +145,11 @@ impl Node {
     }
 
     pub fn build_block_from_entries(&self, entries: &[Entry], timestamp_ms: u64) -> FinalBlock {
-        let tip = &self.chain.read_state().tip;
+        let tip = &self.chain.head.read_state().tip;
         let batch = Batch::from_entries(entries);
         let height = tip.height.get_next();
         let header = Header {
-            version: self.chain.read_state().get_next_version(),
+            version: self.chain.head.read_state().get_next_version(),
             lanes: Vec::new(),
             height,
             parent_id: tip.block_id,
@@ -197,15 +197,15 @@ impl Node {
 
     pub fn certify_state(&self) {
         let (statement, group_id) = {
-            let state = self.chain.read_state();
+            let state = self.chain.head.read_state();
             (state.get_statement(), state.tip.group.id)
         };
         let certificate = StateCertificate { statement, group_id, signature: create_beacon(0) };
-        self.chain.publish_state_certificate(certificate).unwrap();
+        self.chain.head.publish_state_certificate(certificate).unwrap();
     }
 
     pub fn get_statement(&self) -> StateStatement {
-        self.chain.read_state().get_statement()
+        self.chain.head.read_state().get_statement()
     }
 
     /// Stops the node and releases its data directory, with no further write.

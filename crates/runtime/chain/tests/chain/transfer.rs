@@ -29,7 +29,7 @@ impl Scenario {
         let blocks: Vec<_> = (1..=SNAPSHOT_HEIGHT.0 + 2)
             .map(|height| peer.commit_transactions(&[fixture.sign_transfer(0, height + 3, 1)]))
             .collect();
-        let payload = peer.chain.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
+        let payload = peer.chain.stored.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
         peer.stop_node().await;
         fs::remove_dir_all(&fixture.options.data_directory).unwrap();
         fixture.options.is_archive = false;
@@ -53,9 +53,9 @@ pub fn verify_payload(
     let chunk_hashes = vec![hash_bytes(&[payload]).0];
     let manifest = SnapshotManifest { size_bytes: payload.len() as u64, chunk_hashes };
     let mut download =
-        node.chain.begin_download(anchor.height.get_previous().unwrap(), manifest).unwrap();
+        node.chain.stored.begin_download(anchor.height.get_previous().unwrap(), manifest).unwrap();
     assert!(download.write_chunk(0, payload).unwrap());
-    node.chain.verify_download(download, anchor)
+    node.chain.stored.verify_download(download, anchor)
 }
 
 /// Installs the snapshot that is the one chunk `payload`.
@@ -103,7 +103,7 @@ async fn rejects_snapshot_that_differs_from_its_anchor_and_publishes_nothing() {
     check_rejection(payload, &Header { parent_state_root: Hash([1; 32]), ..anchor.clone() });
     let parent_receipt_root = scenario.blocks[5].block.header.parent_receipt_root;
     check_rejection(payload, &Header { parent_receipt_root, ..anchor.clone() });
-    assert_eq!(node.chain.list_snapshot_heights(), [Height(30), Height(40)]);
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(30), Height(40)]);
 }
 
 #[tokio::test]
@@ -170,9 +170,13 @@ async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
         writes[..write_count - file_index].iter().for_each(|write| write().unwrap());
 
         let mut node = fixture.start_node().await;
-        assert_eq!(node.chain.get_height(), Height(expected_height), "write_count {write_count}");
+        assert_eq!(
+            node.chain.head.get_height(),
+            Height(expected_height),
+            "write_count {write_count}"
+        );
         // Lost records below the snapshot would stop the index, and with it the pruning.
-        let mut gaps = node.chain.list_block_gaps();
+        let mut gaps = node.chain.stored.list_block_gaps();
         gaps.retain(|gap| *gap.start() < SNAPSHOT_HEIGHT.0);
         assert_eq!(gaps, [], "write_count {write_count}");
         node.apply_block(&blocks[expected_height as usize]);
@@ -187,7 +191,7 @@ async fn keeps_logs_that_all_end_below_a_snapshot_of_the_node_itself() {
         HeightLog::open(fixture.get_data_path(name)).unwrap().truncate_after(35).unwrap();
     }
     let node = fixture.start_node().await;
-    assert!(node.chain.load_final_block(Height(35)).is_some());
-    assert_eq!(node.chain.list_snapshot_heights(), [Height(30), Height(40)]);
-    assert_eq!(node.chain.list_block_gaps(), [36..=40]);
+    assert!(node.chain.stored.load_final_block(Height(35)).is_some());
+    assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(30), Height(40)]);
+    assert_eq!(node.chain.stored.list_block_gaps(), [36..=40]);
 }

@@ -50,7 +50,7 @@ impl KeySetupHandle {
         peers: Peers,
         mailbox: Arc<LaneMailbox>,
     ) -> std::io::Result<()> {
-        let (shared, membership) = (self.clone(), chain.read_state().membership.clone());
+        let (shared, membership) = (self.clone(), chain.head.read_state().membership.clone());
         let run = move || shared.run_driver(membership, &chain, &peers, &mailbox);
         thread::Builder::new().name("key-setup".into()).spawn(run).map(drop)
     }
@@ -95,7 +95,7 @@ impl KeySetupHandle {
             for (peer, dealing) in updates.dealings {
                 driver.handle_dealing(peer, &dealing);
             }
-            if !driver.is_catching_up(origin.elapsed(), chain.is_synced()) {
+            if !driver.is_catching_up(origin.elapsed(), chain.head.is_synced()) {
                 let (start_time, start_count) = (read_thread_cpu_time(), driver.get_dkg_count());
                 is_busy = driver.run_step();
                 let cpu_time = read_thread_cpu_time() - start_time;

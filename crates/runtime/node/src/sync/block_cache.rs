@@ -33,12 +33,12 @@ impl BlockCache {
         request: BlockRequest,
     ) -> (BlockPiece, usize) {
         let (height, mut read_bytes) = (request.get_height(), 0);
-        if chain.get_expired_height().is_some_and(|expired_height| expired_height < height) {
+        if chain.stored.get_expired_height().is_some_and(|expired_height| expired_height < height) {
             return (BlockPiece::Unavailable(request), 0);
         }
         let index = self.0.iter().position(|(entry, _)| entry.height == height);
         let entry = index.and_then(|index| Some(self.0.remove(index)?.0)).or_else(|| {
-            let record = chain.read_final_block(height)?;
+            let record = chain.stored.read_final_block(height)?;
             read_bytes = record.len();
             Some(Entry {
                 height,
@@ -55,7 +55,7 @@ impl BlockCache {
             total_bytes <= MAX_CACHED_BYTES
         });
         self.0.push_front((entry, now));
-        chain.defer_pruning(height);
+        chain.stored.defer_pruning(height);
         (response, read_bytes / READ_BYTES_PER_CHARGED_BYTE)
     }
 

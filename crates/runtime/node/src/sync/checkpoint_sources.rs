@@ -64,7 +64,7 @@ impl CheckpointSources {
         data_directory: &Path,
         key_directory: PathBuf,
     ) -> Self {
-        let genesis = chain.get_genesis().header.clone();
+        let genesis = chain.head.get_genesis().header.clone();
         let mut trust_root = TrustRoot::new(chain.clone(), genesis, checkpoint, required.clone());
         let urls = CheckpointUrls::new(urls, data_directory);
         trust_root.set_download_pending(urls.is_download_required());
@@ -95,7 +95,7 @@ impl CheckpointSources {
         self.restore_verified_entries()?;
         self.poll_checkpoints()?;
         if self.urls.is_empty()
-            && let Some(error) = self.find_incomparable_checkpoint(self.chain.get_height())
+            && let Some(error) = self.find_incomparable_checkpoint(self.chain.head.get_height())
         {
             return Err(error.into());
         }
@@ -105,14 +105,15 @@ impl CheckpointSources {
     /// Downloads a checkpoint if the node needs one, and fails if the chain contradicts any.
     pub fn poll_checkpoints(&mut self) -> Result<()> {
         let chain = self.chain.clone();
-        let (genesis, now_ms) = (&chain.get_genesis().header, chain.get_clock().get_unix_time_ms());
-        self.confirmed_checkpoint = match chain.is_synced() {
+        let (genesis, now_ms) =
+            (&chain.head.get_genesis().header, chain.head.get_clock().get_unix_time_ms());
+        self.confirmed_checkpoint = match chain.head.is_synced() {
             true => None,
             false => load_confirmed_checkpoint(&self.key_directory, genesis, now_ms),
         };
         self.trust_root.set_confirmed_checkpoint(self.confirmed_checkpoint);
         // The executor may advance meanwhile, and only the heights up to this one are checked.
-        let tip_height = chain.get_height();
+        let tip_height = chain.head.get_height();
         match self.urls.poll_download(genesis, now_ms) {
             Some(checkpoint) if !checkpoint.is_expired(genesis, now_ms) => {
                 self.urls.write_marker()?;
@@ -125,7 +126,7 @@ impl CheckpointSources {
             }
             _ => {}
         }
-        chain.link_ranges(self.pinned_block)?;
+        chain.stored.link_ranges(self.pinned_block)?;
         self.trust_root.check_chain()?;
         self.prove_passed_checkpoint(tip_height, now_ms)?;
         self.check_pinned_block(tip_height)?;
@@ -144,7 +145,7 @@ impl CheckpointSources {
         self.schedule_download(needs_checkpoint, incomparable_error.is_some())?;
         let awaits_source = self.lacks_current_source()
             || (self.urls.has_marker() && self.urls.is_download_required());
-        chain.set_tip_trust(TipTrust {
+        chain.head.set_tip_trust(TipTrust {
             is_unverified: !pending.is_empty() || self.is_pin_overdue(tip_height) || awaits_source,
             is_suspended: incomparable_error.is_some() || (awaits_source && !is_paused),
             may_extend_expired_tip: is_paused
@@ -155,7 +156,7 @@ impl CheckpointSources {
     }
 
     fn retains_history(&self) -> bool {
-        self.chain.is_archive() || self.index_directory.exists()
+        self.chain.stored.is_archive() || self.index_directory.exists()
     }
 
     /// Records that the snapshot of `tip` is about to replace the chain. While any checkpoint is
@@ -189,8 +190,8 @@ impl CheckpointSources {
     /// blocks above it, which may be executed already and can have made the tip recent.
     pub fn finish_snapshot(&mut self, height: Height) -> Result<()> {
         self.restore_verified_entries()?;
-        let has_unverified_descendants =
-            self.chain.get_expired_height().is_some() && self.chain.get_stored_height() > height;
+        let has_unverified_descendants = self.chain.stored.get_expired_height().is_some()
+            && self.chain.stored.get_stored_height() > height;
         if has_unverified_descendants || self.trust_root.is_tip_expired() {
             self.expired_height.replace_height(height)
         } else {
@@ -218,8 +219,8 @@ impl CheckpointSources {
         } else if !has_target && !self.lacks_current_source() {
             self.expired_height.clear_height()?;
         }
-        if self.chain.get_stored_height() == Height(0)
-            || self.chain.get_expired_height() == Some(Height(0))
+        if self.chain.stored.get_stored_height() == Height(0)
+            || self.chain.stored.get_expired_height() == Some(Height(0))
             || (self.has_current_source && !has_target)
         {
             self.tracking_marker.set_flag(true)?;
@@ -229,7 +230,8 @@ impl CheckpointSources {
 
     /// Returns whether an earlier run has left unverified blocks that nothing in this run can verify.
     fn lacks_current_source(&self) -> bool {
-        !self.has_current_source && self.expired_height.is_below(self.chain.get_stored_height())
+        !self.has_current_source
+            && self.expired_height.is_below(self.chain.stored.get_stored_height())
     }
 
     fn store_verified(&mut self, is_verified: impl Fn(&Checkpoint) -> bool) -> Result<()> {
@@ -242,7 +244,7 @@ impl CheckpointSources {
 
     /// Verifies the highest unexpired checkpoint below the tip that no history root has verified.
     fn prove_passed_checkpoint(&mut self, tip_height: Height, now_ms: u64) -> Result<()> {
-        let genesis = &self.chain.get_genesis().header;
+        let genesis = &self.chain.head.get_genesis().header;
         let attempt = (self.required.list_pending().into_iter())
             .map(|(checkpoint, _)| (checkpoint, tip_height))
             .filter(|(start, _)| start.height < tip_height && !start.is_expired(genesis, now_ms))
@@ -320,13 +322,16 @@ impl CheckpointSources {
 
     /// Logs why the node has stopped following the chain, unless a URL is about to end that.
     fn report_suspension(&mut self, incomparable_error: Option<CheckpointError>) {
-        let is_following = self.chain.may_follow_chain() || self.urls.is_answer_expected();
+        let is_following = self.chain.head.may_follow_chain() || self.urls.is_answer_expected();
         if std::mem::replace(&mut self.was_following, is_following) && !is_following {
-            let tip = self.chain.read_state().create_checkpoint();
-            let error = incomparable_error.unwrap_or(match self.chain.get_expired_height() {
-                Some(height) if height < tip.height => CheckpointError::UnverifiedBlocks { height },
-                _ => CheckpointError::ExpiredTip { tip },
-            });
+            let tip = self.chain.head.read_state().create_checkpoint();
+            let error =
+                incomparable_error.unwrap_or(match self.chain.stored.get_expired_height() {
+                    Some(height) if height < tip.height => {
+                        CheckpointError::UnverifiedBlocks { height }
+                    }
+                    _ => CheckpointError::ExpiredTip { tip },
+                });
             warn!(event = "checkpoint_required", %error, "the node neither votes nor accepts blocks");
         }
     }
@@ -334,13 +339,13 @@ impl CheckpointSources {
 
 /// Returns whether the stored chain confirms `pinned_block`, and fails if it contradicts it.
 fn check_local_chain(chain: &Chain, pinned_block: &PinnedBlock) -> Result<bool, CheckpointError> {
-    if let Some((_, block_id)) = chain.load_height_digests(pinned_block.height) {
+    if let Some((_, block_id)) = chain.stored.load_height_digests(pinned_block.height) {
         return pinned_block.check_block(pinned_block.height, block_id);
     }
     // The history holds no block IDs of protocol version 1.
-    let tip = chain.read_state().tip.clone();
-    let block = chain.load_final_block(pinned_block.height);
-    let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));
+    let tip = chain.head.read_state().tip.clone();
+    let block = chain.stored.load_final_block(pinned_block.height);
+    let block = block.or_else(|| chain.stored.load_final_block(chain.stored.get_oldest_height()));
     Ok(pinned_block.check_block(tip.height, tip.block_id)?
         || block.map_or(Ok(false), |stored| pinned_block.check_header(&stored.block.header))?)
 }

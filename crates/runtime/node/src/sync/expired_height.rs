@@ -28,17 +28,17 @@ impl ExpiredHeight {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result.unwrap_or_default().parse().unwrap_or_default()),
         };
-        chain.set_expired_height(height);
+        chain.stored.set_expired_height(height);
         Self { path, chain }
     }
 
     pub fn is_below(&self, tip_height: Height) -> bool {
-        self.chain.get_expired_height().is_some_and(|height| height < tip_height)
+        self.chain.stored.get_expired_height().is_some_and(|height| height < tip_height)
     }
 
     /// Makes `tip_height` durable, unless it holds a lower height.
     pub fn record_height(&mut self, tip_height: Height) -> Result<()> {
-        if self.chain.get_expired_height().is_none_or(|height| tip_height < height) {
+        if self.chain.stored.get_expired_height().is_none_or(|height| tip_height < height) {
             self.replace_height(tip_height)?;
         }
         Ok(())
@@ -47,15 +47,15 @@ impl ExpiredHeight {
     /// Makes `height` durable in one step, so that no crash leaves the blocks above it verified.
     pub fn replace_height(&mut self, height: Height) -> Result<()> {
         write_file_atomically(&self.path, height.to_string().as_bytes(), 0o644)?;
-        self.chain.set_expired_height(Some(height));
+        self.chain.stored.set_expired_height(Some(height));
         Ok(())
     }
 
     pub fn clear_height(&mut self) -> Result<()> {
-        if self.chain.get_expired_height().is_some() {
+        if self.chain.stored.get_expired_height().is_some() {
             fs::remove_file(&self.path)
                 .with_context(|| format!("cannot remove {:?}", self.path))?;
-            self.chain.set_expired_height(None);
+            self.chain.stored.set_expired_height(None);
         }
         Ok(())
     }

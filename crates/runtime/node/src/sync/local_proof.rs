@@ -13,11 +13,11 @@ const MAX_BLOCK_COUNT: usize = 16;
 /// Returns a height, not below `checkpoint`, whose local block the groups of the unexpired
 /// `checkpoint` or their successors have signed.
 pub(super) fn prove_local_chain(chain: &Chain, checkpoint: Checkpoint) -> Option<Height> {
-    let chain_id = &chain.get_genesis().chain_id;
-    let heights = (checkpoint.height.0..chain.get_height().0).rev().take(MAX_BLOCK_COUNT);
+    let chain_id = &chain.head.get_genesis().chain_id;
+    let heights = (checkpoint.height.0..chain.head.get_height().0).rev().take(MAX_BLOCK_COUNT);
     let (certificate, mut path) = heights.map(Height).find_map(|height| {
         let certificate = load_state_certificate(chain, height)?;
-        Some((certificate, chain.find_key_path(checkpoint.height, certificate.group_id).ok()?))
+        Some((certificate, chain.head.find_key_path(checkpoint.height, certificate.group_id).ok()?))
     })?;
     let mut start = checkpoint;
     loop {
@@ -28,13 +28,13 @@ pub(super) fn prove_local_chain(chain: &Chain, checkpoint: Checkpoint) -> Option
         }
         // A long path has several parts, each of which ends above its start.
         start = path.get_end_checkpoint(chain_id)?;
-        path = chain.find_key_path(start.height, certificate.group_id).ok()?;
+        path = chain.head.find_key_path(start.height, certificate.group_id).ok()?;
     }
 }
 
 /// Combines the local record of `height` with the signature that the next header carries.
 fn load_state_certificate(chain: &Chain, height: Height) -> Option<StateCertificate> {
-    let child = chain.load_final_block(height.get_next())?.block.header;
+    let child = chain.stored.load_final_block(height.get_next())?.block.header;
     let HistoryBlock::Recorded(block) = chain.load_history_record(height)?.entry.block else {
         return None;
     };

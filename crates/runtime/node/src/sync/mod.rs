@@ -47,8 +47,8 @@ use crate::peers::Peers;
 /// Withholds what [`start_sync`] has yet to compare with the checkpoints. Call it before the API starts.
 pub(crate) fn restore_tip_trust(chain: &Arc<Chain>, data_directory: &Path) -> Result<()> {
     let mut expired_height = ExpiredHeight::load(chain.clone(), data_directory);
-    chain.set_tip_trust(TipTrust { is_unverified: true, ..TipTrust::default() });
-    let height = chain.find_height_below_unlinked_tip();
+    chain.head.set_tip_trust(TipTrust { is_unverified: true, ..TipTrust::default() });
+    let height = chain.stored.find_height_below_unlinked_tip();
     height.map_or(Ok(()), |height| expired_height.record_height(height))
 }
 
@@ -68,15 +68,15 @@ pub(crate) fn start_sync(
         (executor.chain.clone(), executor.mailbox.clone(), executor.key_setup.clone())
     };
     let config = FetcherConfig {
-        height: chain.get_height(),
+        height: chain.head.get_height(),
         identity_key: identity.signing_key.get_public_key(),
-        is_archive: chain.is_archive(),
-        has_index: has_index_history(chain.get_height(), options),
+        is_archive: chain.stored.is_archive(),
+        has_index: has_index_history(chain.head.get_height(), options),
         round_interval: Duration::from_millis(genesis.header.parameters.round_interval_ms),
         pinned_block: options.get_pinned_block(),
         // No snapshot jumps over a block below the tip, which the checkpoint sources verify.
         is_pinned_block_confirmed: (options.get_pinned_block())
-            .is_some_and(|block| block.height <= chain.get_height()),
+            .is_some_and(|block| block.height <= chain.head.get_height()),
         seed: Hash(rand::random()),
     };
     let checkpoint_config = CheckpointConfig {
@@ -91,7 +91,7 @@ pub(crate) fn start_sync(
         &options.data_directory,
         options.key_directory.clone(),
     );
-    checkpoints.check_start(find_local_id(&chain.read_state().membership, &identity))?;
+    checkpoints.check_start(find_local_id(&chain.head.read_state().membership, &identity))?;
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
         chain_id: genesis.chain_id,

@@ -20,11 +20,11 @@ enum Record {
 
 impl Record {
     fn open(chain: &Chain, height: Height) -> Option<Self> {
-        let reader = chain.open_results_record(height)?;
+        let reader = chain.stored.open_results_record(height)?;
         if reader.read_range(0..1).ok()? == [BlockResults::FORMAT_VERSION] {
             return Some(Self::Stored(reader));
         }
-        chain.read_results_record(height).map(Self::Converted)
+        chain.stored.read_results_record(height).map(Self::Converted)
     }
 
     fn get_size_bytes(&self) -> usize {
@@ -94,7 +94,7 @@ mod tests {
         assert_eq!(read_chunk(3, 0), None);
         assert_eq!(
             read_chunk(1, 0).unwrap(),
-            fixture.chain.read_results_record(Height(1)).unwrap()
+            fixture.chain.stored.read_results_record(Height(1)).unwrap()
         );
         assert_eq!([1, usize::MAX].map(|index| read_chunk(1, index)), [None, None]);
         assert!(matches!(cache.0, Some((_, Record::Stored(_), _))));

@@ -30,18 +30,23 @@ pub(super) fn scrub_storage(
     loop {
         if read_position(&path) == 0 {
             sleep(pass_interval);
-            for height in chain.list_snapshot_heights() {
+            for height in chain.stored.list_snapshot_heights() {
                 (0..)
-                    .map_while(|index| chain.read_snapshot_chunk(height, index))
+                    .map_while(|index| chain.stored.read_snapshot_chunk(height, index))
                     .for_each(|chunk| limit_rate(chunk.len()));
             }
         }
-        scrub_heights(&path, chain.get_oldest_height().0..=chain.get_height().0, |height| {
-            chain.is_history_damaged(height);
-            let block_bytes = chain.read_final_block(height).map_or(0, |record| record.len());
-            limit_rate(block_bytes + chain.scrub_results(height)?);
-            Ok(())
-        })?;
+        scrub_heights(
+            &path,
+            chain.stored.get_oldest_height().0..=chain.head.get_height().0,
+            |height| {
+                chain.stored.is_history_damaged(height);
+                let block_bytes =
+                    chain.stored.read_final_block(height).map_or(0, |record| record.len());
+                limit_rate(block_bytes + chain.stored.scrub_results(height)?);
+                Ok(())
+            },
+        )?;
     }
 }
 

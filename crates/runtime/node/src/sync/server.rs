@@ -55,7 +55,7 @@ impl Server {
     pub fn release_unused_data(&mut self, now: Duration) {
         self.blocks.remove_expired(now);
         self.results.remove_expired(now);
-        self.snapshots.remove_expired(&self.chain);
+        self.snapshots.remove_expired(&self.chain.stored);
     }
 
     fn answer_sync_request(&mut self, now: Duration, request: SyncRequest) -> (SyncMessage, usize) {
@@ -73,11 +73,11 @@ impl Server {
                 ))
             }
             SyncRequest::Chunk(id) => {
-                let chunk = self.snapshots.read_chunk(&self.chain, id.height, id.index);
+                let chunk = self.snapshots.read_chunk(&self.chain.stored, id.height, id.index);
                 SyncMessage::Chunk(id, chunk.map(Into::into))
             }
             SyncRequest::HistoryRecord(height) => {
-                SyncMessage::HistoryRecord(self.chain.read_history_record(height))
+                SyncMessage::HistoryRecord(self.chain.stored.read_history_record(height))
             }
             SyncRequest::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))

@@ -51,12 +51,13 @@ impl Worker {
         loop {
             self.checkpoints.poll_checkpoints()?;
             if let Some(certificate) = self.checkpoints.trust_root.take_verified_certificate() {
-                self.chain.publish_state_certificate(certificate)?;
+                self.chain.head.publish_state_certificate(certificate)?;
             }
-            self.chain.store_certified_states()?;
-            let history_heights = self.chain.list_repairable_history_heights();
+            self.chain.head.store_certified_states()?;
+            let history_heights = self.chain.stored.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
-            self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());
+            self.fetcher
+                .request_results(self.origin.elapsed(), &self.chain.stored.list_damaged_results());
             let (local_state, trust_root) =
                 (self.read_local_state(), &mut self.checkpoints.trust_root);
             self.requests.update_neighbours(&local_state.validators, local_state.local_id);
@@ -82,8 +83,8 @@ impl Worker {
 
     fn read_local_state(&self) -> LocalState {
         let (is_synced, damaged_heights) =
-            (self.chain.is_synced(), self.chain.get_damaged_heights());
-        let state = self.chain.read_state();
+            (self.chain.head.is_synced(), self.chain.stored.get_damaged_heights());
+        let state = self.chain.head.read_state();
         let height = state.tip.height;
         let validators = state.membership.get_validator_set(height.get_next()).clone();
         LocalState {
@@ -124,16 +125,16 @@ impl Worker {
     }
 
     fn queue_request(&mut self, now: Duration, peer: ValidatorId, request: DiskRequest) {
-        let state = self.chain.read_state();
+        let state = self.chain.head.read_state();
         let key = state.membership.get_validator(peer).map(|validator| validator.identity_key);
         self.requests.push_request(now, peer, key, request);
     }
 
     /// Damage usually covers consecutive records, so a peer that had one is asked for the previous.
     fn repair_history(&mut self, peer: ValidatorId, record: &HistoryRecord) -> Result<()> {
-        if self.chain.repair_history_record(record)?
+        if self.chain.stored.repair_history_record(record)?
             && let Some(height) = record.get_height().get_previous()
-            && self.chain.is_history_damaged(height)
+            && self.chain.stored.is_history_damaged(height)
         {
             self.perform_effect(Effect::SendRequest(peer, SyncRequest::HistoryRecord(height)))?;
         }
@@ -151,7 +152,7 @@ impl Worker {
     }
 
     fn perform_effect(&mut self, effect: Effect) -> Result<()> {
-        let diagnosis = self.chain.get_shared_diagnosis();
+        let diagnosis = &self.chain.diagnosis;
         match effect {
             Effect::SendRequest(peer, request) => {
                 self.peers.send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
@@ -167,7 +168,8 @@ impl Worker {
                     size_bytes = manifest.size_bytes,
                     "downloading a snapshot"
                 );
-                self.download = Some(self.chain.begin_download(height, (*manifest).clone())?);
+                self.download =
+                    Some(self.chain.stored.begin_download(height, (*manifest).clone())?);
                 diagnosis.set_snapshot_progress(Some(SnapshotProgress {
                     height,
                     received_chunk_count: 0,
@@ -191,9 +193,11 @@ impl Worker {
             }
             Effect::InstallSnapshot { offer, supporters } => {
                 self.install_snapshot(&offer, &supporters)?;
-                self.chain.get_shared_diagnosis().set_snapshot_progress(None);
+                self.chain.diagnosis.set_snapshot_progress(None);
             }
-            Effect::RepairResults(height, record) => self.chain.repair_results(height, &record)?,
+            Effect::RepairResults(height, record) => {
+                self.chain.stored.repair_results(height, &record)?
+            }
             Effect::RepairBlock(block) => self.executor.lock().writer.repair_block(&block)?,
         }
         Ok(())
@@ -202,25 +206,26 @@ impl Worker {
     fn install_snapshot(&mut self, offer: &Offer, supporters: &[ValidatorId]) -> Result<()> {
         let download = self.download.take().context("no snapshot is staged")?;
         info!(height = offer.height.0, peer_count = supporters.len(), "verifying the snapshot");
-        let result = self.chain.verify_download(download, &offer.anchor).and_then(|snapshot| {
-            if verify_tip_certificate(snapshot.get_state(), &self.chain_id) {
-                return Ok(snapshot);
-            }
-            let cause = "its validators did not sign the anchor's parent_certificate".into();
-            Err(ChainError::InvalidSnapshot { anchor_height: offer.anchor.height, cause })
-        });
+        let result =
+            self.chain.stored.verify_download(download, &offer.anchor).and_then(|snapshot| {
+                if verify_tip_certificate(snapshot.get_state(), &self.chain_id) {
+                    return Ok(snapshot);
+                }
+                let cause = "its validators did not sign the anchor's parent_certificate".into();
+                Err(ChainError::InvalidSnapshot { anchor_height: offer.anchor.height, cause })
+            });
         match result {
             Ok(snapshot) => {
                 // With the lock held, no block can overtake the snapshot after this check.
                 let mut executor = self.executor.lock();
-                if offer.height <= self.chain.get_height() {
+                if offer.height <= self.chain.head.get_height() {
                     return Ok(());
                 }
                 let block = PinnedBlock { height: offer.height, block_id: offer.anchor.parent_id };
-                if !self.chain.may_install_snapshot(block) {
+                if !self.chain.stored.may_install_snapshot(block) {
                     warn!(
                         height = offer.height.0,
-                        stored_height = self.chain.get_stored_height().0,
+                        stored_height = self.chain.stored.get_stored_height().0,
                         "awaiting a higher snapshot, since the unverified records up to \
                          stored_height do not include the block of this one"
                     );

@@ -242,7 +242,7 @@ fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, Chai
 
 /// Returns the block of `devnet` that follows the tip of `chain`.
 fn read_next_block(devnet: &Devnet, chain: &Chain) -> FinalBlock {
-    let height = chain.read_state().tip.height.get_next();
+    let height = chain.head.read_state().tip.height.get_next();
     let blocks = (devnet.get_manifest().nodes.iter())
         .map(|node| HeightLog::open_read_only(node.data_directory.join("blocks")).unwrap())
         .max_by_key(|log| log.get_range().map(|range| *range.end()))
@@ -268,14 +268,14 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     let (index_with_beacon, index_without_beacon) = (NODE_COUNT as usize, NODE_COUNT as usize + 1);
     let [chain, _] = [index_with_beacon, index_without_beacon].map(|index| {
         let (chain, mut writer) = open_previous_chain(&workspace, index);
-        while chain.read_state().ledger.iter_closed_draws().next().is_none() {
+        while chain.head.read_state().ledger.iter_closed_draws().next().is_none() {
             writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
         }
         chain
     });
-    let (previous, next_block) = (chain.read_state(), read_next_block(&devnet, &chain));
+    let (previous, next_block) = (chain.head.read_state(), read_next_block(&devnet, &chain));
     let beacon = next_block.block.header.beacon;
-    chain.publish_beacon(next_block.get_height(), beacon).unwrap();
+    chain.head.publish_beacon(next_block.get_height(), beacon).unwrap();
     let served_winners = chain.read_winners(DrawId(0), Access::Disk).unwrap().winners;
     drop(chain);
 
@@ -324,7 +324,7 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     run_client("draw export 0 --account 1 --output tickets.json");
     run_client("draw anchor proof.json --output anchored.json");
     for id in (0..3).map(AccountId) {
-        let expected = chain.read_state().ledger.get_account(id).unwrap().balance;
+        let expected = chain.head.read_state().ledger.get_account(id).unwrap().balance;
         assert_eq!(run_client(&format!("account show {id}"))["balance"], json!(expected));
     }
     let run_offline =
@@ -359,10 +359,16 @@ async fn start_uncertified_archive(
     ];
     let (devnet, transactions) = run_previous_chain(workspace, operations).await;
     let (chain, mut writer) = open_previous_chain(workspace, NODE_COUNT as usize);
-    while !chain.read_state().ledger.get_draw(DrawId(0)).is_some_and(|draw| is_last_block(&draw)) {
+    while !chain
+        .head
+        .read_state()
+        .ledger
+        .get_draw(DrawId(0))
+        .is_some_and(|draw| is_last_block(&draw))
+    {
         writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
     }
-    let state = chain.read_state();
+    let state = chain.head.read_state();
     drop((chain, writer));
     let url = &devnet.get_manifest().list_api_urls()[0];
     workspace.run_command("init --key-directory archive-keys");

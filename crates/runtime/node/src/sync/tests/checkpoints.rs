@@ -105,7 +105,7 @@ fn needs_no_checkpoint_url_once_the_chain_has_reached_its_checkpoint() {
     fixture.apply_block(fixture.create_current_checkpoint().timestamp_ms);
     assert!(!sources.trust_root.has_bonded_validators());
 
-    let current_url = serve_checkpoint(fixture.chain.read_state().create_checkpoint());
+    let current_url = serve_checkpoint(fixture.chain.head.read_state().create_checkpoint());
     let restart_node = |url| fixture.create_sources_with(None, vec![url], Arc::default());
     assert_eq!(wait_for_verdict(&mut restart_node(current_url)), Ok(()));
     assert!(is_accepted(&mut restart_node(expired_url), fixture.sign_offers(Height(7))));
@@ -115,7 +115,7 @@ fn needs_no_checkpoint_url_once_the_chain_has_reached_its_checkpoint() {
 fn detects_a_chain_that_contradicts_the_checkpoint() {
     let mut fixture = Fixture::new(YEAR_MS);
     fixture.apply_block(fixture.genesis.header.timestamp_ms + 5000);
-    let checkpoint = fixture.chain.read_state().create_checkpoint();
+    let checkpoint = fixture.chain.head.read_state().create_checkpoint();
     let false_checkpoint = Checkpoint { history_hash: Some(Hash::ZERO), ..checkpoint };
     for (checkpoint, is_valid) in [(checkpoint, true), (false_checkpoint, false)] {
         let mut sources = fixture.create_sources(Some(checkpoint));

@@ -57,7 +57,7 @@ fn configure_pin(pinned_block: PinnedBlock) -> CheckpointConfig {
 fn create_node(genesis_age_ms: u64) -> (Fixture, Checkpoint, PinnedBlock) {
     let mut fixture = Fixture::new(genesis_age_ms);
     fixture.apply_block(fixture.genesis.header.timestamp_ms + 1);
-    let state = fixture.chain.read_state();
+    let state = fixture.chain.head.read_state();
     let block = PinnedBlock { height: state.tip.height, block_id: state.tip.block_id };
     (fixture, state.create_checkpoint(), block)
 }
@@ -82,12 +82,12 @@ fn prepare_snapshot(fixture: &Fixture, sources: &mut CheckpointSources) -> Verif
 /// Installs a peer's snapshot, and returns whether the node then serves each of the blocks 1 and 2.
 fn install_snapshot(fixture: &mut Fixture, sources: &mut CheckpointSources) -> [bool; 2] {
     let snapshot = prepare_snapshot(fixture, sources);
-    assert!(fixture.chain.may_install_snapshot(get_tip_block(snapshot.get_state())));
+    assert!(fixture.chain.stored.may_install_snapshot(get_tip_block(snapshot.get_state())));
     assert!(fixture.writer.install_snapshot(snapshot).unwrap());
-    sources.finish_snapshot(fixture.chain.get_height()).unwrap();
+    sources.finish_snapshot(fixture.chain.head.get_height()).unwrap();
     sources.poll_checkpoints().unwrap();
     assert!(!fixture.chain.has_unverified_blocks());
-    [1, 2].map(|height| fixture.chain.load_final_block(Height(height)).is_some())
+    [1, 2].map(|height| fixture.chain.stored.load_final_block(Height(height)).is_some())
 }
 
 /// Returns a current checkpoint at a height that [`Fixture::download_snapshot`] skips.
@@ -117,7 +117,7 @@ fn compares_checkpoints_and_pinned_blocks_with_pruned_heights() {
     assert!(matches!(error, Some(CheckpointError::Contradicted { .. })), "{error:?}");
     for config in [configure_checkpoint(checkpoint), configure_pin(block)] {
         start_sources(&fixture, config).unwrap();
-        assert!(fixture.chain.may_follow_chain());
+        assert!(fixture.chain.head.may_follow_chain());
     }
 }
 
@@ -143,7 +143,7 @@ fn verifies_an_unexpired_checkpoint_without_its_history_root_by_a_state_certific
         forget_first_height(&mut fixture);
         for is_local_state in [false, true] {
             assert!(start_sources(&fixture, configure_checkpoint(checkpoint)).is_err());
-            let mut statement = fixture.chain.read_state().get_statement();
+            let mut statement = fixture.chain.head.read_state().get_statement();
             statement.block_id.0[0] ^= u8::from(!is_local_state);
             let signature = fixture.sign_statement(statement).signature;
             fixture.apply_signed_block(statement.timestamp_ms + 1, Some(signature));
@@ -152,7 +152,7 @@ fn verifies_an_unexpired_checkpoint_without_its_history_root_by_a_state_certific
         assert!(start_sources(&fixture, configure_checkpoint(other_keys_checkpoint)).is_err());
         let result = start_sources(&fixture, configure_checkpoint(checkpoint));
         assert_eq!(result.is_ok(), genesis_age_ms == 0);
-        assert_eq!(fixture.chain.may_follow_chain(), genesis_age_ms == 0);
+        assert_eq!(fixture.chain.head.may_follow_chain(), genesis_age_ms == 0);
     }
 }
 
@@ -164,12 +164,12 @@ fn compares_its_chain_with_a_url_that_reported_a_pause_before_a_restart() {
         ..CheckpointConfig::default()
     };
     let mut sources = start_sources(&fixture, configure_url(paused_checkpoint)).unwrap();
-    poll_until(&mut sources, |_| fixture.chain.may_follow_chain());
+    poll_until(&mut sources, |_| fixture.chain.head.may_follow_chain());
     let true_checkpoint = fixture.create_current_checkpoint();
     fixture.apply_block(true_checkpoint.timestamp_ms + 1);
 
     let mut sources = start_sources(&fixture, configure_url(true_checkpoint)).unwrap();
-    assert!(fixture.chain.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
+    assert!(fixture.chain.head.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
     let result = wait_for_verdict(&mut sources);
     assert!(matches!(result, Err(CheckpointError::HistoryMismatch { .. })), "{result:?}");
 }
@@ -178,13 +178,17 @@ fn compares_its_chain_with_a_url_that_reported_a_pause_before_a_restart() {
 fn stays_out_of_consensus_until_a_url_verifies_a_higher_checkpoint() {
     let (mut fixture, checkpoint, block) = create_node(0);
     forget_first_height(&mut fixture);
-    let urls = vec![serve_checkpoint(fixture.chain.read_state().create_checkpoint())];
+    let urls = vec![serve_checkpoint(fixture.chain.head.read_state().create_checkpoint())];
     let (chain, checkpoint, pinned_block) = (&fixture.chain, Some(checkpoint), Some(block));
     let config = CheckpointConfig { checkpoint, pinned_block, urls };
     let mut sources = start_sources(&fixture, config).unwrap();
-    assert!(!chain.may_follow_chain() && !chain.is_synced() && chain.read_checkpoint().is_err());
+    assert!(
+        !chain.head.may_follow_chain()
+            && !chain.head.is_synced()
+            && chain.read_checkpoint().is_err()
+    );
 
-    poll_until(&mut sources, |_| chain.may_follow_chain());
+    poll_until(&mut sources, |_| chain.head.may_follow_chain());
     assert!(chain.read_checkpoint().is_ok());
     start_sources(&fixture, CheckpointConfig { checkpoint, pinned_block, urls: Vec::new() })
         .unwrap();
@@ -198,7 +202,7 @@ fn remembers_a_verified_checkpoint_and_pinned_block_after_their_height_is_gone()
     forget_first_height(&mut fixture);
     for config in list_configs() {
         start_sources(&fixture, config).unwrap();
-        assert!(fixture.chain.may_follow_chain());
+        assert!(fixture.chain.head.may_follow_chain());
     }
 }
 
@@ -241,9 +245,9 @@ fn snapshot_that_was_never_installed_verifies_no_checkpoint_or_pinned_block() {
 fn validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation() {
     let (fixture, checkpoint, _) = create_node(YEAR_MS);
     start_sources(&fixture, configure_checkpoint(fixture.create_current_checkpoint())).unwrap();
-    assert!(fixture.chain.may_follow_chain());
+    assert!(fixture.chain.head.may_follow_chain());
     let mut sources = start_sources(&fixture, CheckpointConfig::default()).unwrap();
-    assert!(!fixture.chain.may_follow_chain());
+    assert!(!fixture.chain.head.may_follow_chain());
 
     create_key_directory(&fixture);
     for (chain_id, expected) in [(OTHER_CHAIN_ID, false), (fixture.genesis.chain_id, true)] {
@@ -255,7 +259,7 @@ fn validator_extends_an_expired_tip_only_with_a_checkpoint_or_a_confirmation() {
         )
         .unwrap();
         sources.poll_checkpoints().unwrap();
-        assert_eq!(fixture.chain.may_follow_chain(), expected);
+        assert_eq!(fixture.chain.head.may_follow_chain(), expected);
     }
 }
 
@@ -269,9 +273,9 @@ fn extends_an_expired_tip_only_if_its_url_has_stopped_there_too() {
             ..Default::default()
         };
         let mut sources = start_sources(&fixture, config).unwrap();
-        assert!(!fixture.chain.may_follow_chain());
+        assert!(!fixture.chain.head.may_follow_chain());
         poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
-        assert_eq!(fixture.chain.may_follow_chain(), expected);
+        assert_eq!(fixture.chain.head.may_follow_chain(), expected);
     }
 }
 
@@ -288,7 +292,7 @@ fn archive_distrusts_the_blocks_above_its_expired_tip_until_it_reaches_a_checkpo
         fixture.apply_block(timestamp_ms);
         assert!(is_unverified(&fixture, checkpoint));
     }
-    assert!(!is_unverified(&fixture, fixture.chain.read_state().create_checkpoint()));
+    assert!(!is_unverified(&fixture, fixture.chain.head.read_state().create_checkpoint()));
 }
 
 #[test]
@@ -341,12 +345,12 @@ fn withholds_a_block_above_an_expired_tip_until_a_current_checkpoint_verifies_it
     // The block's timestamp is recent, and this start has no checkpoint.
     let sources = start_sources(&fixture, CheckpointConfig::default()).unwrap();
     check_withholding(&fixture, true);
-    assert!(!fixture.chain.may_follow_chain() && !sources.trust_root.has_bonded_validators());
+    assert!(!fixture.chain.head.may_follow_chain() && !sources.trust_root.has_bonded_validators());
 
-    let checkpoint = fixture.chain.read_state().create_checkpoint();
+    let checkpoint = fixture.chain.head.read_state().create_checkpoint();
     start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
     check_withholding(&fixture, false);
-    assert!(fixture.chain.may_follow_chain());
+    assert!(fixture.chain.head.may_follow_chain());
 }
 
 /// The URL's node has the same expired tip, but the chain may have advanced without both.
@@ -357,12 +361,12 @@ fn expired_checkpoint_of_a_url_does_not_replace_a_confirmation() {
         CheckpointConfig { urls: vec![serve_checkpoint(checkpoint)], ..Default::default() };
     let mut sources = start_sources(&fixture, config).unwrap();
     poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
-    assert!(!fixture.chain.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
+    assert!(!fixture.chain.head.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
 
     create_key_directory(&fixture);
     confirm_checkpoint(&fixture.get_path("keys"), checkpoint, None, get_unix_time_ms()).unwrap();
     sources.poll_checkpoints().unwrap();
-    assert!(fixture.chain.may_follow_chain());
+    assert!(fixture.chain.head.may_follow_chain());
 }
 
 #[test]
@@ -377,10 +381,10 @@ fn takes_no_snapshot_that_would_keep_unverified_records_above_the_tip() {
         });
         let config = configure_checkpoint(fixture.create_current_checkpoint());
         start_sources(&fixture, config).unwrap();
-        assert_eq!(fixture.chain.get_height(), Height(1));
+        assert_eq!(fixture.chain.head.get_height(), Height(1));
         for (height, expected) in [(2, false), (3, true)] {
             let block = PinnedBlock { height: Height(height), block_id: BlockId([1; 32]) };
-            assert_eq!(fixture.chain.may_install_snapshot(block), expected);
+            assert_eq!(fixture.chain.stored.may_install_snapshot(block), expected);
         }
         assert!(fixture.chain.has_unverified_blocks());
     }
@@ -392,7 +396,8 @@ fn snapshot_verifies_no_stored_block_above_it() {
     let (mut fixture, mut sources) = extend_expired_tip(true);
     let snapshot = prepare_snapshot(&fixture, &mut sources);
     assert!(fixture.writer.install_snapshot(snapshot).unwrap());
-    let (height, checkpoint) = (fixture.chain.get_height(), fixture.create_current_checkpoint());
+    let (height, checkpoint) =
+        (fixture.chain.head.get_height(), fixture.create_current_checkpoint());
     fixture.apply_block(get_unix_time_ms() + 1);
     sources.finish_snapshot(height).unwrap();
     assert!(fixture.chain.has_unverified_blocks());
@@ -401,7 +406,7 @@ fn snapshot_verifies_no_stored_block_above_it() {
         configure_checkpoint(Checkpoint { timestamp_ms: u64::MAX, ..checkpoint }),
     )
     .unwrap();
-    assert_eq!(fixture.chain.get_expired_height(), Some(height));
+    assert_eq!(fixture.chain.stored.get_expired_height(), Some(height));
 }
 
 #[test]
@@ -425,15 +430,15 @@ fn archive_takes_a_snapshot_above_an_unprovable_tip_and_distrusts_that_tip_if_it
     drop(sources);
     let fixture = fixture.restart_node(|path| fs::remove_dir_all(path.join("snapshots")).unwrap());
     restore_tip_trust(&fixture.chain, &fixture.get_path("data")).unwrap();
-    assert_eq!(fixture.chain.get_height(), Height(2));
-    assert_eq!(fixture.chain.get_expired_height(), Some(Height(1)));
+    assert_eq!(fixture.chain.head.get_height(), Height(2));
+    assert_eq!(fixture.chain.stored.get_expired_height(), Some(Height(1)));
 }
 
 #[test]
 fn keeps_no_pruned_root_of_an_unverified_block() {
     let (mut fixture, _) = extend_expired_tip(false);
     fixture.prune_tip();
-    let has_root = |height| fixture.chain.load_height_digests(Height(height)).is_some();
+    let has_root = |height| fixture.chain.stored.load_height_digests(Height(height)).is_some();
     assert_eq!([1, 2].map(has_root), [true, false]);
 }
 
@@ -456,7 +461,7 @@ fn create_untracked_archive(is_expired: bool, has_marker: bool) -> Fixture {
 fn upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_pinned() {
     for (is_expired, has_marker) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut fixture = create_untracked_archive(is_expired, has_marker);
-        let block_id = fixture.chain.read_state().tip.block_id;
+        let block_id = fixture.chain.head.read_state().tip.block_id;
         let checkpoint = create_skipped_checkpoint(&fixture);
         start_sources(&fixture, CheckpointConfig::default()).unwrap();
         start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
@@ -467,7 +472,7 @@ fn upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_p
         for (block_id, expected) in [(BlockId([1; 32]), false), (block_id, true)] {
             let config = configure_pin(PinnedBlock { height: Height(1), block_id });
             assert_eq!(start_sources(&fixture, config).is_ok(), expected);
-            assert_eq!(fixture.chain.load_final_block(Height(1)).is_some(), expected);
+            assert_eq!(fixture.chain.stored.load_final_block(Height(1)).is_some(), expected);
         }
     }
 }
@@ -475,7 +480,7 @@ fn upgraded_archive_takes_a_snapshot_and_withholds_its_blocks_until_its_tip_is_p
 #[test]
 fn upgraded_archive_that_has_matched_a_checkpoint_serves_its_blocks_below_a_later_snapshot() {
     let mut fixture = create_untracked_archive(false, false);
-    let checkpoint = fixture.chain.read_state().create_checkpoint();
+    let checkpoint = fixture.chain.head.read_state().create_checkpoint();
     start_sources(&fixture, configure_checkpoint(checkpoint)).unwrap();
     let config = configure_checkpoint(create_skipped_checkpoint(&fixture));
     let mut sources = start_sources(&fixture, config).unwrap();

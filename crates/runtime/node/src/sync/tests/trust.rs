@@ -73,7 +73,7 @@ impl Fixture {
 
     /// Closes the data directory, passes it to `edit_directory`, and recovers the chain from it.
     pub fn restart_node(self, edit_directory: impl FnOnce(&Path)) -> Self {
-        let (path, is_archive) = (self.get_path("data"), self.chain.is_archive());
+        let (path, is_archive) = (self.get_path("data"), self.chain.stored.is_archive());
         let Self { identities, genesis, chain, writer, directory } = self;
         drop((writer, chain));
         edit_directory(&path);
@@ -132,7 +132,7 @@ impl Fixture {
         timestamp_ms: u64,
         parent_state_signature: Option<BlsSignature>,
     ) {
-        let tip = self.chain.read_state().tip.clone();
+        let tip = self.chain.head.read_state().tip.clone();
         let mut block = create_block(tip.height.get_next());
         let header = Arc::make_mut(&mut block.block.header);
         (header.parent_id, header.parent_state_root) = (tip.block_id, tip.state_root);
@@ -143,9 +143,11 @@ impl Fixture {
 
     /// Applies enough current blocks for the node to prune the history record of the present tip.
     pub fn prune_tip(&mut self) {
-        let height = self.chain.get_height();
+        let height = self.chain.head.get_height();
         while self.chain.load_history_record(height).is_some() {
-            self.apply_block(get_unix_time_ms().max(self.chain.read_state().tip.timestamp_ms + 1));
+            self.apply_block(
+                get_unix_time_ms().max(self.chain.head.read_state().tip.timestamp_ms + 1),
+            );
             self.writer.run_maintenance().unwrap();
             self.writer.wait_for_snapshot().unwrap();
         }
@@ -161,15 +163,17 @@ impl Fixture {
         peer.writer.run_maintenance().unwrap();
         peer.writer.wait_for_snapshot().unwrap();
         peer.apply_block(get_unix_time_ms());
-        let manifest = peer.chain.read_snapshot_manifest(height).unwrap();
-        let mut download = self.chain.begin_download(height, manifest).unwrap();
-        download.write_chunk(0, &peer.chain.read_snapshot_chunk(height, 0).unwrap()).unwrap();
-        let anchor = peer.chain.load_final_block(height.get_next()).unwrap().block.header;
-        self.chain.verify_download(download, &anchor).unwrap()
+        let manifest = peer.chain.stored.read_snapshot_manifest(height).unwrap();
+        let mut download = self.chain.stored.begin_download(height, manifest).unwrap();
+        download
+            .write_chunk(0, &peer.chain.stored.read_snapshot_chunk(height, 0).unwrap())
+            .unwrap();
+        let anchor = peer.chain.stored.load_final_block(height.get_next()).unwrap().block.header;
+        self.chain.stored.verify_download(download, &anchor).unwrap()
     }
 
     fn sign_vote(&self, vote: Vote, signer_count: usize) -> Certificate {
-        let (Self { identities, genesis, .. }, state) = (self, self.chain.read_state());
+        let (Self { identities, genesis, .. }, state) = (self, self.chain.head.read_state());
         let message = vote.compute_message(&genesis.chain_id);
         let signers = identities[..signer_count].iter().cloned().map(Arc::new).map(IdentitySigner);
         let signatures: Vec<_> = signers
@@ -185,7 +189,7 @@ impl Fixture {
 
     /// Returns the certificate of the tip's group on `statement`.
     pub fn sign_statement(&self, statement: StateStatement) -> StateCertificate {
-        let group = self.chain.read_state().tip.group.clone();
+        let group = self.chain.head.read_state().tip.group.clone();
         let message = statement.compute_message(&self.genesis.chain_id);
         let sign_share =
             |(index, identity)| (index, group.recover_share(index, identity).sign(&message.0));
@@ -199,7 +203,7 @@ impl Fixture {
     pub fn sign_offers(&self, height: Height) -> Offers {
         let FinalBlock { block, certificate } = create_block(height);
         let (state, block_id, timestamp_ms) =
-            (self.chain.read_state().clone(), block.header.compute_id(), get_unix_time_ms());
+            (self.chain.head.read_state().clone(), block.header.compute_id(), get_unix_time_ms());
         let (group, empty_root) = (&state.tip.group, state.history.get_root());
         let record = BlockRecord {
             block_id,
@@ -223,7 +227,7 @@ impl Fixture {
         let statement =
             StateStatement { height, block_id, timestamp_ms, state_root: summary.compute_root() };
         let certification = Certification {
-            key_path: self.chain.find_key_path(Height(0), group.id).unwrap(),
+            key_path: self.chain.head.find_key_path(Height(0), group.id).unwrap(),
             state: CertifiedState { certificate: self.sign_statement(statement), summary },
         };
         let entry =
@@ -414,13 +418,14 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
         (30, FinalityVerdict::Unverifiable),
     ] {
         let FinalBlock { block, certificate } =
-            peer_chain.load_final_block(Height(height)).unwrap();
+            peer_chain.stored.load_final_block(Height(height)).unwrap();
         let finality =
             fixture.create_sources(None).trust_root.verify_finality(&block.header, &certificate);
         assert_eq!(finality, expected, "height {height}");
     }
     // A header of version 2 above the tip can have either signature tag.
-    let FinalBlock { block, mut certificate } = peer_chain.load_final_block(Height(2)).unwrap();
+    let FinalBlock { block, mut certificate } =
+        peer_chain.stored.load_final_block(Height(2)).unwrap();
     let header = Header { version: 2, ..Header::clone(&block.header) };
     certificate.vote.kind = VoteKind::Commit(header.compute_id());
     let finality = fixture.create_sources(None).trust_root.verify_finality(&header, &certificate);

@@ -3,20 +3,21 @@
 use dervanta_api::{Access, ReadResult};
 use dervanta_types::{DrawEvent, DrawEventPage, Height};
 
-use super::Chain;
+use super::ProofService;
 
-impl Chain {
-    pub(super) fn load_draw_events(
+impl ProofService {
+    pub(crate) fn load_draw_events(
         &self,
         height: Height,
         offset: usize,
         max_entry_count: usize,
         access: Access,
     ) -> ReadResult<DrawEventPage> {
-        let recent = self.read_state().recent.clone();
-        let entry = self.load_results(&recent, height, access)?.ok_or_else(|| {
-            self.create_absence_error(&self.store.results, "execution result", height)
-        })?;
+        let recent = self.head.read_state().recent.clone();
+        let entry = self
+            .stored
+            .load_results(&recent, height, access)?
+            .ok_or_else(|| self.stored.create_results_error("execution result", height))?;
         let changes = entry.results.draw_changes.get(offset..).unwrap_or_default();
         let (mut events, mut entry_count) = (Vec::new(), 0);
         for change in changes {

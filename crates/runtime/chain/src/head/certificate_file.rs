@@ -12,13 +12,13 @@ use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{ChainId, Height};
 
-use super::certified_states::CertifiedStates;
+use crate::certified_states::CertifiedStates;
 
 const FILE_NAME: &str = "state-certificates";
 /// A slot is the checksum, the little-endian size of the record in 2 bytes, and the record.
 const SLOT_BYTES: usize = 4096;
 
-pub(super) struct CertificateFile {
+pub(crate) struct CertificateFile {
     file: File,
     chain_id: ChainId,
     /// The content of the newer slot.

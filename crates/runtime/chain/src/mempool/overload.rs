@@ -6,9 +6,9 @@ use dervanta_lanes::AdmissionLimit;
 use dervanta_types::Transaction;
 use dervanta_types::api::{ApiError, ErrorCode};
 
-use crate::Chain;
+use super::Mempool;
 
-impl Chain {
+impl Mempool {
     /// Replaces what admission may accept. `None` means that there is no overload.
     pub fn set_admission_limit(&self, limit: Option<AdmissionLimit>) {
         *self.admission_limit.lock() = limit;
@@ -21,7 +21,7 @@ impl Chain {
 
     /// Refuses a new transaction beyond `limit`, before its signature costs anything. `limit` is
     /// the request's own copy, so that forged transactions use up nothing.
-    pub(crate) fn check_capacity(
+    pub(super) fn check_capacity(
         &self,
         limit: &mut Option<AdmissionLimit>,
         transaction: Transaction,
@@ -29,8 +29,7 @@ impl Chain {
         if limit.as_mut().is_none_or(|limit| limit.charge_transaction(&transaction)) {
             return Ok(transaction);
         }
-        let (id, expiry) =
-            (transaction.body.compute_id(&self.genesis.chain_id), transaction.body.expiry);
+        let (id, expiry) = (transaction.body.compute_id(&self.chain_id), transaction.body.expiry);
         let (state, pending) = self.lock_pending();
         let is_pending = pending.contains_id(&id);
         drop(pending);
@@ -39,11 +38,11 @@ impl Chain {
         }
         self.overload_refusal_count.fetch_add(1, Ordering::Relaxed);
         let message = "most lanes or the blocks' group budget are full, and the node's backlog is at its limit".to_owned();
-        Err(self.create_error(ErrorCode::Overloaded, message))
+        Err(self.head.create_error(ErrorCode::Overloaded, message))
     }
 
     /// Subtracts an admitted transaction from the limit.
-    pub(crate) fn charge_capacity(&self, transaction: &Transaction) {
+    pub(super) fn charge_capacity(&self, transaction: &Transaction) {
         if let Some(limit) = &mut *self.admission_limit.lock() {
             limit.charge_transaction(transaction);
         }

@@ -17,7 +17,8 @@ use dervanta_types::encoding::{decode_with_version, encode_with_version};
 use dervanta_types::{AccountId, ChainId, Created, Header, Height, Outcome, ValidatorId};
 use parking_lot::Mutex;
 
-use super::{Chain, ChainError};
+use super::ProofService;
+use crate::ChainError;
 
 /// Holds a checksum, and then [`FORMAT_VERSION`] and the owners by ID.
 const FILE_NAME: &str = "validator-owners";
@@ -25,7 +26,7 @@ const FORMAT_VERSION: u8 = 1;
 /// How long one request searches for a bond. The next request continues that search.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) struct ValidatorOwners {
+pub(crate) struct ValidatorOwners {
     path: PathBuf,
     chain_id: ChainId,
     owners: Mutex<BTreeMap<ValidatorId, AccountId>>,
@@ -81,9 +82,9 @@ impl ValidatorOwners {
     }
 }
 
-impl Chain {
+impl ProofService {
     /// Returns the owner of the proposer of the final `header`, which has left the state.
-    pub(super) fn find_fee_recipient(
+    pub(crate) fn find_fee_recipient(
         &self,
         header: &Header,
         access: Access,
@@ -95,10 +96,10 @@ impl Chain {
         }
         let deadline = Instant::now() + SEARCH_TIMEOUT;
         let mut searched_heights = table.searched_heights.lock();
-        let missing_heights = self.get_missing_heights(&self.store.results);
+        let missing_heights = self.stored.get_missing_results_heights();
         let mut heights = HeightSet::from([0..=0]);
-        if self.get_oldest_height() <= header.height {
-            heights.insert(self.get_oldest_height().0..=header.height.0);
+        if self.stored.get_oldest_height() <= header.height {
+            heights.insert(self.stored.get_oldest_height().0..=header.height.0);
         }
         searched_heights
             .iter()
@@ -119,7 +120,7 @@ impl Chain {
                  retry, or use another node",
                 header.height
             );
-            self.create_error(ErrorCode::Unavailable, message).into()
+            self.head.create_error(ErrorCode::Unavailable, message).into()
         })
     }
 
@@ -128,7 +129,7 @@ impl Chain {
         if height == Height(0) {
             return Some(list_owners(&self.genesis.load_membership().ok()?));
         }
-        let results = self.store.read_indexed_results(height)?.results;
+        let results = self.stored.read_indexed_results(height)?.results;
         let bonds = BTreeMap::from_iter(results.receipts.iter().filter_map(|receipt| {
             let Outcome::Applied(Created::Validator(id)) = receipt.outcome else { return None };
             Some((receipt.transaction_id, id))
@@ -136,7 +137,7 @@ impl Chain {
         if bonds.is_empty() {
             return Some(Vec::new());
         }
-        let block = self.store.read_block(height)?.block;
+        let block = self.stored.load_final_block(height)?.block;
         let transactions = block.iter_identified_transactions(&self.genesis.chain_id);
         Some(Vec::from_iter(transactions.filter_map(|transaction| {
             Some((*bonds.get(&transaction.id)?, transaction.body.sender))

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use dervanta_types::{CertifiedState, ChainId, Header, Height, StateCertificate};
 
+use super::ChainHead;
 use super::certificate_file::CertificateFile;
-use super::head::Head;
-use super::{Chain, ChainError, ChainState};
+use super::tip_tracker::TipTracker;
+use crate::{ChainError, ChainState};
 
 /// What a start recovers of the certified states.
-pub(super) struct CertificateRecovery {
+pub(crate) struct CertificateRecovery {
     file: CertificateFile,
     /// The newest replayed state that is known to be certified.
     certified_parent: Option<Arc<ChainState>>,
@@ -38,22 +39,22 @@ impl CertificateRecovery {
     }
 
     /// Hands the recovered states to `head`.
-    pub fn restore_head(self, head: &mut Head) -> CertificateFile {
+    pub(super) fn restore_head(self, head: &mut TipTracker) -> CertificateFile {
         head.restore_certified_states(&self.file.get_states(), self.certified_parent);
         self.file
     }
 }
 
-impl Chain {
+impl ChainHead {
     /// Stores a verified state certificate, and then serves it. One above the tip waits for its block.
     pub fn publish_state_certificate(
         &self,
         certificate: StateCertificate,
     ) -> Result<(), ChainError> {
         let mut file = self.certificate_file.lock();
-        let states = self.head.lock().preview_certificate(&certificate);
+        let states = self.tracker.lock().preview_certificate(&certificate);
         file.write_states(states).map_err(ChainError::Certificates)?;
-        self.head.lock().insert_certificate(certificate);
+        self.tracker.lock().insert_certificate(certificate);
         self.release_unused_states();
         Ok(())
     }
@@ -61,21 +62,21 @@ impl Chain {
     /// Stores the certificates that came from headers or preceded their blocks.
     pub fn store_certified_states(&self) -> Result<(), ChainError> {
         let mut file = self.certificate_file.lock();
-        let states = self.head.lock().get_certified_states();
+        let states = self.tracker.lock().get_certified_states();
         file.write_states(states).map_err(ChainError::Certificates)
     }
 
     /// Returns the newest state whose certificate has arrived and has a key path. Its height never
     /// falls, but a snapshot that replaces unverified blocks removes it.
     pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
-        self.head.lock().get_certified_states().newest
+        self.tracker.lock().get_certified_states().newest
     }
 
     /// Frees the states that no read needs any more, on a thread that delays no vote.
-    pub(super) fn release_unused_states(&self) {
-        let states = self.head.lock().take_unused_states();
+    pub(crate) fn release_unused_states(&self) {
+        let states = self.tracker.lock().take_unused_states();
         if !states.is_empty() {
-            self.options.verification_pool.spawn(move || drop(states));
+            self.deallocation_pool.spawn(move || drop(states));
         }
     }
 }

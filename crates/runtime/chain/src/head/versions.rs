@@ -3,19 +3,20 @@
 use dervanta_types::api::ProtocolStatus;
 use dervanta_types::compute_quorum;
 
-use super::{Chain, ChainError};
+use super::ChainHead;
+use crate::ChainError;
 
 /// The warning about an unsupported version repeats after this many heights.
 const WARNING_INTERVAL_HEIGHTS: u64 = 120;
 
-impl Chain {
+impl ChainHead {
     /// Returns the versions, and the progress toward the next one.
     pub fn get_protocol_status(&self) -> ProtocolStatus {
         let state = self.read_state();
         let validator_count = state.membership.get_validator_set(state.tip.height.get_next()).len();
         ProtocolStatus {
             version: state.tip.version,
-            supported_version: self.options.rules.get_supported_version(),
+            supported_version: self.rules.get_supported_version(),
             software_version: env!("CARGO_PKG_VERSION").into(),
             signal_count: state.membership.count_signals() as u32,
             required_signal_count: compute_quorum(validator_count) as u32,
@@ -26,7 +27,7 @@ impl Chain {
 
     /// Fails if the node lacks the rules of the next block, and warns if it lacks scheduled ones.
     pub fn check_protocol_support(&self) -> Result<(), ChainError> {
-        let (state, rules) = (self.read_state(), &self.options.rules);
+        let (state, rules) = (self.read_state(), &self.rules);
         rules.check_next_block(&state)?;
         if let Err(error) = rules.check_schedule(&state) {
             let remaining_heights = error.height.0 - state.tip.height.0;

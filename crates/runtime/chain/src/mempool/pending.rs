@@ -35,7 +35,7 @@ struct PayerTotal {
 }
 
 #[derive(Default)]
-pub(super) struct PendingSet {
+pub(crate) struct PendingSet {
     entries: HashMap<TransactionId, PendingEntry>,
     payers: HashMap<AccountId, PayerTotal>,
     /// The size of each payer's entries that blocks have included. Each later block halves it.

@@ -4,12 +4,13 @@ use dervanta_api::{Access, ReadError, ReadResult};
 use dervanta_types::api::{ErrorCode, HistoryResponse};
 use dervanta_types::*;
 
-use super::genesis::Genesis;
-use super::{Chain, ChainState};
+use super::ProofService;
+use crate::ChainState;
+use crate::genesis::Genesis;
 
 /// The draws that finished before a relaunch. Their IDs are taken, but no block has their records.
 #[derive(Default)]
-pub(super) struct DroppedDraws {
+pub(crate) struct DroppedDraws {
     genesis_draw_count: u64,
     /// The draws in the genesis ledger, ascending.
     retained_ids: Vec<DrawId>,
@@ -33,9 +34,9 @@ impl DroppedDraws {
     }
 }
 
-impl Chain {
+impl ProofService {
     /// Returns the draw `id` from `state`, or else from the results of the block that finished it.
-    pub(super) fn load_draw(
+    pub(crate) fn load_draw(
         &self,
         state: &ChainState,
         id: DrawId,
@@ -49,13 +50,13 @@ impl Chain {
         }
     }
 
-    pub(super) fn prove_finished_draw(
+    pub(crate) fn prove_finished_draw(
         &self,
         id: DrawId,
         root_height: Option<Height>,
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
-        let (state, basis) = self.read_state_with_basis();
+        let (state, basis) = self.head.read_state_with_basis();
         let record = match self.read_draw_record(&state, id, access, prove_list_element) {
             // A block that the node lacks may have created the draw.
             Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {
@@ -78,13 +79,11 @@ impl Chain {
         read: impl FnOnce(&[DrawRecord], usize) -> Option<T>,
     ) -> ReadResult<T> {
         let height = self.find_finish_height(state, id, access)?;
-        let value = self.load_results(&state.recent, height, access)?.and_then(|entry| {
+        let value = self.stored.load_results(&state.recent, height, access)?.and_then(|entry| {
             let records = &entry.results.finished_draws;
             read(records, records.iter().position(|record| record.draw_id == id)?)
         });
-        value.ok_or_else(|| {
-            self.create_absence_error(&self.store.results, "draw record", height).into()
-        })
+        value.ok_or_else(|| self.stored.create_results_error("draw record", height).into())
     }
 
     fn find_finish_height(
@@ -108,10 +107,10 @@ impl Chain {
             )),
             None if state.summary.is_some_and(|summary| id.0 < summary.ledger.draw_count) => {
                 access.require_disk()?;
-                let height = self.store.history.read_draw_height(id);
+                let height = self.stored.read_draw_height(id);
                 height.ok_or_else(|| {
                     // An archive restores the entry from the results, or the results from its peers.
-                    if self.is_archive() {
+                    if self.stored.is_archive() {
                         reject(
                             ErrorCode::Unavailable,
                             "is missing at this archive; use another one",

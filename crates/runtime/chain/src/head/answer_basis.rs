@@ -5,12 +5,13 @@ use std::sync::Arc;
 use dervanta_types::Height;
 use dervanta_types::api::{ApiError, ErrorCode};
 
-use super::{Chain, ChainState};
+use super::ChainHead;
+use crate::ChainState;
 
 /// What a refusal that depends on the state must say about that state. Blocks may arrive between the
 /// read and the answer, so the node's current height and status do not describe it.
 #[derive(Clone, Copy)]
-pub(super) struct AnswerBasis {
+pub(crate) struct AnswerBasis {
     height: Height,
     is_synced: bool,
 }
@@ -27,10 +28,10 @@ impl AnswerBasis {
     }
 }
 
-impl Chain {
+impl ChainHead {
     /// Returns the state after the newest final block, with its description.
-    pub(super) fn read_state_with_basis(&self) -> (Arc<ChainState>, AnswerBasis) {
-        let head = self.head.lock();
+    pub(crate) fn read_state_with_basis(&self) -> (Arc<ChainState>, AnswerBasis) {
+        let head = self.tracker.lock();
         (self.read_state(), AnswerBasis { height: head.get_height(), is_synced: head.is_synced() })
     }
 }

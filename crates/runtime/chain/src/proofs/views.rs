@@ -4,7 +4,7 @@ use dervanta_membership::{GroupEntry, KeySetup, Membership, compute_departure_li
 use dervanta_types::*;
 
 /// Returns at most `limit` validators, from the ID `cursor`.
-pub(super) fn list_validators(
+pub(crate) fn list_validators(
     membership: &Membership,
     cursor: u32,
     limit: usize,
@@ -26,7 +26,7 @@ pub(super) fn list_validators(
 }
 
 /// Returns at most `limit` groups in `stage` or in any stage, from the ID `cursor`.
-pub(super) fn list_groups(
+pub(crate) fn list_groups(
     membership: &Membership,
     stage: Option<GroupStage>,
     cursor: u32,
@@ -54,7 +54,7 @@ pub(super) fn list_groups(
 }
 
 /// Returns at most `limit` DKGs, from the group ID `cursor`.
-pub(super) fn list_dkgs(membership: &Membership, cursor: u32, limit: usize) -> ViewPage<DkgView> {
+pub(crate) fn list_dkgs(membership: &Membership, cursor: u32, limit: usize) -> ViewPage<DkgView> {
     let setups = membership.get_key_setups().filter(|setup| setup.get_group_id().0 >= cursor);
     build_page(membership, setups.map(describe_dkg), limit)
 }

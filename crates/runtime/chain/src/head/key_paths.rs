@@ -4,10 +4,9 @@ use dervanta_membership::Membership;
 use dervanta_types::api::{ApiError, ErrorCode};
 use dervanta_types::*;
 
-use super::Chain;
-use super::history_proofs::check_finality;
+use super::{ChainHead, check_finality};
 
-impl Chain {
+impl ChainHead {
     /// Returns the path from the group keys of `start_height` towards `group_id`.
     ///
     /// It fails with [`ErrorCode::Unavailable`] if a later block may add the last step.
@@ -17,7 +16,7 @@ impl Chain {
         group_id: GroupId,
     ) -> Result<KeyPath, ApiError> {
         // In this order, no certified state is newer than `state`.
-        let certified_states = self.head.lock().get_certified_states();
+        let certified_states = self.tracker.lock().get_certified_states();
         let (state, basis) = self.read_state_with_basis();
         let (height, membership) = (state.tip.height, &state.membership);
         let log = membership.get_key_log();

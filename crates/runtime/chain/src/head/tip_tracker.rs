@@ -12,8 +12,8 @@ use dervanta_types::clock::ClockReading;
 use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
-use super::ChainState;
-use super::certified_states::CertifiedStates;
+use crate::ChainState;
+use crate::certified_states::CertifiedStates;
 use crate::clock::NodeClock;
 use crate::genesis::Genesis;
 
@@ -23,10 +23,10 @@ const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
 const _: () = assert!(MAX_LOOKAHEAD_HEIGHTS < super::beacon_file::SLOT_COUNT);
 /// Number of certificates above the tip that await their blocks. The highest ones stay.
 const MAX_EARLY_CERTIFICATE_COUNT: usize = 8;
-/// Lower bound of `Head::clock_tolerance_ms`, for chains with a short network delay.
+/// Lower bound of `TipTracker::clock_tolerance_ms`, for chains with a short network delay.
 const MIN_CLOCK_TOLERANCE_MS: u64 = 1000;
 
-pub(super) struct Head {
+pub(super) struct TipTracker {
     tip_state: Arc<ChainState>,
     certified_states: CertifiedStates,
     /// The newest certified state whose ledger is in memory, with that ledger.
@@ -56,7 +56,7 @@ pub(super) struct Head {
     newest_event: watch::Sender<EventId>,
 }
 
-impl Head {
+impl TipTracker {
     pub fn new(genesis: &Genesis, state: &Arc<ChainState>, clock: Arc<dyn NodeClock>) -> Self {
         let parameters = &genesis.header.parameters;
         let clock_tolerance_ms = MIN_CLOCK_TOLERANCE_MS.max(2 * parameters.network_delay_ms);

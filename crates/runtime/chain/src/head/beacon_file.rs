@@ -12,7 +12,7 @@ use std::path::Path;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::Height;
 
-use super::{ChainError, ChainState};
+use crate::{ChainError, ChainState};
 
 const FILE_NAME: &str = "next-beacons";
 pub(super) const SLOT_COUNT: u64 = 8;

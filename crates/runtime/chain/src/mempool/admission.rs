@@ -5,11 +5,11 @@ use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::api::*;
 use dervanta_types::*;
 
-use super::answer_basis::AnswerBasis;
+use super::Mempool;
 use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
-use super::receipts::Finding;
-use super::verification::{SignerError, resolve_signers, verify_entries};
-use super::{Chain, ChainState};
+use crate::ChainState;
+use crate::head::AnswerBasis;
+use crate::verification::{SignerError, resolve_signers, verify_entries};
 
 /// Each takes pairings, so the limit keeps a request's cost near that of its signature checks.
 const MAX_VERIFICATIONS_PER_REQUEST: usize = 16;
@@ -22,11 +22,14 @@ enum Admission {
     Decided,
 }
 
-impl Chain {
-    pub(super) fn admit_transactions(
+impl Mempool {
+    /// Checks `encoded_transactions`, and hands the new, valid ones to the data path. `find_statuses`
+    /// searches the history for those that are included or expired.
+    pub(crate) fn admit_transactions(
         &self,
         encoded_transactions: &[EncodedTransaction],
         access: Access,
+        find_statuses: impl Fn(&[ReceiptQuery]) -> ReadResult<Vec<TransactionStatus>>,
     ) -> ReadResult<SubmitResponse> {
         let mut results = Vec::new();
         let (mut result_indices, mut entries) = (Vec::new(), Vec::new());
@@ -50,19 +53,18 @@ impl Chain {
         // A request that fails for lack of the disk must not have admitted anything.
         if access != Access::Disk {
             let ids = result_indices.iter().filter_map(|&index| results[index].id);
-            self.find_outcomes(&self.list_decided_queries(ids.zip(&entries)), access)?;
+            find_statuses(&self.list_decided_queries(ids.zip(&entries)))?;
         }
-        let (signer_state, signer_basis) = self.read_state_with_basis();
+        let (signer_state, signer_basis) = self.head.read_state_with_basis();
         let signed_entries = resolve_signers(&signer_state, &entries);
         drop(signer_state);
-        let verified_ids =
-            self.options.verification_pool.install(|| verify_entries(&signed_entries));
+        let verified_ids = self.verification_pool.install(|| verify_entries(&signed_entries));
 
         let mut new_transactions = Vec::new();
         let (mut decided_indices, mut queries) = (Vec::new(), Vec::new());
         // No block can include a transaction between its check against `state` and its insertion.
         let mut pending = self.pending.lock();
-        let (state, basis) = self.read_state_with_basis();
+        let (state, basis) = self.head.read_state_with_basis();
         let height = state.tip.height;
         for (entry_index, entry) in entries.iter().enumerate() {
             let Entry::Account(transaction) = entry else { continue };
@@ -103,10 +105,10 @@ impl Chain {
         if !new_transactions.is_empty() {
             (self.submit)(new_transactions);
         }
-        let (_, findings) = self.find_outcomes(&queries, access).unwrap_or_default();
+        let statuses = find_statuses(&queries).unwrap_or_default();
         for (query_index, result_index) in decided_indices.into_iter().enumerate() {
             results[result_index].status =
-                findings.get(query_index).map_or(TransactionStatus::Unknown, Finding::get_status);
+                statuses.get(query_index).copied().unwrap_or(TransactionStatus::Unknown);
         }
         Ok(SubmitResponse { height, results })
     }
@@ -116,7 +118,7 @@ impl Chain {
         &self,
         entries: impl Iterator<Item = (TransactionId, &'a Entry)>,
     ) -> Vec<ReceiptQuery> {
-        let state = self.read_state();
+        let state = self.head.read_state();
         let queries = entries.filter_map(|(id, entry)| match entry {
             Entry::Account(transaction) if is_decided(&state, &id, transaction) => {
                 Some(ReceiptQuery { id, expiry: Some(transaction.body.expiry) })
@@ -133,7 +135,7 @@ impl Chain {
         id: &mut Option<TransactionId>,
     ) -> Result<Transaction, ApiError> {
         let reject = |cause: String| {
-            self.create_error(
+            self.head.create_error(
                 ErrorCode::MalformedTransaction,
                 format!("invalid transaction: {cause}"),
             )
@@ -144,14 +146,14 @@ impl Chain {
         }
         let transaction =
             Transaction::from_bytes(bytes).map_err(|error| reject(error.to_string()))?;
-        let id = id.insert(transaction.body.compute_id(&self.genesis.chain_id));
+        let id = id.insert(transaction.body.compute_id(&self.chain_id));
         match transaction.body.check_form() {
             Ok(()) => Ok(transaction),
             // Protocol version 1 had no such limit, so it may have executed this draw.
             Err(error @ FormError::UnwinnablePrize { .. })
                 if transaction.body.max_fee.is_none() =>
             {
-                let (state, basis) = self.read_state_with_basis();
+                let (state, basis) = self.head.read_state_with_basis();
                 if is_decided(&state, id, &transaction) {
                     return Ok(transaction);
                 }
@@ -178,14 +180,14 @@ impl Chain {
                 "one request admits at most {MAX_VERIFICATIONS_PER_REQUEST} bond requests or \
                  pieces of evidence"
             );
-            return Err(self.create_error(ErrorCode::Overloaded, message));
+            return Err(self.head.create_error(ErrorCode::Overloaded, message));
         }
         let entry = Entry::Account(transaction.clone());
-        let (state, basis) = self.read_state_with_basis();
+        let (state, basis) = self.head.read_state_with_basis();
         let membership = state.membership.clone();
         drop(state);
-        let verify_entry = || membership.verify_entry(&self.genesis.chain_id, &entry);
-        match self.options.verification_pool.install(verify_entry) {
+        let verify_entry = || membership.verify_entry(&self.chain_id, &entry);
+        match self.verification_pool.install(verify_entry) {
             Ok(()) => Ok(transaction),
             Err(cause) => {
                 let message = format!("invalid transaction: {cause}");
@@ -211,7 +213,7 @@ impl Chain {
             let may_differ = has_changed_key(state, transaction);
             return Ok(if may_differ { Admission::New } else { Admission::AlreadyPending });
         }
-        let now_ms = self.get_clock().get_unix_time_ms();
+        let now_ms = self.head.get_clock().get_unix_time_ms();
         let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
             .map_err(|refusal| self.create_refusal_error(basis, &refusal))?;
         let Charge { payer, fee, balance } = charge;
@@ -229,7 +231,7 @@ impl Chain {
                 "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
                  {MAX_PENDING_BYTES} pending bytes"
             );
-            return Err(self.create_error(ErrorCode::Overloaded, message));
+            return Err(self.head.create_error(ErrorCode::Overloaded, message));
         }
         self.charge_capacity(transaction);
         Ok(Admission::New)
@@ -239,7 +241,7 @@ impl Chain {
         let message = refusal.to_string();
         let code = match refusal {
             Refusal::Malformed(_) => {
-                return self.create_error(ErrorCode::MalformedTransaction, message);
+                return self.head.create_error(ErrorCode::MalformedTransaction, message);
             }
             // A block that a lagging node lacks may have included the purchase in time.
             Refusal::DrawClosed { .. } => ErrorCode::DrawClosed,
@@ -258,7 +260,7 @@ impl Chain {
         transaction: &Transaction,
         error: SignerError,
     ) -> ApiError {
-        let (body, chain_id) = (&transaction.body, self.genesis.chain_id);
+        let (body, chain_id) = (&transaction.body, self.chain_id);
         let SignerError::InvalidSignature { signer_index } = error else {
             // IDs are dense, so the highest is among those that do not exist.
             let signer = body.iter_signers().filter_map(Cosigner::get_account).max();

@@ -7,15 +7,16 @@ use dervanta_api::{Access, ReadError, ReadResult};
 use dervanta_types::api::*;
 use dervanta_types::*;
 
-use super::Chain;
-use super::recent::{IndexedResults, RECENT_BLOCK_COUNT, RecentBlocks, RetiredNeighbors};
+use super::ProofService;
+use crate::recent::{IndexedResults, RECENT_BLOCK_COUNT, RecentBlocks, RetiredNeighbors};
+use crate::stored_chain::{RecordCondition, StoredChain};
 
 /// Maximum number of disk reads in each of a search's two passes. It exceeds the number of
 /// candidate heights of one query, so a client that repeats the unresolved queries makes progress.
 const MAX_DISK_READ_COUNT: usize = MAX_EXPIRY_DISTANCE as usize + 4;
 
 /// What a search knows about one transaction.
-pub(super) enum Finding {
+enum Finding {
     /// Not included, and in the pending set.
     Pending,
     /// Not included, and it can still be.
@@ -39,7 +40,7 @@ impl Finding {
         }
     }
 
-    pub fn get_status(&self) -> TransactionStatus {
+    fn get_status(&self) -> TransactionStatus {
         match self {
             Self::Pending => TransactionStatus::Pending,
             Self::NotIncluded | Self::Unresolved(_) | Self::Incomplete(_) => {
@@ -54,18 +55,18 @@ impl Finding {
     }
 }
 
-impl Chain {
-    pub(super) fn prove_outcomes(
+impl ProofService {
+    pub(crate) fn prove_outcomes(
         &self,
         queries: &[ReceiptQuery],
         access: Access,
     ) -> ReadResult<ReceiptsResponse> {
         // It is read first, so that it is not newer than the response's height.
-        let certified_state = self.get_newest_certified_state();
+        let certified_state = self.head.get_newest_certified_state();
         let (height, findings) = self.find_outcomes(queries, access)?;
         let root_height = certified_state.map_or(Height(0), |state| state.get_height());
         let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
-        let (reader, mut proofs) = (self.open_history(access), BTreeMap::new());
+        let (reader, mut proofs) = (self.stored.open_history(access), BTreeMap::new());
         for &height in heights.range(..=root_height) {
             let proof = match reader.prove_entry(height, root_height) {
                 Ok(proof) => Ok(proof),
@@ -86,13 +87,23 @@ impl Chain {
         Ok(ReceiptsResponse { height, state: certified_state, results })
     }
 
+    /// Returns the status of each query, without proofs.
+    pub(crate) fn find_statuses(
+        &self,
+        queries: &[ReceiptQuery],
+        access: Access,
+    ) -> ReadResult<Vec<TransactionStatus>> {
+        let (_, findings) = self.find_outcomes(queries, access)?;
+        Ok(findings.iter().map(Finding::get_status).collect())
+    }
+
     /// Returns the height of the state that was searched, and one finding for each query.
-    pub(super) fn find_outcomes(
+    fn find_outcomes(
         &self,
         queries: &[ReceiptQuery],
         access: Access,
     ) -> ReadResult<(Height, Vec<Finding>)> {
-        let (state, pending) = self.lock_pending();
+        let (state, pending) = self.mempool.lock_pending();
         let tip_height = state.tip.height;
         let findings = queries.iter().map(|ReceiptQuery { id, expiry }| match *expiry {
             _ if pending.contains_id(id) => Finding::Pending,
@@ -109,7 +120,7 @@ impl Chain {
 
         let causes = vec![None; queries.len()];
         let mut search =
-            Search { chain: self, recent, tip_height, access, queries, findings, causes };
+            Search { stored: &self.stored, recent, tip_height, access, queries, findings, causes };
         search.find_cached_receipts();
         search.find_expired_transactions()?;
         search.find_stored_receipts()?;
@@ -167,7 +178,7 @@ fn build_result(
 
 /// A search of the blocks up to `tip_height`. It holds no lock.
 struct Search<'a> {
-    chain: &'a Chain,
+    stored: &'a StoredChain,
     recent: Arc<RecentBlocks>,
     tip_height: Height,
     access: Access,
@@ -330,28 +341,24 @@ impl Search<'_> {
         height: Height,
         read_counts: &mut ReadCounts,
     ) -> ReadResult<Result<Arc<IndexedResults>, UnknownCause>> {
-        let log = &self.chain.store.results;
         if self.recent.get_results(height).is_none() {
             self.access.require_disk()?;
-            if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
-                return Ok(Err(self.explain_absence(height)));
-            }
-            let is_withheld = self.chain.store.unlinked.filter_height(height).is_none();
-            let (read_count, cause) = match is_withheld || log.is_damaged(height.0) {
-                true => (&mut read_counts.damaged, UnknownCause::Unavailable),
-                false => (&mut read_counts.intact, UnknownCause::ReadLimit),
+            let (read_count, cause) = match self.stored.get_results_condition(height) {
+                RecordCondition::Absent => return Ok(Err(self.explain_absence(height))),
+                RecordCondition::Damaged => (&mut read_counts.damaged, UnknownCause::Unavailable),
+                RecordCondition::Intact => (&mut read_counts.intact, UnknownCause::ReadLimit),
             };
             if *read_count == MAX_DISK_READ_COUNT {
                 return Ok(Err(cause));
             }
             *read_count += 1;
         }
-        let results = self.chain.load_results(&self.recent, height, self.access)?;
+        let results = self.stored.load_results(&self.recent, height, self.access)?;
         Ok(results.ok_or_else(|| self.explain_absence(height)))
     }
 
     fn explain_absence(&self, height: Height) -> UnknownCause {
-        match self.chain.is_pruned(&self.chain.store.results, height) {
+        match self.stored.are_results_pruned(height) {
             true => UnknownCause::Pruned,
             false => UnknownCause::Unavailable,
         }

@@ -4,17 +4,17 @@ use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
 use dervanta_types::{DrawId, Height, Purchase, TicketListFormat, prove_tickets};
 
-use super::Chain;
+use super::ProofService;
 
-impl Chain {
-    pub(super) fn load_ticket_page(
+impl ProofService {
+    pub(crate) fn load_ticket_page(
         &self,
         id: DrawId,
         cursor: u32,
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        let state = self.read_state();
+        let state = self.head.read_state();
         let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);
@@ -31,15 +31,15 @@ impl Chain {
         };
         let recent = state.recent.clone();
         drop(state);
-        let results = self.load_results(&recent, settlement_height, access)?;
+        let results = self.stored.load_results(&recent, settlement_height, access)?;
         let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
-        let settled_draw = settled_draws.find(|settled| settled.draw == id).ok_or_else(|| {
-            self.create_absence_error(&self.store.results, "ticket list", settlement_height)
-        })?;
+        let settled_draw = settled_draws
+            .find(|settled| settled.draw == id)
+            .ok_or_else(|| self.stored.create_results_error("ticket list", settlement_height))?;
         Ok(build_page(&settled_draw.purchases))
     }
 
-    pub(super) fn prove_account_tickets(
+    pub(crate) fn prove_account_tickets(
         &self,
         id: DrawId,
         root_height: Option<Height>,
@@ -47,17 +47,17 @@ impl Chain {
     ) -> ReadResult<HistoryResponse<TicketProof>> {
         let HistoryResponse { height, state, root, proof: draw } =
             self.prove_finished_draw(id, root_height, Access::Disk)?;
-        let (record, recent) = (&draw.record.leaf.draw, self.read_state().recent.clone());
+        let (record, recent) = (&draw.record.leaf.draw, self.head.read_state().recent.clone());
         if record.ticket_list_format == TicketListFormat::Chain {
             let message = format!(
                 "draw {id} finished under protocol version 1, so only its whole ticket list is a proof"
             );
-            return Err(self.create_error(ErrorCode::NotFound, message).into());
+            return Err(self.head.create_error(ErrorCode::NotFound, message).into());
         }
-        let entry =
-            self.load_results(&recent, record.status_height, Access::Disk)?.ok_or_else(|| {
-                self.create_absence_error(&self.store.results, "ticket list", record.status_height)
-            })?;
+        let entry = self
+            .stored
+            .load_results(&recent, record.status_height, Access::Disk)?
+            .ok_or_else(|| self.stored.create_results_error("ticket list", record.status_height))?;
         let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
             .flat_map(|settled| prove_tickets(&settled.purchases, query.account))
             .skip_while(|proof| proof.path.leaf_index < query.cursor.into());

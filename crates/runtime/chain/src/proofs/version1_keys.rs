@@ -6,21 +6,22 @@ use dervanta_api::{Access, ReadResult};
 use dervanta_types::{GroupKey, Height, HistoryRecord};
 use parking_lot::Mutex;
 
-use super::{Chain, HistoryReader};
+use super::ProofService;
+use crate::HistoryReader;
 
 /// The highest height that has been scanned, and the records up to it that change a key.
 #[derive(Default)]
-pub(super) struct Version1Keys(Mutex<(Height, Vec<Arc<HistoryRecord>>)>);
+pub(crate) struct Version1Keys(Mutex<(Height, Vec<Arc<HistoryRecord>>)>);
 
-impl Chain {
+impl ProofService {
     /// Returns the keys that were active after `height`, ascending by ID.
-    pub(super) fn list_version1_keys(
+    pub(crate) fn list_version1_keys(
         &self,
         reader: &HistoryReader,
         height: Height,
         access: Access,
     ) -> ReadResult<Vec<GroupKey>> {
-        let state = self.read_state();
+        let state = self.head.read_state();
         // The state keeps a retired group's term for the evidence period, and version 1 kept all.
         let age = state.tip.height.0.saturating_sub(height.0);
         if state.tip.version > 1 && age > state.get_parameters().evidence_period {

@@ -1,0 +1,197 @@
+//! The newest states of the chain, with their certificates and the next beacon.
+
+mod answer_basis;
+mod beacon_file;
+mod certificate_file;
+mod certification;
+mod key_paths;
+mod tip_tracker;
+mod versions;
+
+use std::sync::Arc;
+
+use dervanta_api::Progress;
+use dervanta_crypto::BlsSignature;
+use dervanta_state::Rules;
+use dervanta_sync::TipTrust;
+use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
+use dervanta_types::clock::ClockReading;
+use dervanta_types::{Certificate, CertifiedState, EventId, Height};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tokio::sync::watch;
+
+pub(crate) use self::answer_basis::AnswerBasis;
+use self::beacon_file::BeaconFile;
+pub use self::beacon_file::load_next_beacon;
+use self::certificate_file::CertificateFile;
+pub(crate) use self::certification::CertificateRecovery;
+use self::tip_tracker::TipTracker;
+use crate::clock::NodeClock;
+use crate::genesis::Genesis;
+use crate::{ChainError, ChainOptions, ChainState};
+
+/// The state after the newest final block, and what the node knows about it.
+pub struct ChainHead {
+    genesis: Arc<Genesis>,
+    rules: Rules,
+    state: RwLock<Arc<ChainState>>,
+    /// It is locked before `state`.
+    tracker: Mutex<TipTracker>,
+    /// It is locked before `tracker`.
+    certificate_file: Mutex<CertificateFile>,
+    beacon_file: BeaconFile,
+    clock: Arc<dyn NodeClock>,
+    /// Threads that free replaced states.
+    deallocation_pool: Arc<rayon::ThreadPool>,
+}
+
+impl ChainHead {
+    /// Starts at the recovered `state`.
+    pub(crate) fn open(
+        genesis: Arc<Genesis>,
+        options: &ChainOptions,
+        state: Arc<ChainState>,
+        certificates: CertificateRecovery,
+    ) -> Result<Self, ChainError> {
+        let clock = options.clock.clone();
+        let mut tracker = TipTracker::new(&genesis, &state, clock.clone());
+        // An unreadable file does not stop the start, because the next block holds the beacon too.
+        if let Ok(Some(beacon)) = load_next_beacon(&options.data_directory, &state) {
+            tracker.insert_beacon(state.tip.height.get_next(), beacon);
+        }
+        Ok(Self {
+            genesis,
+            rules: options.rules,
+            state: RwLock::new(state),
+            certificate_file: Mutex::new(certificates.restore_head(&mut tracker)),
+            tracker: Mutex::new(tracker),
+            beacon_file: BeaconFile::open(&options.data_directory)
+                .map_err(ChainError::NextBeacons)?,
+            clock,
+            deallocation_pool: options.verification_pool.clone(),
+        })
+    }
+
+    /// Returns the state after the newest final block.
+    pub fn read_state(&self) -> Arc<ChainState> {
+        self.state.read().clone()
+    }
+
+    /// Returns the height of the tip.
+    pub fn get_height(&self) -> Height {
+        self.tracker.lock().get_height()
+    }
+
+    /// Returns the genesis of the chain.
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Returns the node's only source of time.
+    pub fn get_clock(&self) -> &dyn NodeClock {
+        &*self.clock
+    }
+
+    /// Compares the wall clock with the tip's timestamp.
+    pub fn read_clock(&self) -> ClockReading {
+        self.tracker.lock().read_clock()
+    }
+
+    /// Makes `state` current, and returns its predecessor so that the caller chooses when to free it.
+    pub(crate) fn advance_tip(&self, state: &Arc<ChainState>) -> Arc<ChainState> {
+        let mut tracker = self.tracker.lock();
+        let previous_state = std::mem::replace(&mut *self.state.write(), state.clone());
+        tracker.advance_tip(state);
+        previous_state
+    }
+
+    /// Sets the commit certificate of a tip whose block was damaged.
+    pub(crate) fn restore_tip_certificate(&self, certificate: &Certificate) {
+        let mut state = self.state.write();
+        let tip = &mut Arc::make_mut(&mut state).replicated.tip;
+        tip.certificate.get_or_insert_with(|| certificate.clone());
+    }
+
+    /// Makes the verified beacon of `height` durable, and serves it as soon as the block before it
+    /// is applied.
+    pub fn publish_beacon(&self, height: Height, beacon: BlsSignature) -> Result<(), ChainError> {
+        if !self.tracker.lock().is_within_lookahead(height) {
+            return Ok(());
+        }
+        self.beacon_file.write_beacon(height, &beacon).map_err(ChainError::NextBeacons)?;
+        self.tracker.lock().insert_beacon(height, beacon);
+        Ok(())
+    }
+
+    pub(crate) fn get_beacon_after(&self, height: Height) -> Option<BlsSignature> {
+        self.tracker.lock().get_beacon_after(height)
+    }
+
+    /// Returns the newest certified state that can prove records, with its ledger.
+    pub(crate) fn get_provable_state(&self) -> Option<(CertifiedState, Arc<ChainState>)> {
+        self.tracker.lock().get_provable_state()
+    }
+
+    /// Keeps any state certificate from arriving until the guard is dropped.
+    pub(crate) fn lock_certificate_file(&self) -> MutexGuard<'_, CertificateFile> {
+        self.certificate_file.lock()
+    }
+
+    /// Removes the certified states and the beacons of a chain that may be forged.
+    pub(crate) fn clear_signatures(&self) {
+        self.tracker.lock().clear_signatures();
+    }
+
+    /// Sets the `voting` field of the status.
+    pub fn set_voting(&self, is_voting: bool) {
+        self.tracker.lock().set_voting(is_voting);
+    }
+
+    /// Applies the verdict of the operator's checkpoints.
+    pub fn set_tip_trust(&self, trust: TipTrust) {
+        self.tracker.lock().set_tip_trust(trust);
+    }
+
+    pub(crate) fn is_unverified(&self) -> bool {
+        self.tracker.lock().is_unverified()
+    }
+
+    /// Returns whether the node may vote and accept blocks. Validators whose bonds have unlocked can
+    /// extend an expired tip, so that needs a checkpoint.
+    pub fn may_follow_chain(&self) -> bool {
+        self.tracker.lock().may_follow_chain()
+    }
+
+    /// Returns whether the node has caught up since it started, and its newest block is recent.
+    pub fn is_synced(&self) -> bool {
+        self.tracker.lock().is_synced()
+    }
+
+    pub(crate) fn get_status(&self, oldest_height: Height) -> StatusResponse {
+        let protocol = self.get_protocol_status();
+        self.tracker.lock().get_status(&self.genesis, oldest_height, protocol)
+    }
+
+    /// Returns a receiver of every change of [`Progress`].
+    pub fn subscribe_progress(&self) -> watch::Receiver<Progress> {
+        self.tracker.lock().subscribe_progress()
+    }
+
+    pub(crate) fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
+        self.tracker.lock().subscribe_newest_event()
+    }
+
+    /// Creates an error that does not depend on a state which the caller has read.
+    pub(crate) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
+        ApiError { code, message, height: self.get_height() }
+    }
+}
+
+/// Fails if `height` is above `tip_height`.
+pub(crate) fn check_finality(height: Height, tip_height: Height) -> Result<(), ApiError> {
+    if height <= tip_height {
+        return Ok(());
+    }
+    let message = format!("height {height} is not final at this node");
+    Err(ApiError { code: ErrorCode::NotFinal, message, height: tip_height })
+}

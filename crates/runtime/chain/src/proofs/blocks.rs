@@ -1,0 +1,117 @@
+//! Reads of final blocks, beacons and history entries: from memory if they are recent, else from the disk.
+
+use dervanta_api::{Access, ReadResult};
+use dervanta_crypto::BlsSignature;
+use dervanta_types::api::*;
+use dervanta_types::*;
+
+use super::ProofService;
+use crate::HistoryReader;
+
+impl ProofService {
+    pub(crate) fn load_block_response(
+        &self,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<BlockResponse> {
+        if height == Height(0) {
+            return Ok(BlockResponse {
+                height,
+                block_id: BlockId(self.genesis.chain_id.0),
+                parent_id: BlockId([0; 32]),
+                timestamp_ms: self.genesis.header.timestamp_ms,
+                transaction_count: 0,
+                fee_recipient: None,
+                header: None,
+            });
+        }
+        if let Some((response, _)) = self.head.read_state().recent.get_description(height) {
+            return Ok(response.clone());
+        }
+        let block = self.load_block(height, access)?.block;
+        let mut response = self.head.read_state().describe_block(&block);
+        if response.fee_recipient.is_none() {
+            response.fee_recipient = Some(self.find_fee_recipient(&block.header, access)?);
+        }
+        Ok(response)
+    }
+
+    pub(crate) fn load_beacon_response(
+        &self,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<BeaconResponse> {
+        {
+            let state = self.head.read_state();
+            if let Some((_, response)) = state.recent.get_description(height) {
+                return Ok(response.clone());
+            }
+            if height == state.tip.height.get_next()
+                && let Some(beacon) = self.head.get_beacon_after(state.tip.height)
+            {
+                return Ok(state.describe_next_beacon(beacon));
+            }
+        }
+        let reader = self.stored.open_history(access);
+        let (beacon, _) = self.load_beacon(&reader, height, access)?;
+        let parent_height = height.get_previous().unwrap_or_default();
+        let parent =
+            (parent_height > Height(0)).then(|| self.load_beacon(&reader, parent_height, access));
+        let (previous_beacon, recorded_group) = parent.transpose()?.unzip();
+        let group = match recorded_group.flatten() {
+            Some(group) => group,
+            None => {
+                // The parent's beacon selects among the groups that were active before its block.
+                let height = parent_height.get_previous().unwrap_or_default();
+                let keys = self.list_version1_keys(&reader, height, access)?;
+                let randomness =
+                    compute_randomness(&self.genesis.chain_id, previous_beacon.as_ref());
+                keys[select_group_index(&randomness, keys.len())]
+            }
+        };
+        Ok(self.head.read_state().describe_beacon(height, beacon, previous_beacon.as_ref(), group))
+    }
+
+    /// Proves the entry of `height` under the root of `root_height`, or else of the newest certified
+    /// state.
+    pub(crate) fn prove_history(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+        let state = self
+            .head
+            .get_newest_certified_state()
+            .filter(|state| root_height.is_none() && state.get_height() >= height);
+        let reader = self.stored.open_history(access);
+        reader.load_record(height)?;
+        let root_height =
+            root_height.or(state.map(|state| state.get_height())).ok_or_else(|| {
+                let message = format!("no state certificate from height {height} has arrived");
+                self.head.create_error(ErrorCode::Unavailable, message)
+            })?;
+        let (root, proof) =
+            (reader.load_root(root_height)?, reader.prove_entry(height, root_height)?);
+        Ok(HistoryResponse { height: self.head.get_height(), state, root, proof })
+    }
+
+    fn load_block(&self, height: Height, access: Access) -> ReadResult<FinalBlock> {
+        self.stored.load_block_record(height, access, || self.stored.load_final_block(height))
+    }
+
+    /// Returns the beacon of `height`, and the group that it selects if the history records that.
+    fn load_beacon(
+        &self,
+        reader: &HistoryReader,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<(BlsSignature, Option<GroupKey>)> {
+        if !reader.awaits_migration()
+            && let HistoryBlock::Recorded(block) = reader.load_record(height)?.entry.block
+        {
+            return Ok((block.beacon, Some(block.group)));
+        }
+        Ok((self.load_block(height, access)?.block.header.beacon, None))
+    }
+}

@@ -1,0 +1,47 @@
+//! What clients read: records, blocks, draws and receipts, with their proofs.
+
+mod blocks;
+mod events;
+mod finished_draws;
+mod receipts;
+mod records;
+mod tickets;
+mod validator_owners;
+mod version1_keys;
+pub(crate) mod views;
+
+use std::sync::Arc;
+
+pub(crate) use self::finished_draws::DroppedDraws;
+use self::validator_owners::ValidatorOwners;
+use self::version1_keys::Version1Keys;
+use crate::genesis::Genesis;
+use crate::head::ChainHead;
+use crate::mempool::Mempool;
+use crate::stored_chain::StoredChain;
+
+/// Answers clients' reads from the head and the stored blocks.
+pub(crate) struct ProofService {
+    genesis: Arc<Genesis>,
+    head: Arc<ChainHead>,
+    stored: Arc<StoredChain>,
+    mempool: Arc<Mempool>,
+    pub validator_owners: ValidatorOwners,
+    version1_keys: Version1Keys,
+    dropped_draws: DroppedDraws,
+}
+
+impl ProofService {
+    pub fn new(
+        stored: Arc<StoredChain>,
+        mempool: Arc<Mempool>,
+        dropped_draws: DroppedDraws,
+    ) -> Self {
+        let (genesis, head) = (stored.genesis.clone(), stored.head.clone());
+        let validator_owners =
+            ValidatorOwners::open(&stored.options.data_directory, genesis.chain_id);
+        validator_owners.record_new_validators(&head.read_state().membership);
+        let version1_keys = Version1Keys::default();
+        Self { genesis, head, stored, mempool, validator_owners, version1_keys, dropped_draws }
+    }
+}

@@ -1,0 +1,105 @@
+//! Reads and proofs of the ledger's records.
+
+use std::fmt::Display;
+
+use dervanta_api::{Access, ReadError, ReadResult};
+use dervanta_ledger::Ledger;
+use dervanta_types::api::*;
+use dervanta_types::*;
+
+use super::ProofService;
+
+impl ProofService {
+    pub(crate) fn read_draw(
+        &self,
+        id: DrawId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Draw>> {
+        let prove_draw = with_proof.then_some(Ledger::prove_draw);
+        match self.read_record("draw", id, Ledger::get_draw, prove_draw, access) {
+            Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {
+                let state = self.head.read_state();
+                let record = self.load_draw(&state, id, access)?;
+                if state.ledger.get_draw(id).is_some() {
+                    // A block has created the draw since the first read.
+                    return self.read_draw(id, with_proof, access);
+                }
+                Ok(RecordResponse { height: state.tip.height, record, proof: None })
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
+        let state = self.head.read_state();
+        let draw = self.load_draw(&state, id, access)?;
+        let next_beacon = self.head.get_beacon_after(state.tip.height);
+        let reject =
+            |code, cause| Err(state.create_error(code, format!("draw {id} {cause}")).into());
+        let prize_count = draw.count_prizes();
+        let (closing_height, winners) = match (draw.status.clone(), next_beacon) {
+            (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
+            // The next block settles a closed draw, so its `closing_height` is the tip's.
+            (DrawStatus::Closed { closing_height }, Some(beacon)) => {
+                let randomness = compute_randomness(&self.genesis.chain_id, Some(&beacon));
+                let randomness = draw.select_randomness(&randomness);
+                let purchases = state.ledger.get_purchases(id).unwrap_or_default();
+                (closing_height, select_winners(&randomness, id, &purchases, prize_count))
+            }
+            (DrawStatus::Closed { .. }, None) => {
+                return reject(ErrorCode::NotFinal, "is closed, and awaits the next beacon");
+            }
+            (DrawStatus::Open, _) => return reject(ErrorCode::NotFinal, "is still open"),
+            (DrawStatus::Cancelled, _) => return reject(ErrorCode::NotFound, "was cancelled"),
+            (DrawStatus::Refunded { .. }, _) => return reject(ErrorCode::NotFound, "was refunded"),
+        };
+        let previous = draw.get_previous_beacon();
+        Ok(WinnersResponse {
+            height: state.tip.height,
+            beacon_height: previous
+                .map_or(closing_height.get_next(), |previous| previous.beacon.height),
+            previous_chain_id: previous.map(|previous| previous.chain_id),
+            winners,
+        })
+    }
+
+    pub(crate) fn create_uncertified_error(&self) -> ApiError {
+        let message =
+            format!("the state certificate of height {} has not arrived", self.head.get_height());
+        self.head.create_error(ErrorCode::Unavailable, message)
+    }
+
+    /// Reads a record of the tip, or proves it in the newest certified state.
+    pub(crate) fn read_record<Id: Copy + Display, R>(
+        &self,
+        record_name: &str,
+        id: Id,
+        get_record: impl Fn(&Ledger, Id) -> Option<R>,
+        prove_record: Option<impl Fn(&Ledger, Id) -> Option<RecordProof<R>>>,
+        access: Access,
+    ) -> ReadResult<RecordResponse<R>> {
+        let state = self.head.read_state();
+        // The first access to a ledger of version 1 converts all of it.
+        if access == Access::NonBlocking && state.tip.version == 1 {
+            return Err(ReadError::WouldBlock);
+        }
+        let provable_state = prove_record.as_ref().and_then(|_| self.head.get_provable_state());
+        if let Some((prove_record, (certified_state, state))) =
+            prove_record.as_ref().zip(provable_state)
+            && let Some(record) = get_record(&state.ledger, id)
+        {
+            let proof = prove_record(&state.ledger, id)
+                .map(|record| ProvenRecord { state: certified_state, record });
+            return Ok(RecordResponse { height: state.tip.height, record, proof });
+        }
+        let record = get_record(&state.ledger, id);
+        let record = record.ok_or_else(|| {
+            state.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist"))
+        })?;
+        if prove_record.is_some() {
+            return Err(self.create_uncertified_error().into());
+        }
+        Ok(RecordResponse { height: state.tip.height, record, proof: None })
+    }
+}

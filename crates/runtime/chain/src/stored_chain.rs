@@ -1,0 +1,173 @@
+//! The stored blocks, results and snapshots, as they relate to the tip.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use dervanta_api::{Access, ReadResult};
+use dervanta_storage::HeightLog;
+use dervanta_types::api::{ApiError, ErrorCode};
+use dervanta_types::{DrawId, Height};
+
+use crate::ChainOptions;
+use crate::genesis::Genesis;
+use crate::head::{ChainHead, check_finality};
+use crate::recent::{IndexedResults, RecentBlocks};
+use crate::store::Store;
+
+/// The only access to stored blocks: their reads, repair and retention.
+pub struct StoredChain {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) options: ChainOptions,
+    pub(crate) head: Arc<ChainHead>,
+    pub(crate) store: Store,
+    pub(crate) snapshot_count: AtomicU64,
+    /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
+    pub(crate) indexed_height: AtomicU64,
+    /// The final height at the start of this process.
+    pub(crate) start_height: Height,
+}
+
+/// What the node knows about a stored record without reading it.
+pub(crate) enum RecordCondition {
+    Absent,
+    Damaged,
+    Intact,
+}
+
+impl StoredChain {
+    pub(crate) fn new(
+        genesis: Arc<Genesis>,
+        options: ChainOptions,
+        head: Arc<ChainHead>,
+        store: Store,
+    ) -> Self {
+        Self {
+            start_height: head.get_height(),
+            snapshot_count: AtomicU64::new(0),
+            indexed_height: AtomicU64::new(u64::MAX),
+            genesis,
+            options,
+            head,
+            store,
+        }
+    }
+
+    /// Returns the number of snapshots that this process has written.
+    pub fn get_snapshot_count(&self) -> u64 {
+        self.snapshot_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the versioned encoding of a [`FinalBlock`](dervanta_types::FinalBlock), or `None` if
+    /// it is not final, pruned or damaged.
+    pub fn read_final_block(&self, height: Height) -> Option<Vec<u8>> {
+        (height <= self.head.get_height()).then(|| self.store.read_block_bytes(height))?
+    }
+
+    /// Returns the lowest height in the block log, or the next height if no block is below that.
+    pub fn get_oldest_height(&self) -> Height {
+        let first_height = self.store.blocks.get_range().map_or(u64::MAX, |range| *range.start());
+        Height(first_height).min(self.head.get_height().get_next())
+    }
+
+    /// Returns whether the node holds blocks above an expired tip that no checkpoint has verified.
+    pub(crate) fn has_unverified_blocks(&self) -> bool {
+        self.get_expired_height().is_some_and(|height| height < self.get_stored_height())
+    }
+
+    /// Returns the height at which the draw `id` finished, which the caller confirms in its results.
+    pub(crate) fn read_draw_height(&self, id: DrawId) -> Option<Height> {
+        self.store.history.read_draw_height(id)
+    }
+
+    pub(crate) fn get_results_condition(&self, height: Height) -> RecordCondition {
+        let log = &self.store.results;
+        if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
+            RecordCondition::Absent
+        } else if self.store.unlinked.filter_height(height).is_none() || log.is_damaged(height.0) {
+            RecordCondition::Damaged
+        } else {
+            RecordCondition::Intact
+        }
+    }
+
+    pub(crate) fn are_results_pruned(&self, height: Height) -> bool {
+        self.is_pruned(&self.store.results, height)
+    }
+
+    /// Explains why the results of a final `height`, which hold `record_name`, are absent.
+    pub(crate) fn create_results_error(&self, record_name: &str, height: Height) -> ApiError {
+        self.create_absence_error(&self.store.results, record_name, height)
+    }
+
+    /// Applies `read` to the block log, and explains why it found no block at `height`.
+    pub(crate) fn load_block_record<T>(
+        &self,
+        height: Height,
+        access: Access,
+        read: impl FnOnce() -> Option<T>,
+    ) -> ReadResult<T> {
+        if height == Height(0) {
+            let message = "height 0 has no beacon signature and no body; see /v1/genesis";
+            return Err(self.head.create_error(ErrorCode::NotFound, message.into()).into());
+        }
+        check_finality(height, self.head.get_height())?;
+        access.require_disk()?;
+        read().ok_or_else(|| self.create_absence_error(&self.store.blocks, "block", height).into())
+    }
+
+    /// Reads the results of `height` from the disk.
+    pub(crate) fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
+        self.store.read_indexed_results(height)
+    }
+
+    /// Returns the results of a final `height`, or `None` if they are pruned or damaged.
+    pub(crate) fn load_results(
+        &self,
+        recent: &RecentBlocks,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<Option<Arc<IndexedResults>>> {
+        if let Some(results) =
+            recent.get_results(height).cloned().or_else(|| recent.get_loaded_results(height))
+        {
+            if results.has_stored_ids() {
+                access.require_disk()?;
+            }
+            return Ok(Some(results));
+        }
+        access.require_disk()?;
+        let results = self.store.read_indexed_results(height).map(Arc::new);
+        Ok(results.inspect(|results| recent.retain_loaded_results(results)))
+    }
+
+    /// Returns whether the record of a final `height` is older than all that the node retains.
+    pub(crate) fn is_pruned(&self, log: &HeightLog, height: Height) -> bool {
+        height < self.get_oldest_height()
+            && !log.get_range().is_some_and(|range| range.contains(&height.0))
+    }
+
+    /// Explains why `log` did not yield its record of a final `height`.
+    pub(crate) fn create_absence_error(
+        &self,
+        log: &HeightLog,
+        record_name: &str,
+        height: Height,
+    ) -> ApiError {
+        if self.is_pruned(log, height) {
+            return self.create_pruned_error(record_name, height);
+        }
+        let cause = self.store.unlinked.filter_height(height).map_or("unverified", |_| "damaged");
+        let message = format!(
+            "the {record_name} of height {height} is {cause} at this node; use another node"
+        );
+        self.head.create_error(ErrorCode::Unavailable, message)
+    }
+
+    pub(crate) fn create_pruned_error(&self, record_name: &str, height: Height) -> ApiError {
+        let cause = "is not retained by this node; use an archive node";
+        self.head.create_error(
+            ErrorCode::Pruned,
+            format!("the {record_name} of height {height} {cause}"),
+        )
+    }
+}
