@@ -78,7 +78,7 @@ UNIT = define_record()
 
 ROOT = define_record(leaf_count=INTEGER, hash=BYTES)
 GROUP_KEY = define_record(group_id=INTEGER, public_key=BYTES)
-SUMMARY = define_record(
+BASE_SUMMARY = define_record(
     ledger=define_record(
         height=INTEGER,
         account_count=INTEGER,
@@ -99,6 +99,19 @@ SUMMARY = define_record(
     group_keys=ROOT,
     membership_hash=BYTES,
 )
+SUMMARY_EXTENSION = define_record(
+    confirmed_time_ms=INTEGER, roots=define_list(define_record(kind=INTEGER, root=ROOT))
+)
+
+
+def encode_summary(summary: Json) -> bytes:
+    if "extension" not in summary:
+        return BASE_SUMMARY(summary)
+    prefix = BASE_SUMMARY(summary | {"membership_hash": "ff" * 32})
+    return prefix + BYTES(summary["membership_hash"]) + SUMMARY_EXTENSION(summary["extension"])
+
+
+SUMMARY: Encoder = encode_summary
 STATEMENT = define_record(height=INTEGER, block_id=BYTES, timestamp_ms=INTEGER, state_root=BYTES)
 PARAMETER_NAMES = """
     round_interval_ms network_delay_ms max_block_bytes transaction_fee group_size group_count

@@ -2,7 +2,8 @@
 
 use dervanta_types::{
     Account, AccountId, Amount, BondTotals, Draw, DrawId, DrawRule, DrawStatus, Height, Item,
-    MAX_EXPIRY_DISTANCE, Parameters, PreviousBeacon, Purchase, TicketListFormat, TransactionId,
+    MAX_EXPIRY_DISTANCE, Parameters, PreviousBeacon, ProtocolVersion, Purchase, TicketListFormat,
+    TransactionId,
 };
 
 use crate::draws::{DrawLayout, Draws, edit_draw};
@@ -88,7 +89,7 @@ impl LedgerBuilder {
         draws.commit_changes();
         ledger.draws = Draws::new(draws);
         // Each bucket gets one run, on which all versions agree.
-        ledger.replay_set.commit_ids(None, 2);
+        ledger.replay_set.commit_ids(None, ProtocolVersion::V2);
         // A genesis state is the same in every protocol version, so it excludes no reservation.
         ledger.prices = compute_prices(parameters, 0, ledger.get_state_bytes(), 0);
         ledger.check_invariants()?;

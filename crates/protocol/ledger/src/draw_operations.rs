@@ -32,7 +32,7 @@ impl Ledger {
         let new_bytes = terms.get_record_bytes(rules) + reserved_bytes;
         let state_bytes = self.check_capacity(context.parameters, new_bytes)?;
         let unused_bytes = self.draws.get_table().get_unused_bytes();
-        if context.version >= 3
+        if context.version.limits_reservations()
             && !is_reservation_allowed(context.parameters, unused_bytes, reserved_bytes)
         {
             return Err(Failure::StateFull);

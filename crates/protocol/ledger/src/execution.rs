@@ -4,8 +4,8 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     AccountId, Amount, BalanceCause, BlockResults, ChainId, CheckedTransaction, Created, Failure,
-    GroupOutcome, Height, Operation, Outcome, Parameters, Receipt, RecordId, SPACE_UNIT_BYTES,
-    Transaction, TransactionBody, ValidatorRegistry,
+    GroupOutcome, Height, Operation, Outcome, Parameters, ProtocolVersion, Receipt, RecordId,
+    SPACE_UNIT_BYTES, Transaction, TransactionBody, ValidatorRegistry,
 };
 
 use crate::admission::Offer;
@@ -24,7 +24,7 @@ pub struct BlockContext<'a> {
     /// Chain that the transaction IDs cover.
     pub chain_id: ChainId,
     /// Protocol version of the block, at least 2.
-    pub version: u32,
+    pub version: ProtocolVersion,
     /// Height of the block.
     pub height: Height,
     /// Timestamp of the block.
@@ -163,8 +163,11 @@ impl Ledger {
         self.commit_changes();
         self.height = height;
         self.congestion = scope.fees.adjust_congestion(parameters, self.congestion);
-        let unused_bytes =
-            if context.version >= 3 { self.draws.get_table().get_unused_bytes() } else { 0 };
+        let unused_bytes = if context.version.limits_reservations() {
+            self.draws.get_table().get_unused_bytes()
+        } else {
+            0
+        };
         self.prices =
             compute_prices(parameters, self.congestion, self.get_state_bytes(), unused_bytes);
         ExecutedBlock {

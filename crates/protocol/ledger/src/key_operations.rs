@@ -21,7 +21,7 @@ impl Ledger {
     ) -> Result<(), Failure> {
         let BlockContext { version, height, parameters, .. } = *context;
         let (old_key, _) = self.accounts.get_layout().get_keys(account);
-        if version >= 3 && key != old_key {
+        if version.has_key_history() && key != old_key {
             // A plain transaction has no signing height, so a change back would revive it.
             if self.key_histories.get_history(account).has_replaced_key(key, height) {
                 return Err(Failure::WeakPublicKey);
@@ -76,7 +76,7 @@ impl Ledger {
         account: AccountId,
     ) -> Result<Option<Height>, Failure> {
         let BlockContext { version, height, parameters, .. } = *scope.context;
-        if version < 3 || !scope.begin_order_check(RecordId::Account(account)) {
+        if !version.has_key_history() || !scope.begin_order_check(RecordId::Account(account)) {
             return Ok(None);
         }
         let (signing_height, next_height) = match body.get_explicit_sequence() {

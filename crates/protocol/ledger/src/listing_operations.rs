@@ -23,7 +23,7 @@ impl PreviousSequences {
         operation: &Operation,
     ) -> Result<Created, Failure> {
         let item_move = match *operation {
-            _ if scope.context.version < 3 => None,
+            _ if !scope.context.version.has_strict_sequences() => None,
             Operation::TransferItem { item, recipient } => Some((item, recipient)),
             Operation::BuyItem { item, .. } => Some((item, signer)),
             _ => None,
@@ -57,7 +57,8 @@ impl Ledger {
         item: ItemId,
         price: Option<Amount>,
     ) -> Result<(), Failure> {
-        let (sequence, is_strict) = (body.get_listing_sequence(), scope.context.version >= 3);
+        let (sequence, is_strict) =
+            (body.get_listing_sequence(), scope.context.version.has_strict_sequences());
         // The limit lets whoever has seen this block replace the listing.
         let limit = get_first_listing_sequence(scope.context.height);
         let is_compared = !is_strict || scope.begin_order_check(RecordId::Item(item));

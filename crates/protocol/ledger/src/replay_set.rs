@@ -12,7 +12,9 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::hash_leaf;
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::encode;
-use dervanta_types::{BlockResults, Height, ReplayEntry, RetiredIds, TransactionId};
+use dervanta_types::{
+    BlockResults, Height, ProtocolVersion, ReplayEntry, RetiredIds, TransactionId,
+};
 
 use crate::prefetch::prefetch_value;
 use crate::stack_map::StackMap;
@@ -105,8 +107,9 @@ impl Bucket {
         self.runs.iter().map(|run| run.entries.len()).sum()
     }
 
-    fn append_entries(&mut self, mut entries: Vec<ReplayEntry>, version: u32) {
-        let max_length = if version >= 3 { MAX_MERGED_RUN_LENGTH } else { usize::MAX };
+    fn append_entries(&mut self, mut entries: Vec<ReplayEntry>, version: ProtocolVersion) {
+        let max_length =
+            if version.limits_replay_runs() { MAX_MERGED_RUN_LENGTH } else { usize::MAX };
         entries.sort_unstable_by_key(get_id_key);
         let (mut merged_runs, mut entry_count) = (Vec::new(), entries.len());
         while self.runs.len() >= UNMERGED_RUN_COUNT
@@ -217,7 +220,7 @@ impl ReplaySet {
 
     /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown,
     /// under the protocol `version`.
-    pub fn commit_ids(&mut self, height: Option<Height>, version: u32) {
+    pub fn commit_ids(&mut self, height: Option<Height>, version: ProtocolVersion) {
         let mut pending_ids = std::mem::take(&mut self.pending_ids);
         let expiries: Vec<_> = pending_ids.keys().map(|expiry| expiry.0).collect();
         self.edit_buckets(&expiries, |bucket| {
@@ -277,7 +280,7 @@ mod tests {
                 for index in indices.by_ref().take(id_count) {
                     set.insert_id(TransactionId(hash_bytes(&[&index.to_le_bytes()]).0), expiry);
                 }
-                set.commit_ids(Some(Height(height)), version);
+                set.commit_ids(Some(Height(height)), ProtocolVersion::from_number(version));
             }
             let lengths = set.get_bucket(expiry).runs[3..].iter().map(|run| run.entries.len());
             assert_eq!(Vec::from_iter(lengths), expected_lengths);
@@ -290,11 +293,11 @@ mod tests {
         let create_id = |index: u64| TransactionId(hash_bytes(&[&index.to_le_bytes()]).0);
         let mut set = ReplaySet::default();
         (10_000..20_000).for_each(|index| set.insert_id(create_id(index), expiry));
-        set.commit_ids(Some(Height(1)), 3);
+        set.commit_ids(Some(Height(1)), ProtocolVersion::V3);
         let large_run = set.get_bucket(expiry).runs[0].clone();
         for height in 2..1_000 {
             set.insert_id(create_id(height), expiry);
-            set.commit_ids(Some(Height(height)), 3);
+            set.commit_ids(Some(Height(height)), ProtocolVersion::V3);
             assert!(set.get_bucket(expiry).runs.len() <= UNMERGED_RUN_COUNT + 10);
         }
         let bucket = set.get_bucket(expiry);

@@ -1,11 +1,8 @@
 //! The protocol versions that a program can execute.
 
-use dervanta_types::Height;
+use dervanta_types::{Height, PROTOCOL_VERSION, ProtocolVersion};
 
 use crate::State;
-
-/// The first version that may need a migration. Version 3 starts from any state of version 2.
-const FIRST_MIGRATED_VERSION: u32 = 4;
 
 /// Converts the state at the start of a version's first block. It must be deterministic.
 pub type Migration = fn(&mut State);
@@ -26,14 +23,14 @@ pub struct UnsupportedVersion {
 /// The protocol versions that a program can execute. The default is this release's.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Rules {
-    /// The migration of each version from 4 on, in order.
+    /// The migration of each version above [`ProtocolVersion::LATEST`], in order.
     pub migrations: &'static [Migration],
 }
 
 impl Rules {
     /// Returns the highest version.
     pub fn get_supported_version(&self) -> u32 {
-        FIRST_MIGRATED_VERSION - 1 + self.migrations.len() as u32
+        PROTOCOL_VERSION + self.migrations.len() as u32
     }
 
     /// Fails unless the program has the rules of `version`, which applies at `height`.
@@ -55,12 +52,21 @@ impl Rules {
             .map_or(Ok(()), |height| self.check_version(upgrade.get_version(height), height))
     }
 
-    /// Runs the migration of a signalled `version`, if the next block is its first.
+    /// Runs the migration of each version above the tip's, up to the `version` of the next block.
     pub(crate) fn migrate_state(&self, state: &mut State, version: u32) {
-        if version > state.tip.version
-            && let Some(index) = version.checked_sub(FIRST_MIGRATED_VERSION)
-        {
-            self.migrations[index as usize](state);
+        for number in state.tip.version + 1..=version {
+            match number.checked_sub(PROTOCOL_VERSION + 1) {
+                Some(index) => self.migrations[index as usize](state),
+                None => start_version(state, ProtocolVersion::from_number(number)),
+            }
         }
+    }
+}
+
+fn start_version(state: &mut State, version: ProtocolVersion) {
+    match version {
+        // A state of version 1 is converted when it is loaded, and version 3 changes no record.
+        ProtocolVersion::V1 | ProtocolVersion::V2 | ProtocolVersion::V3 => {}
+        ProtocolVersion::V4 => state.membership.start_version(state.get_parameters().clone()),
     }
 }

@@ -164,11 +164,20 @@ pub fn compute_summary(
     membership: &Membership,
     history: &History,
 ) -> StateSummary {
+    let version = membership.get_upgrade().get_version(membership.get_height());
+    let extension = ProtocolVersion::from_number(version).has_summary_extension().then(|| {
+        let confirmed_time_ms = match history.iter_records().last().map(|last| last.entry.block) {
+            Some(HistoryBlock::Recorded(block)) => block.timestamp_ms,
+            Some(HistoryBlock::AncestorOf(_)) | None => 0,
+        };
+        SummaryExtension::new(confirmed_time_ms, [])
+    });
     StateSummary {
         ledger: ledger.get_summary(),
         history: history.get_root(),
         group_keys: compute_keys_root(membership),
         membership_hash: membership.compute_hash(),
+        extension,
     }
 }
 

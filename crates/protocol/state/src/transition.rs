@@ -73,7 +73,7 @@ impl State {
         let header = &block.header;
         let context = BlockContext {
             chain_id: self.chain_id,
-            version: header.version,
+            version: ProtocolVersion::from_number(header.version),
             height: header.height,
             timestamp_ms: header.timestamp_ms,
             parent_timestamp_ms: self.tip.timestamp_ms,

@@ -10,10 +10,8 @@ use utoipa::ToSchema;
 use crate::encoding::hash_value;
 use crate::{ChainId, GroupId, Parameters, StateSummary, version1};
 
-/// The protocol version of the first block of a new chain.
-pub const PROTOCOL_VERSION: u32 = 3;
 /// The version of a new genesis header, which selects its format. The genesis state, and not the
-/// header, names the version of the first block, so clients of version 2 accept a new chain.
+/// header, names the version of the first block.
 pub const GENESIS_VERSION: u32 = 2;
 
 /// The public key of an active group.
@@ -40,8 +38,9 @@ pub fn hash_group_keys(group_keys: &[GroupKey]) -> Hash {
 /// The commitment to the initial state, in the format of the version with which the chain started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged, expecting = "state is not a summary of protocol version 1 or 2")]
+#[expect(clippy::large_enum_variant, reason = "a process holds one genesis")]
 pub enum GenesisState {
-    /// The chain started with version 2.
+    /// The chain started with version 2 or later.
     Version2(StateSummary),
     /// The chain started with version 1.
     Version1(version1::StateSummary),

@@ -1,6 +1,6 @@
 //! Detection of an atomic group that exchanges an item for coins without its royalty.
 
-use crate::{AccountId, Amount, CollectionId, DrawId, ItemId, Operation, Prize};
+use crate::{AccountId, Amount, CollectionId, DrawId, ItemId, Operation, Prize, ProtocolVersion};
 
 /// The records that [`RoyaltyGuard`] reads.
 pub trait RoyaltyRecords {
@@ -89,12 +89,15 @@ impl RoyaltyGuard {
     }
 
     /// Returns an account whose operations so far avoid a royalty under the protocol `version`.
-    pub fn find_bypassing_seller(&self, version: u32) -> Option<AccountId> {
+    pub fn find_bypassing_seller(&self, version: ProtocolVersion) -> Option<AccountId> {
         let has_other_payment = |&&(seller, collection): &&(AccountId, CollectionId)| {
             (self.payments.iter()).any(|&(payee, id)| payee == seller && id != Some(collection))
         };
-        let private_sale =
-            self.private_sales.iter().filter(|_| version >= 3).find(has_other_payment);
+        let private_sale = self
+            .private_sales
+            .iter()
+            .filter(|_| version.guards_indirect_payments())
+            .find(has_other_payment);
         (self.sellers.iter().copied().find(|seller| self.payees.contains(seller)))
             .or(private_sale.map(|sale| sale.0))
     }

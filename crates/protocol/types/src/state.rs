@@ -1,11 +1,10 @@
-//! Records of the state, and the preimage of the state root.
+//! Records of the state, and the commitment to the ledger.
 
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::encoding::hash_value;
 use crate::{AccountId, Amount, BondTotals, Collection, DrawId, Edition, Height, Prices};
 
 /// A record in one of the state's dense tables.
@@ -172,26 +171,6 @@ pub struct LedgerSummary {
     pub congestion: u32,
     /// The prices of the next block.
     pub prices: Prices,
-}
-
-/// The preimage of the state root.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct StateSummary {
-    /// Commitment to the ledger.
-    pub ledger: LedgerSummary,
-    /// Root over one [`HistoryEntry`](crate::HistoryEntry) for each block.
-    pub history: MerkleRoot,
-    /// Root over the keys of the groups that are active before or after the block, ascending by ID.
-    pub group_keys: MerkleRoot,
-    /// Commitment to validators and groups.
-    pub membership_hash: Hash,
-}
-
-impl StateSummary {
-    /// Returns the state root.
-    pub fn compute_root(&self) -> Hash {
-        hash_value("dervanta/state-summary", self)
-    }
 }
 
 impl Record for Collection {

@@ -40,6 +40,7 @@ impl Fixture {
             history: history.get_root(),
             group_keys: compute_list_root(&[group]),
             membership_hash: Hash::ZERO,
+            extension: None,
         };
         let mut history = History::default();
         let verifier = Verifier::new(GenesisHeader {
@@ -126,7 +127,7 @@ pub(super) fn execute_next_block(
 ) -> ExecutedBlock {
     let height = ledger.get_height().get_next();
     let context = BlockContext {
-        version: PROTOCOL_VERSION,
+        version: ProtocolVersion::LATEST,
         chain_id,
         height,
         timestamp_ms: height.0,

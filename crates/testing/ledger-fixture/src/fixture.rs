@@ -200,7 +200,7 @@ impl Fixture {
         let height = self.ledger.get_height().get_next();
         let context = BlockContext {
             chain_id: CHAIN_ID,
-            version: self.version,
+            version: ProtocolVersion::from_number(self.version),
             height,
             timestamp_ms,
             parent_timestamp_ms: std::mem::replace(&mut self.timestamp_ms, timestamp_ms),

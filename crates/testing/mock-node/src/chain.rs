@@ -112,6 +112,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
             history: History::default().get_root(),
             group_keys: compute_list_root(&group_keys),
             membership_hash: Hash::ZERO,
+            extension: None,
         }),
         group_keys,
     };
@@ -295,7 +296,7 @@ impl MockChain {
         let timestamp_ms = self.fixed_timestamp_ms.unwrap_or(time_ms);
         let parent_statement = self.states.last().map(|state| &state.certificate.statement);
         let context = BlockContext {
-            version: self.version,
+            version: ProtocolVersion::from_number(self.version),
             chain_id: self.chain_id,
             height,
             timestamp_ms,

@@ -64,6 +64,7 @@ fn main() {
             history: History::default().get_root(),
             group_keys: compute_list_root(&keys),
             membership_hash: Hash::ZERO,
+            extension: None,
         }),
         parameters,
     };

@@ -57,6 +57,7 @@ impl TestChain {
                 history: History::default().get_root(),
                 group_keys: compute_list_root(&group_keys),
                 membership_hash: Hash::ZERO,
+                extension: None,
             }),
             group_keys,
         };
@@ -80,7 +81,7 @@ impl TestChain {
         let (randomness, fee_recipient) = (hash_bytes(&[&height.0.to_be_bytes()]), AccountId(0));
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
-            version: self.version,
+            version: ProtocolVersion::from_number(self.version),
             parameters: &self.header.parameters,
             height,
             timestamp_ms,

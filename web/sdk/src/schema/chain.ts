@@ -4,6 +4,7 @@ import {
   BLS_PUBLIC_KEY,
   BLS_SIGNATURE,
   BYTES,
+  type Codec,
   defineList,
   defineOptional,
   defineRecord,
@@ -11,6 +12,7 @@ import {
   defineWrapper,
   HASH,
   type Hex,
+  mergeRecords,
   U32,
   U53,
   U64,
@@ -92,14 +94,55 @@ export interface StateSummary {
   /** Root over the keys of the groups that are active before or after the block. */
   groupKeys: MerkleRoot;
   membershipHash: Hex;
+  /** `null` before protocol version 4. */
+  extension: SummaryExtension | null;
 }
 
-export const STATE_SUMMARY = defineRecord<StateSummary>({
+/** The part of a summary that protocol version 4 added. */
+export interface SummaryExtension {
+  /** The time by which draws close, bonds unlock and keys age. It is 0 in a genesis. */
+  confirmedTimeMs: number;
+  /** The further trees that are not empty, including kinds that this SDK does not know. */
+  roots: { kind: number; root: MerkleRoot }[];
+}
+
+const MAX_EXTENSION_ROOT_COUNT = 24;
+/** In the binary form, it stands where an older summary has `membershipHash`. */
+const EXTENSION_MARKER = 'ff'.repeat(32);
+
+const SUMMARY_EXTENSION = defineRecord<SummaryExtension>({
+  confirmedTimeMs: U53,
+  roots: defineList(defineRecord({ kind: U32, root: MERKLE_ROOT }), MAX_EXTENSION_ROOT_COUNT),
+});
+const BASE_SUMMARY = defineRecord<Omit<StateSummary, 'extension'>>({
   ledger: LEDGER_SUMMARY,
   history: MERKLE_ROOT,
   groupKeys: MERKLE_ROOT,
   membershipHash: HASH,
 });
+const JSON_SUMMARY = mergeRecords(
+  BASE_SUMMARY,
+  defineRecord({ extension: defineOptional(SUMMARY_EXTENSION) }),
+);
+const SUMMARY_SUFFIX = defineRecord({ membershipHash: HASH, extension: SUMMARY_EXTENSION });
+
+export const STATE_SUMMARY: Codec<StateSummary> = {
+  parse: (json) => JSON_SUMMARY.parse(json),
+  write(summary, output) {
+    const { membershipHash, extension } = summary;
+    if (!extension) {
+      BASE_SUMMARY.write(summary, output);
+      return;
+    }
+    BASE_SUMMARY.write({ ...summary, membershipHash: EXTENSION_MARKER }, output);
+    SUMMARY_SUFFIX.write({ membershipHash, extension }, output);
+  },
+  read(input) {
+    const base = BASE_SUMMARY.read(input);
+    const isExtended = base.membershipHash === EXTENSION_MARKER;
+    return { ...base, ...(isExtended ? SUMMARY_SUFFIX.read(input) : { extension: null }) };
+  },
+};
 
 /** The result of executing a final block. */
 export interface StateStatement {

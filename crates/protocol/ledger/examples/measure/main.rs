@@ -15,7 +15,7 @@ use dervanta_crypto::hash_bytes;
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    AccountId, ChainId, EmptyRegistry, ItemId, Outcome, PROTOCOL_VERSION, Transaction,
+    AccountId, ChainId, EmptyRegistry, ItemId, Outcome, ProtocolVersion, Transaction,
 };
 use procfs_core::FromRead;
 use procfs_core::process::Status;
@@ -84,7 +84,7 @@ fn measure_blocks(
 fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> ExecutedBlock {
     let height = ledger.get_height().get_next();
     let context = BlockContext {
-        version: PROTOCOL_VERSION,
+        version: ProtocolVersion::LATEST,
         chain_id: ChainId([0; 32]),
         height,
         timestamp_ms: height.0 * ROUND_INTERVAL_MS,

@@ -14,7 +14,8 @@ use std::cell::LazyCell;
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Bitmap, Block, ChainId, Height, ValidatorId, ValidatorTransaction, compute_randomness,
+    Bitmap, Block, ChainId, Height, ProtocolVersion, ValidatorId, ValidatorTransaction,
+    compute_randomness,
 };
 
 use self::quota::Quotas;
@@ -165,7 +166,7 @@ impl<'a> BlockExecution<'a> {
     /// Lets restarted producers publish again, from protocol version 3.
     fn renew_terms(&mut self) {
         let State { lanes, registry, upgrade, .. } = &mut *self.state;
-        if upgrade.get_version(self.height) >= 3 {
+        if ProtocolVersion::from_number(upgrade.get_version(self.height)).renews_terms() {
             lanes.renew_terms(self.height, |producer| {
                 let lifecycle = registry.find_lifecycle(producer)?;
                 (!lifecycle.is_slashed()).then_some(lifecycle.heartbeat_execution_height)

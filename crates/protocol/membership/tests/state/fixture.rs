@@ -220,7 +220,7 @@ impl TestChain {
 
         let (chain_id, parent_signers) = (CHAIN_ID, Some(&signers));
         let context = dervanta_ledger::BlockContext {
-            version: PROTOCOL_VERSION,
+            version: ProtocolVersion::LATEST,
             chain_id,
             height,
             timestamp_ms: height.0,

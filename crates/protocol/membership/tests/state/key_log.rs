@@ -37,6 +37,7 @@ fn summarize_state(chain: &TestChain) -> StateSummary {
             &chain.membership.get_key_log().list_signer_keys(&active_keys, height),
         ),
         membership_hash: chain.membership.compute_hash(),
+        extension: None,
     }
 }
 

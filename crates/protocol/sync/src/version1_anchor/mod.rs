@@ -147,5 +147,11 @@ fn create_unused_summary() -> StateSummary {
         congestion: 0,
         prices: Prices::default(),
     };
-    StateSummary { ledger, history: root, group_keys: root, membership_hash: Hash::ZERO }
+    StateSummary {
+        ledger,
+        history: root,
+        group_keys: root,
+        membership_hash: Hash::ZERO,
+        extension: None,
+    }
 }

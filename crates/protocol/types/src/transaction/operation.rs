@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use crate::encoding::deserialize_bounded_list;
 use crate::{
     AccountId, Amount, BondRequest, CollectionId, CollectionTerms, DrawId, DrawRule, DrawTerms,
-    Evidence, ItemId, MAX_RULE_COUNT, ValidatorId,
+    Evidence, ItemId, MAX_RULE_COUNT, ProtocolVersion, ValidatorId,
 };
 
 /// The effect that a transaction requests.
@@ -141,6 +141,36 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Returns the first version whose blocks may hold the operation.
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        use Operation::*;
+
+        match self {
+            CreateAccount { .. }
+            | Transfer { .. }
+            | MintItem { .. }
+            | TransferItem { .. }
+            | ListItem { .. }
+            | CancelListing { .. }
+            | BuyItem { .. }
+            | CreateDraw(_)
+            | BuyTickets { .. }
+            | CancelDraw { .. }
+            | Bond(_)
+            | Exit { .. }
+            | Withdraw { .. }
+            | SubmitEvidence(_) => ProtocolVersion::V1,
+            BurnItem { .. }
+            | ChangeKey { .. }
+            | SetRecoveryKey { .. }
+            | RecoverAccount { .. }
+            | CreateCollection(_)
+            | MintEditions { .. }
+            | CreateDrawWithRules { .. }
+            | BuyTicketsWithTotal { .. } => ProtocolVersion::V2,
+        }
+    }
+
     /// Returns whether the operation lists an item or cancels a listing.
     pub fn is_listing_change(&self) -> bool {
         matches!(self, Self::ListItem { .. } | Self::CancelListing { .. })

@@ -156,8 +156,13 @@ struct TestReplay {
 impl Replay for TestReplay {
     fn get_state(&self) -> StateDescription {
         let (ledger, root) = (self.state.ledger.get_summary(), History::default().get_root());
-        let summary =
-            StateSummary { ledger, history: root, group_keys: root, membership_hash: Hash::ZERO };
+        let summary = StateSummary {
+            ledger,
+            history: root,
+            group_keys: root,
+            membership_hash: Hash::ZERO,
+            extension: None,
+        };
         StateDescription {
             height: ledger.height,
             timestamp_ms: self.state.timestamp_ms,

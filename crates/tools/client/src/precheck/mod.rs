@@ -133,15 +133,21 @@ impl Client {
         quote: &Quote,
         records: Records,
     ) -> Result<Option<PredictedFailure>, ClientError> {
-        let result = simulate_body(body, quote, records.clone(), PROTOCOL_VERSION).err();
+        let result = simulate_body(body, quote, records.clone(), ProtocolVersion::LATEST).err();
         let versioned_failures = [Failure::RoyaltyBypassed, Failure::StaleListing];
         if result.as_ref().is_none_or(|result| !versioned_failures.contains(&result.failure))
-            || result == simulate_body(body, quote, records.clone(), 2).err()
+            || result == simulate_body(body, quote, records.clone(), ProtocolVersion::V2).err()
         {
             return Ok(result);
         }
         let status = self.endpoints.read_with_failover(NodeClient::get_status).await?;
-        Ok(simulate_body(body, quote, records, status.protocol.version).err())
+        Ok(simulate_body(
+            body,
+            quote,
+            records,
+            ProtocolVersion::from_number(status.protocol.version),
+        )
+        .err())
     }
 
     /// Reads the records that [`check_admission`] needs, and if `is_simulated` all that `body` names.

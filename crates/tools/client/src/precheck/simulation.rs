@@ -48,7 +48,7 @@ pub(super) fn simulate_body(
     body: &TransactionBody,
     quote: &Quote,
     records: Records,
-    version: u32,
+    version: ProtocolVersion,
 ) -> Result<(), PredictedFailure> {
     let describe_failure = |operation_index, (failure, message)| PredictedFailure {
         failure,
@@ -72,7 +72,7 @@ struct Simulation<'a> {
     body: &'a TransactionBody,
     quote: &'a Quote,
     records: Records,
-    version: u32,
+    version: ProtocolVersion,
 }
 
 impl Simulation<'_> {
@@ -121,7 +121,7 @@ impl Simulation<'_> {
                         item.listing_sequence,
                     );
                 reject_unless!(
-                    self.version < 3 || !is_superseded,
+                    !self.version.has_strict_sequences() || !is_superseded,
                     StaleListing,
                     "item {id} has a later listing"
                 );
@@ -359,7 +359,7 @@ impl Records {
     }
 }
 
-fn check_royalties(guard: &RoyaltyGuard, version: u32) -> Result<(), Rejection> {
+fn check_royalties(guard: &RoyaltyGuard, version: ProtocolVersion) -> Result<(), Rejection> {
     let seller = guard.find_bypassing_seller(version);
     seller.map_or(Ok(()), |id| Err((RoyaltyBypassed, format!("the seller is account {id}"))))
 }

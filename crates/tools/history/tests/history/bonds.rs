@@ -70,7 +70,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
 
         let mut execution = state.begin_block(&context);
         let context = BlockContext {
-            version: PROTOCOL_VERSION,
+            version: ProtocolVersion::LATEST,
             chain_id,
             height,
             timestamp_ms: 0,

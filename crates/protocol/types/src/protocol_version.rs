@@ -1,0 +1,78 @@
+//! The protocol versions, and the rules that differ between them.
+
+/// The version of the first block of a new chain.
+pub const PROTOCOL_VERSION: u32 = ProtocolVersion::LATEST.get_number();
+
+/// A set of rules that this release can execute.
+///
+/// Headers and signals state a version's number, since they can name a later version. Code selects
+/// a rule by a predicate of this type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ProtocolVersion {
+    /// The frozen rules of the crate `dervanta-version1`.
+    V1 = 1,
+    /// Adds lanes, prices, atomic groups, collections and the history tree.
+    V2,
+    /// Corrects the rules of version 2, in the same formats.
+    V3,
+    /// Adds record versions, channels, confirmed time and weights.
+    V4,
+}
+
+impl ProtocolVersion {
+    /// The version of every block that this release proposes.
+    pub const LATEST: Self = Self::V4;
+
+    /// Returns the rules of a block whose header states `number`.
+    ///
+    /// A version above [`Self::LATEST`] inherits its rules. A node executes such a block only if
+    /// it has that version's migration.
+    pub const fn from_number(number: u32) -> Self {
+        match number {
+            ..=1 => Self::V1,
+            2 => Self::V2,
+            3 => Self::V3,
+            4.. => Self::V4,
+        }
+    }
+
+    /// Returns the number that a header states.
+    pub const fn get_number(self) -> u32 {
+        self as u32
+    }
+
+    /// Returns whether the state summary has a [`SummaryExtension`](crate::SummaryExtension).
+    pub fn has_summary_extension(self) -> bool {
+        self >= Self::V4
+    }
+
+    /// Returns whether a restarted producer gets a new term.
+    pub fn renews_terms(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Returns whether the replay set limits the length of a merged run.
+    pub fn limits_replay_runs(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Returns whether unsold tickets have their own limit, and do not raise the state price.
+    pub fn limits_reservations(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Returns whether the royalty guard counts purchases and prizes as payments to a seller.
+    pub fn guards_indirect_payments(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Returns whether the state holds replaced keys and the order of recoveries.
+    pub fn has_key_history(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Returns whether a cancellation wins a tie, and a sequence number from the future fails.
+    pub fn has_strict_sequences(self) -> bool {
+        self >= Self::V3
+    }
+}
