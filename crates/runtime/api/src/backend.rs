@@ -1,5 +1,7 @@
 //! The interface between the HTTP server and the chain.
 
+use std::sync::Arc;
+
 use dervanta_types::api::*;
 use dervanta_types::*;
 use serde::Deserialize;
@@ -82,11 +84,25 @@ impl TicketProofQuery {
     }
 }
 
-/// The source of the API's data.
-///
-/// The `get_` and `subscribe_` methods return at once; the others may block. A read that needs the
-/// certificate of the current state fails with [`ErrorCode::Unavailable`] until it has arrived.
-pub trait Backend: Send + Sync + 'static {
+/// The sources of the API's data, by subject. Their `read_` methods may block.
+#[derive(Clone)]
+pub struct Backend {
+    /// What the node reports about itself.
+    pub status: Arc<dyn StatusSource>,
+    /// What a client needs to trust the group keys.
+    pub keys: Arc<dyn KeySource>,
+    /// The validators, groups and DKGs of the current state.
+    pub membership: Arc<dyn MembershipSource>,
+    /// The records of the current ledger.
+    pub records: Arc<dyn RecordSource>,
+    /// Past blocks, beacons and draws.
+    pub history: Arc<dyn HistorySource>,
+    /// The submission of transactions, and their outcomes.
+    pub transactions: Arc<dyn TransactionService>,
+}
+
+/// What the node reports about itself. Every method returns at once.
+pub trait StatusSource: Send + Sync {
     /// Returns the node's status.
     fn get_status(&self) -> StatusResponse;
 
@@ -106,42 +122,19 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns a receiver of the position up to which events can be read: the end of the final
     /// height, or the next height's beacon.
     fn subscribe_newest_event(&self) -> watch::Receiver<EventId>;
+}
 
-    /// Reads the current state's summary and certificate.
-    fn read_certified_state(&self) -> ReadResult<StateResponse>;
-
+/// What a client needs to trust the group keys.
+pub trait KeySource: Send + Sync {
     /// Reads the path from the group keys of the final `start_height` towards `group_id`.
     fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath>;
 
     /// Reads the checkpoint of the current state.
     fn read_checkpoint(&self) -> ReadResult<CheckpointResponse>;
+}
 
-    /// Proves the entry of `height` under the history root of `root_height`, or else of the newest
-    /// certified state.
-    fn read_history_entry(
-        &self,
-        height: Height,
-        root_height: Option<Height>,
-        access: Access,
-    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>>;
-
-    /// Proves a settled or cancelled draw, under the root that [`Self::read_history_entry`] uses.
-    fn read_finished_draw(
-        &self,
-        id: DrawId,
-        root_height: Option<Height>,
-        access: Access,
-    ) -> ReadResult<HistoryResponse<FinishedDrawProof>>;
-
-    /// Performs [`Self::read_finished_draw`], and proves tickets of that draw. It may use the disk, and
-    /// hashes the whole ticket list.
-    fn read_ticket_proof(
-        &self,
-        id: DrawId,
-        root_height: Option<Height>,
-        query: TicketProofQuery,
-    ) -> ReadResult<HistoryResponse<TicketProof>>;
-
+/// The validators, groups and DKGs of the current state.
+pub trait MembershipSource: Send + Sync {
     /// Reads at most `limit` validators, from the ID `cursor`.
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>>;
 
@@ -155,6 +148,12 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads at most `limit` DKGs, from the ID `cursor`.
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>>;
+}
+
+/// The records of the current ledger.
+pub trait RecordSource: Send + Sync {
+    /// Reads the current state's summary and certificate.
+    fn read_certified_state(&self) -> ReadResult<StateResponse>;
 
     /// Reads an account from the current state.
     fn read_account(
@@ -199,6 +198,35 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads the winners of a draw whose deciding beacon is known.
     fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse>;
+}
+
+/// Past blocks, beacons and draws.
+pub trait HistorySource: Send + Sync {
+    /// Proves the entry of `height` under the history root of `root_height`, or else of the newest
+    /// certified state.
+    fn read_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>>;
+
+    /// Proves a settled or cancelled draw, under the root that [`Self::read_history_entry`] uses.
+    fn read_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<FinishedDrawProof>>;
+
+    /// Performs [`Self::read_finished_draw`], and proves tickets of that draw. It may use the disk, and
+    /// hashes the whole ticket list.
+    fn read_ticket_proof(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>>;
 
     /// Reads the beacon of a final height, or of the next height if it is known.
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse>;
@@ -218,7 +246,10 @@ pub trait Backend: Send + Sync + 'static {
         max_entry_count: usize,
         access: Access,
     ) -> ReadResult<DrawEventPage>;
+}
 
+/// The submission of transactions, and their outcomes.
+pub trait TransactionService: Send + Sync {
     /// Reads the current status of each query, with proofs against one state.
     fn read_receipts(
         &self,

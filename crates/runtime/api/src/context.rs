@@ -21,7 +21,7 @@ const LONG_PROOF_THREAD_COUNT: usize = 1;
 const MAX_ERROR_MESSAGE_BYTES: usize = 512;
 
 pub(crate) struct Context {
-    pub backend: Arc<dyn Backend>,
+    pub backend: Arc<Backend>,
     pub index: Option<Arc<dyn IndexBackend>>,
     pub limits: ApiLimits,
     pub events: EventSource,
@@ -32,11 +32,7 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(
-        backend: Arc<dyn Backend>,
-        index: Option<Arc<dyn IndexBackend>>,
-        limits: ApiLimits,
-    ) -> Self {
+    pub fn new(backend: Backend, index: Option<Arc<dyn IndexBackend>>, limits: ApiLimits) -> Self {
         let pool_sizes = [
             MEMORY_READ_THREAD_COUNT,
             DISK_READ_THREAD_COUNT,
@@ -48,14 +44,14 @@ impl Context {
             events: EventSource::default(),
             document: OnceLock::new(),
             pools: pool_sizes.map(|size| Arc::new(Semaphore::new(size))),
-            backend,
+            backend: Arc::new(backend),
             index,
             limits,
         }
     }
 
     pub fn create_error(&self, code: ErrorCode, message: impl Into<String>) -> HttpError {
-        let (height, mut message) = (self.backend.get_status().height, message.into());
+        let (height, mut message) = (self.backend.status.get_status().height, message.into());
         if message.len() > MAX_ERROR_MESSAGE_BYTES {
             // A parser states what it expected, and where, after the quotation.
             let head_end = message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES / 2);
@@ -85,7 +81,7 @@ impl Context {
     /// Runs `read` against memory, and again with the disk if it requires that.
     pub async fn run_read<T: Send + 'static>(
         &self,
-        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         self.run_read_on(Pool::MemoryRead, self.enter_disk_queue(), read).await
     }
@@ -94,7 +90,7 @@ impl Context {
     /// the disk queue to other requests.
     pub async fn run_event_read<T: Send + 'static>(
         &self,
-        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         let disk_permit = async { Ok(self.enter_pool(Pool::Replay).await) };
         self.run_read_on(Pool::MemoryRead, disk_permit, read).await
@@ -103,9 +99,9 @@ impl Context {
     /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block.
     pub async fn run_short_read<T: Send + 'static>(
         &self,
-        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        match read(&*self.backend, Access::NonBlocking) {
+        match read(&self.backend, Access::NonBlocking) {
             Ok(value) => Ok(value),
             Err(ReadError::Api(error)) => Err(HttpError(error)),
             Err(ReadError::WouldBlock | ReadError::RequiresDisk) => self.run_read(read).await,
@@ -115,7 +111,7 @@ impl Context {
     /// Runs `read`, which rebuilds a Merkle tree, on a thread that no other kind of read waits for.
     pub async fn run_long_proof<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&dyn Backend) -> ReadResult<T> + Send + 'static,
+        read: impl FnOnce(&Backend) -> ReadResult<T> + Send + 'static,
     ) -> HttpResult<T> {
         let _permit = self.enter_disk_queue().await?;
         self.run_blocking(Pool::LongProof, read).await?.map_err(|error| self.convert_error(error))
@@ -139,14 +135,14 @@ impl Context {
         &self,
         memory_pool: Pool,
         disk_permit: impl Future<Output = HttpResult<impl Sized>>,
-        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         let memory_read = read.clone();
-        let memory_read = move |backend: &dyn Backend| memory_read(backend, Access::MemoryOnly);
+        let memory_read = move |backend: &Backend| memory_read(backend, Access::MemoryOnly);
         let mut result = self.run_blocking(memory_pool, memory_read).await?;
         if matches!(result, Err(ReadError::RequiresDisk)) {
             let _permit = disk_permit.await?;
-            let disk_read = move |backend: &dyn Backend| read(backend, Access::Disk);
+            let disk_read = move |backend: &Backend| read(backend, Access::Disk);
             result = self.run_blocking(Pool::DiskRead, disk_read).await?;
         }
         result.map_err(|error| self.convert_error(error))
@@ -157,8 +153,9 @@ impl Context {
         transactions: Arc<[EncodedTransaction]>,
     ) -> HttpResult<SubmitResponse> {
         let _permit = self.reserve_quota(Resource::QueuedTransactions, transactions.len())?;
-        let submit =
-            move |backend: &dyn Backend, access| backend.submit_transactions(&transactions, access);
+        let submit = move |backend: &Backend, access| {
+            backend.transactions.submit_transactions(&transactions, access)
+        };
         self.run_read_on(Pool::Admission, self.enter_disk_queue(), submit).await
     }
 
@@ -170,14 +167,14 @@ impl Context {
     async fn run_blocking<T: Send + 'static>(
         &self,
         pool: Pool,
-        call: impl FnOnce(&dyn Backend) -> T + Send + 'static,
+        call: impl FnOnce(&Backend) -> T + Send + 'static,
     ) -> HttpResult<T> {
         let permit = self.enter_pool(pool).await;
         let backend = self.backend.clone();
         // The task owns the permit, because it keeps running if the client disconnects.
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            call(&*backend)
+            call(&backend)
         });
         task.await.map_err(|error| {
             self.create_error(ErrorCode::Unavailable, format!("the request was aborted: {error}"))

@@ -37,8 +37,8 @@ pub(crate) struct EventSource {
 impl EventSource {
     /// Repeats the backend's notifications, so that a consensus thread wakes this one task instead
     /// of every stream.
-    pub async fn relay_notifications(&self, backend: &dyn Backend) {
-        let mut receiver = backend.subscribe_newest_event();
+    pub async fn relay_notifications(&self, backend: &Backend) {
+        let mut receiver = backend.status.subscribe_newest_event();
         receiver.mark_changed();
         while receiver.changed().await.is_ok() {
             // The backend cannot send while its value is borrowed.
@@ -62,22 +62,19 @@ impl EventSource {
     }
 }
 
-pub(crate) fn read_page(
-    backend: &dyn Backend,
-    first_id: EventId,
-    access: Access,
-) -> ReadResult<Page> {
+pub(crate) fn read_page(backend: &Backend, first_id: EventId, access: Access) -> ReadResult<Page> {
     let (height, mut last_id, mut text) = (first_id.height, first_id, String::new());
     match first_id.get_topic() {
         EventTopic::Beacon => {
-            append_event(&mut text, first_id, &backend.read_beacon(height, access)?)
+            append_event(&mut text, first_id, &backend.history.read_beacon(height, access)?)
         }
         EventTopic::Block => {
-            append_event(&mut text, first_id, &backend.read_block(height, access)?)
+            append_event(&mut text, first_id, &backend.history.read_block(height, access)?)
         }
         EventTopic::Draw => {
             let offset = (first_id.index - EventId::FIRST_DRAW_INDEX) as usize;
-            let page = backend.read_draw_events(height, offset, MAX_PAGE_ENTRY_COUNT, access)?;
+            let page =
+                backend.history.read_draw_events(height, offset, MAX_PAGE_ENTRY_COUNT, access)?;
             for (event, index) in page.events.iter().zip(first_id.index..=u32::MAX) {
                 last_id = EventId { height, index };
                 append_event(&mut text, last_id, event);

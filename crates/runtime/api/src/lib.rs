@@ -18,7 +18,10 @@ mod routes;
 mod server;
 mod wait;
 
-pub use backend::{Access, Backend, Progress, ReadError, ReadResult, TicketProofQuery};
+pub use backend::{
+    Access, Backend, HistorySource, KeySource, MembershipSource, Progress, ReadError, ReadResult,
+    RecordSource, StatusSource, TicketProofQuery, TransactionService,
+};
 pub use error::HttpError;
 pub use index_backend::{
     AccountEventPage, AccountEventRequest, IndexBackend, IndexResult, PageRequest, RecordPageResult,

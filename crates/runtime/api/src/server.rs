@@ -47,7 +47,7 @@ const MAX_UNSENT_BYTES: u32 = 128 * 1024;
 /// Serves the API within `limits`. Dropping the future closes every connection.
 pub async fn serve_api(
     listener: TcpListener,
-    backend: Arc<dyn Backend>,
+    backend: Backend,
     index: Option<Arc<dyn IndexBackend>>,
     limits: ApiLimits,
 ) -> io::Result<()> {
@@ -57,7 +57,7 @@ pub async fn serve_api(
     let context = Arc::new(Context::new(backend, index, limits));
     let router = build_router(context.clone());
     tokio::select! {
-        () = context.events.relay_notifications(&*context.backend) => {
+        () = context.events.relay_notifications(&context.backend) => {
             Err(io::Error::other("the backend has stopped"))
         }
         result = accept_connections(listener, router, quotas, proxies, header_timeout) => result,

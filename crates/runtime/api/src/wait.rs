@@ -33,7 +33,7 @@ impl Context {
     /// Fails unless the node is synced.
     pub fn check_synced(&self) -> HttpResult<()> {
         let StatusResponse { synced, height, timestamp_ms, clock_ms, .. } =
-            self.backend.get_status();
+            self.backend.status.get_status();
         if synced {
             return Ok(());
         }
@@ -47,7 +47,7 @@ impl Context {
 
     /// Fails while validators without a bond may have signed some of the node's blocks.
     pub fn check_verified(&self) -> HttpResult<()> {
-        if !self.backend.has_unverified_blocks() {
+        if !self.backend.status.has_unverified_blocks() {
             return Ok(());
         }
         let message = "the node is catching up from an expired tip, and serves no data until it has \
@@ -59,7 +59,7 @@ impl Context {
     pub async fn read_current_state<T: Send + 'static>(
         &self,
         options: ReadOptions,
-        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         self.read_when_ready(options, || self.run_read(read.clone())).await
     }
@@ -73,7 +73,7 @@ impl Context {
         &self,
         options: ReadOptions,
         has_min_height: bool,
-        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         let min_height = match options.allow_stale && has_min_height {
             true => options.min_height,
@@ -104,7 +104,7 @@ impl Context {
     pub async fn read_long_proof<T: Send + 'static>(
         &self,
         options: ReadOptions,
-        read: impl Fn(&dyn Backend) -> ReadResult<T> + Clone + Send + 'static,
+        read: impl Fn(&Backend) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         self.read_when_ready(options, || self.run_long_proof(read.clone())).await
     }
@@ -121,7 +121,7 @@ impl Context {
         loop {
             let read_progress = self.get_progress();
             let result = self
-                .run_read(move |backend, _| backend.read_key_path(start_height, group_id))
+                .run_read(move |backend, _| backend.keys.read_key_path(start_height, group_id))
                 .await;
             let has_advanced = |progress: &Progress| *progress != read_progress;
             if !(is_unavailable(&result) && self.wait_for_progress(deadline, has_advanced).await?) {
@@ -164,8 +164,9 @@ impl Context {
         loop {
             let read_progress = self.get_progress();
             let queries = queries.clone();
-            let response =
-                self.run_read(move |backend, access| backend.read_receipts(&queries, access));
+            let response = self.run_read(move |backend, access| {
+                backend.transactions.read_receipts(&queries, access)
+            });
             let response = response.await?;
             if response.state.is_some() || Instant::now() >= deadline {
                 return Ok(response);
@@ -180,7 +181,7 @@ impl Context {
     }
 
     pub fn get_progress(&self) -> Progress {
-        *self.backend.subscribe_progress().borrow()
+        *self.backend.status.subscribe_progress().borrow()
     }
 
     async fn wait_for_height(&self, min_height: Height, deadline: Instant) -> HttpResult<()> {
@@ -198,7 +199,7 @@ impl Context {
         deadline: Instant,
         is_ready: impl Fn(&Progress) -> bool,
     ) -> HttpResult<bool> {
-        let mut receiver = self.backend.subscribe_progress();
+        let mut receiver = self.backend.status.subscribe_progress();
         if is_ready(&receiver.borrow()) {
             return Ok(true);
         }

@@ -100,7 +100,7 @@ pub struct Chain {
     pub verifier: EntryVerifier,
     /// The diagnosis that the API serves.
     pub diagnosis: SharedDiagnosis,
-    proofs: ProofService,
+    proofs: Arc<ProofService>,
 }
 
 /// Locks the data directory, loads the newest usable snapshot or genesis, and replays the block log.
@@ -124,7 +124,7 @@ pub fn open_chain(
     let mempool = Arc::new(Mempool::new(head.clone(), options.verification_pool.clone(), submit));
     let stored = Arc::new(StoredChain::new(genesis, options, head.clone(), store));
     let chain = Arc::new(Chain {
-        proofs: ProofService::new(stored.clone(), mempool.clone(), dropped_draws),
+        proofs: Arc::new(ProofService::new(stored.clone(), mempool.clone(), dropped_draws)),
         verifier: EntryVerifier::new(head.clone()),
         diagnosis: SharedDiagnosis::default(),
         head,

@@ -1,6 +1,6 @@
 //! The gauges that an operator alerts on. Each scrape derives them from the current diagnosis.
 
-use dervanta_api::Backend;
+use dervanta_api::StatusSource;
 use dervanta_chain::Chain;
 use dervanta_diagnosis::{Demand, get_label};
 use dervanta_types::api::{NodeState, Participation, Shortfall};

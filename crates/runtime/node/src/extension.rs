@@ -1,7 +1,6 @@
 //! The points at which another program can observe or change a node's behaviour.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::Backend;
@@ -77,7 +76,7 @@ pub trait Extension: Send + Sync {
     }
 
     /// Returns the source of the HTTP API's data.
-    fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
+    fn wrap_backend(&self, backend: Backend) -> Backend {
         backend
     }
 }

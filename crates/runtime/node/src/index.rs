@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dervanta_api::{Backend, IndexBackend};
+use dervanta_api::IndexBackend;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_chain::{Chain, StoredChain};
 use dervanta_index::{ChainSource, Indexer, install_panic_hook};
@@ -28,7 +28,7 @@ pub(crate) fn start_index(
     options: &NodeOptions,
     runtime: &Runtime,
 ) -> std::io::Result<Option<Arc<dyn IndexBackend>>> {
-    let mut progress = chain.subscribe_progress();
+    let mut progress = chain.head.subscribe_progress();
     let directory = options.data_directory.join(DIRECTORY_NAME);
     if !options.index {
         if !chain.stored.is_archive() && has_index_history(chain.head.get_height(), options) {
@@ -59,7 +59,7 @@ fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
     );
     chain.retain_blocks_after(Height(0));
     chain.retain_proofs_from(Height(0));
-    let mut progress = chain.subscribe_progress();
+    let mut progress = chain.head.subscribe_progress();
     runtime.spawn(async move {
         while chain.head.get_height() < end_height && progress.changed().await.is_ok() {}
         chain.retain_blocks_after(Height(u64::MAX));

@@ -119,7 +119,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
 
     let client_runtime = build_runtime("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
     let listener = bind_listener(&client_runtime, options.api_listen)?;
-    let backend = peers.extension.wrap_backend(chain.clone());
+    let backend = peers.extension.wrap_backend(chain.create_backend());
     let index = start_index(&chain, &options, &client_runtime)?;
     let limits =
         ApiLimits { trusted_proxies: options.trusted_proxies.clone(), ..ApiLimits::default() };

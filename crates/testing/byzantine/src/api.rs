@@ -5,7 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult, TicketProofQuery};
+use dervanta_api::{
+    Access, Backend, HistorySource, KeySource, Progress, ReadError, ReadResult, RecordSource,
+    StatusSource, TicketProofQuery, TransactionService,
+};
 use dervanta_crypto::{Sampler, hash_bytes};
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -27,7 +30,7 @@ type ReplayKey = (TypeId, u64);
 const MAX_REPLAY_COUNT: usize = 4096;
 
 pub struct FaultyBackend {
-    backend: Arc<dyn Backend>,
+    backend: Backend,
     control: Arc<Control>,
     data_path: SharedDataPath,
     sampler: Mutex<Sampler>,
@@ -36,13 +39,24 @@ pub struct FaultyBackend {
 }
 
 impl FaultyBackend {
-    pub fn new(
-        backend: Arc<dyn Backend>,
+    /// Returns the sources that falsify the answers of `backend`.
+    pub fn wrap_backend(
+        backend: Backend,
         control: Arc<Control>,
         data_path: SharedDataPath,
-    ) -> Self {
+    ) -> Backend {
         let sampler = Mutex::new(control.create_sampler(&"api"));
-        Self { backend, control, data_path, sampler, replays: Mutex::default() }
+        let membership = backend.membership.clone();
+        let faulty =
+            Arc::new(Self { backend, control, data_path, sampler, replays: Mutex::default() });
+        Backend {
+            status: faulty.clone(),
+            keys: faulty.clone(),
+            membership,
+            records: faulty.clone(),
+            history: faulty.clone(),
+            transactions: faulty,
+        }
     }
 
     fn sample_event(&self, percent: u64) -> bool {
@@ -130,9 +144,9 @@ impl FaultyBackend {
     }
 }
 
-impl Backend for FaultyBackend {
+impl StatusSource for FaultyBackend {
     fn get_status(&self) -> StatusResponse {
-        let mut status = self.backend.get_status();
+        let mut status = self.backend.status.get_status();
         if self.control.trigger_action(Behaviour::FalseApi) {
             status.height.0 += FALSE_HEIGHT_LEAD;
             status.block_id.0[0] ^= 1;
@@ -143,87 +157,43 @@ impl Backend for FaultyBackend {
     }
 
     fn has_unverified_blocks(&self) -> bool {
-        self.backend.has_unverified_blocks()
+        self.backend.status.has_unverified_blocks()
     }
 
     fn get_diagnosis(&self) -> DiagnosisResponse {
-        self.backend.get_diagnosis()
+        self.backend.status.get_diagnosis()
     }
 
     fn get_genesis_header(&self) -> &GenesisHeader {
-        self.backend.get_genesis_header()
+        self.backend.status.get_genesis_header()
     }
 
     fn subscribe_progress(&self) -> watch::Receiver<Progress> {
-        self.backend.subscribe_progress()
+        self.backend.status.subscribe_progress()
     }
 
     fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
-        self.backend.subscribe_newest_event()
+        self.backend.status.subscribe_newest_event()
     }
+}
 
-    fn read_certified_state(&self) -> ReadResult<StateResponse> {
-        self.falsify_result(0, self.backend.read_certified_state(), |response| {
-            response.height.0 += FALSE_HEIGHT_LEAD;
-            response.state.certificate.statement.height = response.height;
-        })
-    }
-
+impl KeySource for FaultyBackend {
     fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath> {
-        let path = self.backend.read_key_path(start_height, group_id);
+        let path = self.backend.keys.read_key_path(start_height, group_id);
         self.falsify_result(0, path, |path| _ = path.group_keys.pop())
     }
 
     fn read_checkpoint(&self) -> ReadResult<CheckpointResponse> {
-        self.backend.read_checkpoint()
+        self.backend.keys.read_checkpoint()
     }
+}
 
-    fn read_history_entry(
-        &self,
-        height: Height,
-        root_height: Option<Height>,
-        access: Access,
-    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
-        let response = self.backend.read_history_entry(height, root_height, access);
-        self.falsify_result(0, response, |response| {
-            response.proof.leaf.receipt_root.leaf_count += 1
+impl RecordSource for FaultyBackend {
+    fn read_certified_state(&self) -> ReadResult<StateResponse> {
+        self.falsify_result(0, self.backend.records.read_certified_state(), |response| {
+            response.height.0 += FALSE_HEIGHT_LEAD;
+            response.state.certificate.statement.height = response.height;
         })
-    }
-
-    fn read_finished_draw(
-        &self,
-        id: DrawId,
-        root_height: Option<Height>,
-        access: Access,
-    ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
-        let response = self.backend.read_finished_draw(id, root_height, access);
-        self.falsify_result(0, response, |response| response.proof.record.leaf.draw.creator.0 ^= 1)
-    }
-
-    fn read_ticket_proof(
-        &self,
-        id: DrawId,
-        root_height: Option<Height>,
-        query: TicketProofQuery,
-    ) -> ReadResult<HistoryResponse<TicketProof>> {
-        self.backend.read_ticket_proof(id, root_height, query)
-    }
-
-    fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
-        self.backend.read_validators(cursor, limit)
-    }
-
-    fn read_groups(
-        &self,
-        stage: Option<GroupStage>,
-        cursor: u32,
-        limit: usize,
-    ) -> ReadResult<ViewPage<GroupView>> {
-        self.backend.read_groups(stage, cursor, limit)
-    }
-
-    fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
-        self.backend.read_dkgs(cursor, limit)
     }
 
     fn read_account(
@@ -235,7 +205,7 @@ impl Backend for FaultyBackend {
         self.falsify_record(
             id.0.into(),
             access,
-            || self.backend.read_account(id, with_proof, access),
+            || self.backend.records.read_account(id, with_proof, access),
             |account| {
                 account.balance.0 ^= 1 << 20;
             },
@@ -251,7 +221,7 @@ impl Backend for FaultyBackend {
         self.falsify_record(
             id.0,
             access,
-            || self.backend.read_item(id, with_proof, access),
+            || self.backend.records.read_item(id, with_proof, access),
             |item| {
                 item.owner = match item.owner {
                     Owner::Account(owner) => Owner::Account(owner.get_next()),
@@ -270,7 +240,7 @@ impl Backend for FaultyBackend {
         self.falsify_record(
             id.0,
             access,
-            || self.backend.read_collection(id, with_proof, access),
+            || self.backend.records.read_collection(id, with_proof, access),
             |collection| collection.issuer = collection.issuer.get_next(),
         )
     }
@@ -284,7 +254,7 @@ impl Backend for FaultyBackend {
         self.falsify_record(
             id.0,
             access,
-            || self.backend.read_draw(id, with_proof, access),
+            || self.backend.records.read_draw(id, with_proof, access),
             |draw| {
                 draw.ticket_count ^= 1;
             },
@@ -298,20 +268,53 @@ impl Backend for FaultyBackend {
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        let result = self.backend.read_tickets(id, cursor, limit, access);
+        let result = self.backend.records.read_tickets(id, cursor, limit, access);
         self.falsify_result(id.0, result, |page| {
             page.purchases.iter_mut().for_each(|purchase| purchase.buyer.0 ^= 1);
         })
     }
 
     fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
-        self.falsify_result(id.0, self.backend.read_winners(id, access), |response| {
+        self.falsify_result(id.0, self.backend.records.read_winners(id, access), |response| {
             response.winners.iter_mut().for_each(|winner| winner.account.0 ^= 1);
         })
     }
+}
+
+impl HistorySource for FaultyBackend {
+    fn read_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+        let response = self.backend.history.read_history_entry(height, root_height, access);
+        self.falsify_result(0, response, |response| {
+            response.proof.leaf.receipt_root.leaf_count += 1
+        })
+    }
+
+    fn read_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
+        let response = self.backend.history.read_finished_draw(id, root_height, access);
+        self.falsify_result(0, response, |response| response.proof.record.leaf.draw.creator.0 ^= 1)
+    }
+
+    fn read_ticket_proof(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>> {
+        self.backend.history.read_ticket_proof(id, root_height, query)
+    }
 
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {
-        self.falsify_result(0, self.backend.read_beacon(height, access), |response| {
+        self.falsify_result(0, self.backend.history.read_beacon(height, access), |response| {
             // The sign bit of a compressed point: the result is the negated, well-formed point.
             response.signature.0[0] ^= 0x20;
             response.randomness = hash_bytes(&[&response.signature.0]);
@@ -319,7 +322,7 @@ impl Backend for FaultyBackend {
     }
 
     fn read_block(&self, height: Height, access: Access) -> ReadResult<BlockResponse> {
-        self.falsify_result(0, self.backend.read_block(height, access), |response| {
+        self.falsify_result(0, self.backend.history.read_block(height, access), |response| {
             if let Some(header) = &mut response.header {
                 header.timestamp_ms += 1;
                 response.timestamp_ms = header.timestamp_ms;
@@ -329,7 +332,7 @@ impl Backend for FaultyBackend {
     }
 
     fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
-        self.falsify_result(0, self.backend.read_block_body(height, access), |bytes| {
+        self.falsify_result(0, self.backend.history.read_block_body(height, access), |bytes| {
             let middle_index = bytes.len() / 2;
             bytes[middle_index] ^= 1;
         })
@@ -342,17 +345,23 @@ impl Backend for FaultyBackend {
         max_entry_count: usize,
         access: Access,
     ) -> ReadResult<DrawEventPage> {
-        self.backend.read_draw_events(height, offset, max_entry_count, access)
+        self.backend.history.read_draw_events(height, offset, max_entry_count, access)
     }
+}
 
+impl TransactionService for FaultyBackend {
     fn read_receipts(
         &self,
         queries: &[ReceiptQuery],
         access: Access,
     ) -> ReadResult<ReceiptsResponse> {
-        self.falsify_result(0, self.backend.read_receipts(queries, access), |response| {
-            response.results.iter_mut().for_each(|result| self.falsify_receipt(result));
-        })
+        self.falsify_result(
+            0,
+            self.backend.transactions.read_receipts(queries, access),
+            |response| {
+                response.results.iter_mut().for_each(|result| self.falsify_receipt(result));
+            },
+        )
     }
 
     fn submit_transactions(
@@ -361,7 +370,7 @@ impl Backend for FaultyBackend {
         access: Access,
     ) -> ReadResult<SubmitResponse> {
         use TransactionStatus::{Applied, Expired};
-        let response = self.backend.submit_transactions(transactions, access)?;
+        let response = self.backend.transactions.submit_transactions(transactions, access)?;
         self.keep_refused_transactions(transactions, &response);
         self.falsify_result(0, Ok(response), |response| {
             for result in &mut response.results {

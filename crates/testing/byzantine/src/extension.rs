@@ -103,7 +103,7 @@ impl Extension for FaultyExtension {
             .filter_transactions(transactions, |behaviour| self.control.trigger_action(behaviour))
     }
 
-    fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
-        Arc::new(FaultyBackend::new(backend, self.control.clone(), self.data_path.clone()))
+    fn wrap_backend(&self, backend: Backend) -> Backend {
+        FaultyBackend::wrap_backend(backend, self.control.clone(), self.data_path.clone())
     }
 }

@@ -32,7 +32,7 @@ pub(super) fn build_genesis_router() -> ApiRouter {
     responses((status = 200, body = GenesisHeader), CapacityErrors)
 )]
 async fn get_genesis(State(context): ContextState) -> Response {
-    Json(context.backend.get_genesis_header()).into_response()
+    Json(context.backend.status.get_genesis_header()).into_response()
 }
 
 /// Returns the beacon of a height from 1, up to the height after the newest block.
@@ -47,7 +47,10 @@ async fn get_beacon(
     State(context): ContextState,
     PathValue(height): PathValue<Height>,
 ) -> JsonResult<BeaconResponse> {
-    context.run_read(move |backend, access| backend.read_beacon(height, access)).await.map(Json)
+    context
+        .run_read(move |backend, access| backend.history.read_beacon(height, access))
+        .await
+        .map(Json)
 }
 
 /// Describes a final block. Height 0 is genesis.
@@ -63,8 +66,8 @@ async fn get_block(
     PathValue(height): PathValue<Height>,
 ) -> JsonResult<BlockResponse> {
     let index = context.index.clone();
-    let read_block = move |backend: &dyn Backend, access: Access| {
-        match (backend.read_block(height, access), &index) {
+    let read_block = move |backend: &Backend, access: Access| {
+        match (backend.history.read_block(height, access), &index) {
             // The header proves a state whose balances the index serves.
             (Err(ReadError::Api(error)), Some(index)) if error.code == ErrorCode::Pruned => {
                 access.require_disk()?;
@@ -88,5 +91,5 @@ async fn get_block_body(
     State(context): ContextState,
     PathValue(height): PathValue<Height>,
 ) -> HttpResult<Vec<u8>> {
-    context.run_read(move |backend, access| backend.read_block_body(height, access)).await
+    context.run_read(move |backend, access| backend.history.read_block_body(height, access)).await
 }

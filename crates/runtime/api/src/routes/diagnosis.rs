@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) async fn get_diagnosis(State(context): ContextState) -> Json<DiagnosisResponse> {
     let deadline = Instant::now() + QUERY_WAIT_TIMEOUT;
     loop {
-        let diagnosis = context.backend.get_diagnosis();
+        let diagnosis = context.backend.status.get_diagnosis();
         if !diagnosis.querying || Instant::now() >= deadline {
             return Json(diagnosis);
         }

@@ -48,7 +48,7 @@ async fn get_history_entry(
     QueryValue(RootOption { root_height }): QueryValue<RootOption>,
 ) -> JsonResult<HistoryResponse<LeafProof<HistoryEntry>>> {
     read_proof(&context, move |backend, access| {
-        backend.read_history_entry(height, root_height, access)
+        backend.history.read_history_entry(height, root_height, access)
     })
     .await
 }
@@ -66,8 +66,10 @@ async fn get_finished_draw(
     PathValue(id): PathValue<DrawId>,
     QueryValue(RootOption { root_height }): QueryValue<RootOption>,
 ) -> JsonResult<HistoryResponse<FinishedDrawProof>> {
-    read_proof(&context, move |backend, access| backend.read_finished_draw(id, root_height, access))
-        .await
+    read_proof(&context, move |backend, access| {
+        backend.history.read_finished_draw(id, root_height, access)
+    })
+    .await
 }
 
 /// Proves an account's tickets in a finished draw, and the draw's result.
@@ -85,7 +87,7 @@ async fn get_ticket_proof(
     QueryValue(RootOption { root_height }): QueryValue<RootOption>,
 ) -> JsonResult<HistoryResponse<TicketProof>> {
     check_count(&context, "limit", query.get_limit(), MAX_TICKET_LEAF_COUNT)?;
-    let read = move |backend: &dyn Backend| backend.read_ticket_proof(id, root_height, query);
+    let read = move |backend: &Backend| backend.history.read_ticket_proof(id, root_height, query);
     match context.run_long_proof(read).await {
         Err(error) if error.0.code == ErrorCode::Unavailable => {
             context.read_long_proof(CERTIFIED_READ, read).await.map(Json)
@@ -97,7 +99,7 @@ async fn get_ticket_proof(
 /// Runs `read`. Only if it needs the certificate of the newest block does it wait for that.
 async fn read_proof<T: Send + 'static>(
     context: &Context,
-    read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
 ) -> JsonResult<T> {
     match context.run_read(read.clone()).await {
         Err(error) if error.0.code == ErrorCode::Unavailable => {

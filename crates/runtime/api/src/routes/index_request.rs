@@ -67,7 +67,7 @@ impl IndexRequest {
     ) -> HttpResult<T> {
         let Self { context, options, list, .. } = self;
         let deadline = Instant::now() + context.limits.read_wait_timeout;
-        let node_height = context.backend.get_status().height;
+        let node_height = context.backend.status.get_status().height;
         let min_height = if options.allow_stale {
             options.min_height
         } else {

@@ -57,10 +57,11 @@ async fn get_checkpoint(
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<CheckpointResponse> {
     let stale_options = ReadOptions { allow_stale: true, ..options.into() };
-    let response =
-        context.read_current_state(stale_options, |backend, _| backend.read_checkpoint()).await?;
+    let response = context
+        .read_current_state(stale_options, |backend, _| backend.keys.read_checkpoint())
+        .await?;
     let (genesis, now_ms) =
-        (context.backend.get_genesis_header(), context.backend.get_status().clock_ms);
+        (context.backend.status.get_genesis_header(), context.backend.status.get_status().clock_ms);
     if !options.allow_stale && response.checkpoint.is_expired(genesis, now_ms) {
         context.check_synced()?;
     }

@@ -39,14 +39,14 @@ async fn get_state(
     State(context): ContextState,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<StateResponse> {
-    read_record(&context, options, true, |backend, _| backend.read_certified_state()).await
+    read_record(&context, options, true, |backend, _| backend.records.read_certified_state()).await
 }
 
 async fn read_record<T: StateAnswer + Send + 'static>(
     context: &Context,
     options: FreshnessOptions,
     proof: bool,
-    read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
 ) -> JsonResult<T> {
     let read_options = ReadOptions { proof, ..options.into() };
     context.read_current_record(read_options, options.min_height.is_some(), read).await.map(Json)
@@ -91,7 +91,7 @@ async fn get_account(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Account>> {
-    let read = move |backend: &dyn Backend, access| backend.read_account(id, proof, access);
+    let read = move |backend: &Backend, access| backend.records.read_account(id, proof, access);
     read_record(&context, options, proof, read).await
 }
 
@@ -109,7 +109,7 @@ async fn get_item(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Item>> {
-    let read = move |backend: &dyn Backend, access| backend.read_item(id, proof, access);
+    let read = move |backend: &Backend, access| backend.records.read_item(id, proof, access);
     read_record(&context, options, proof, read).await
 }
 
@@ -127,7 +127,7 @@ async fn get_collection(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Collection>> {
-    let read = move |backend: &dyn Backend, access| backend.read_collection(id, proof, access);
+    let read = move |backend: &Backend, access| backend.records.read_collection(id, proof, access);
     read_record(&context, options, proof, read).await
 }
 
@@ -147,7 +147,7 @@ async fn get_draw(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Draw>> {
-    let read = move |backend: &dyn Backend, access| backend.read_draw(id, proof, access);
+    let read = move |backend: &Backend, access| backend.records.read_draw(id, proof, access);
     read_record(&context, options, proof, read).await
 }
 
@@ -179,7 +179,7 @@ async fn get_tickets(
     let limit = limit.unwrap_or(MAX_PAGE_SIZE);
     check_count(&context, "limit", limit, MAX_PAGE_SIZE)?;
     let page = context.read_current_state(options.into(), move |backend, access| {
-        backend.read_tickets(id, cursor, limit, access)
+        backend.records.read_tickets(id, cursor, limit, access)
     });
     page.await.map(Json)
 }
@@ -200,7 +200,7 @@ async fn get_winners(
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<WinnersResponse> {
     let stale_options = ReadOptions { allow_stale: true, ..options.into() };
-    let read = move |backend: &dyn Backend, access| backend.read_winners(id, access);
+    let read = move |backend: &Backend, access| backend.records.read_winners(id, access);
     match context.read_current_state(stale_options, read).await {
         // The node may have caught up since that read, so only a second one is current.
         Err(error) if !options.allow_stale => match error.0.code {

@@ -74,7 +74,7 @@ impl Context {
         StatusResponse {
             indexed: self.index.is_some(),
             indexed_height: self.index.as_ref().and_then(|index| index.get_history_height()),
-            ..self.backend.get_status()
+            ..self.backend.status.get_status()
         }
     }
 }

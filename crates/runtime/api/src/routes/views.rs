@@ -17,17 +17,29 @@ use crate::{Backend, ReadResult};
 
 /// Reads a page, given its cursor and its limit.
 trait PageReader<V>:
-    Fn(&dyn Backend, u32, usize) -> ReadResult<ViewPage<V>> + Copy + Send + 'static
+    Fn(&Backend, u32, usize) -> ReadResult<ViewPage<V>> + Copy + Send + 'static
 {
 }
 
 impl<V, F> PageReader<V> for F where
-    F: Fn(&dyn Backend, u32, usize) -> ReadResult<ViewPage<V>> + Copy + Send + 'static
+    F: Fn(&Backend, u32, usize) -> ReadResult<ViewPage<V>> + Copy + Send + 'static
 {
 }
 
+fn read_validators(
+    backend: &Backend,
+    cursor: u32,
+    limit: usize,
+) -> ReadResult<ViewPage<ValidatorView>> {
+    backend.membership.read_validators(cursor, limit)
+}
+
+fn read_dkgs(backend: &Backend, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
+    backend.membership.read_dkgs(cursor, limit)
+}
+
 fn create_group_reader(stage: Option<GroupStage>) -> impl PageReader<GroupView> {
-    move |backend: &dyn Backend, cursor, limit| backend.read_groups(stage, cursor, limit)
+    move |backend: &Backend, cursor, limit| backend.membership.read_groups(stage, cursor, limit)
 }
 
 pub(super) fn build_view_router() -> ApiRouter {
@@ -64,7 +76,7 @@ async fn list_validators(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(page): QueryValue<ViewPageOptions>,
 ) -> JsonResult<ViewPage<ValidatorView>> {
-    read_page(&context, Backend::read_validators, options, page).await.map(Json)
+    read_page(&context, read_validators, options, page).await.map(Json)
 }
 
 /// Returns a validator.
@@ -80,7 +92,7 @@ async fn get_validator(
     PathValue(id): PathValue<u32>,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<ViewResponse<ValidatorView>> {
-    read_entry(&context, Backend::read_validators, options, id).await.map(Json)
+    read_entry(&context, read_validators, options, id).await.map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -136,7 +148,7 @@ async fn list_dkgs(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(page): QueryValue<ViewPageOptions>,
 ) -> JsonResult<ViewPage<DkgView>> {
-    read_page(&context, Backend::read_dkgs, options, page).await.map(Json)
+    read_page(&context, read_dkgs, options, page).await.map(Json)
 }
 
 /// Returns the DKG of a group while it is in progress.
@@ -152,7 +164,7 @@ async fn get_dkg(
     PathValue(id): PathValue<u32>,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<ViewResponse<DkgView>> {
-    read_entry(&context, Backend::read_dkgs, options, id).await.map(Json)
+    read_entry(&context, read_dkgs, options, id).await.map(Json)
 }
 
 async fn read_page<V: MembershipView>(
@@ -163,7 +175,7 @@ async fn read_page<V: MembershipView>(
 ) -> HttpResult<ViewPage<V>> {
     let limit = limit.unwrap_or(MAX_VIEW_PAGE_SIZE);
     check_count(context, "limit", limit, MAX_VIEW_PAGE_SIZE)?;
-    let read = move |backend: &dyn Backend, _| reader(backend, cursor, limit);
+    let read = move |backend: &Backend, _| reader(backend, cursor, limit);
     context.read_current_state(options.into(), read).await
 }
 

@@ -1,10 +1,28 @@
 //! Paths through the key log.
 
+use dervanta_api::{KeySource, ReadResult};
 use dervanta_membership::Membership;
-use dervanta_types::api::{ApiError, ErrorCode};
+use dervanta_types::api::{ApiError, CheckpointResponse, ErrorCode};
 use dervanta_types::*;
 
 use super::{ChainHead, check_finality};
+
+impl KeySource for ChainHead {
+    fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath> {
+        Ok(self.find_key_path(start_height, group_id)?)
+    }
+
+    fn read_checkpoint(&self) -> ReadResult<CheckpointResponse> {
+        if self.is_unverified() {
+            let message = "the node has not matched its chain with its own checkpoints yet";
+            return Err(self.create_error(ErrorCode::NotSynced, message.into()).into());
+        }
+        Ok(CheckpointResponse::new(
+            self.get_genesis().chain_id,
+            self.read_state().create_checkpoint(),
+        ))
+    }
+}
 
 impl ChainHead {
     /// Returns the path from the group keys of `start_height` towards `group_id`.

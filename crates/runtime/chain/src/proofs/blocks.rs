@@ -1,12 +1,63 @@
 //! Reads of final blocks, beacons and history entries: from memory if they are recent, else from the disk.
 
-use dervanta_api::{Access, ReadResult};
+use dervanta_api::{Access, HistorySource, ReadResult, TicketProofQuery};
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::*;
 use dervanta_types::*;
 
 use super::ProofService;
 use crate::HistoryReader;
+
+impl HistorySource for ProofService {
+    fn read_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+        self.prove_history(height, root_height, access)
+    }
+
+    fn read_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
+        self.prove_finished_draw(id, root_height, access)
+    }
+
+    fn read_ticket_proof(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>> {
+        self.prove_account_tickets(id, root_height, query)
+    }
+
+    fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {
+        self.load_beacon_response(height, access)
+    }
+
+    fn read_block(&self, height: Height, access: Access) -> ReadResult<BlockResponse> {
+        self.load_block_response(height, access)
+    }
+
+    fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
+        self.stored.load_block_record(height, access, || self.stored.read_final_block(height))
+    }
+
+    fn read_draw_events(
+        &self,
+        height: Height,
+        offset: usize,
+        max_entry_count: usize,
+        access: Access,
+    ) -> ReadResult<DrawEventPage> {
+        self.load_draw_events(height, offset, max_entry_count, access)
+    }
+}
 
 impl ProofService {
     pub(crate) fn load_block_response(

@@ -8,7 +8,7 @@ mod records;
 mod tickets;
 mod validator_owners;
 mod version1_keys;
-pub(crate) mod views;
+mod views;
 
 use std::sync::Arc;
 

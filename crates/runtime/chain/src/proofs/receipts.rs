@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dervanta_api::{Access, ReadError, ReadResult};
+use dervanta_api::{Access, ReadError, ReadResult, TransactionService};
 use dervanta_types::api::*;
 use dervanta_types::*;
 
@@ -55,8 +55,8 @@ impl Finding {
     }
 }
 
-impl ProofService {
-    pub(crate) fn prove_outcomes(
+impl TransactionService for ProofService {
+    fn read_receipts(
         &self,
         queries: &[ReceiptQuery],
         access: Access,
@@ -87,16 +87,19 @@ impl ProofService {
         Ok(ReceiptsResponse { height, state: certified_state, results })
     }
 
-    /// Returns the status of each query, without proofs.
-    pub(crate) fn find_statuses(
+    fn submit_transactions(
         &self,
-        queries: &[ReceiptQuery],
+        transactions: &[EncodedTransaction],
         access: Access,
-    ) -> ReadResult<Vec<TransactionStatus>> {
-        let (_, findings) = self.find_outcomes(queries, access)?;
-        Ok(findings.iter().map(Finding::get_status).collect())
+    ) -> ReadResult<SubmitResponse> {
+        self.mempool.admit_transactions(transactions, access, |queries| {
+            let (_, findings) = self.find_outcomes(queries, access)?;
+            Ok(findings.iter().map(Finding::get_status).collect())
+        })
     }
+}
 
+impl ProofService {
     /// Returns the height of the state that was searched, and one finding for each query.
     fn find_outcomes(
         &self,

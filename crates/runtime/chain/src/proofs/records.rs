@@ -2,15 +2,71 @@
 
 use std::fmt::Display;
 
-use dervanta_api::{Access, ReadError, ReadResult};
+use dervanta_api::{Access, ReadError, ReadResult, RecordSource};
 use dervanta_ledger::Ledger;
 use dervanta_types::api::*;
 use dervanta_types::*;
 
 use super::ProofService;
 
-impl ProofService {
-    pub(crate) fn read_draw(
+impl RecordSource for ProofService {
+    fn read_certified_state(&self) -> ReadResult<StateResponse> {
+        let state = self.head.get_newest_certified_state();
+        let state = state.ok_or_else(|| self.create_uncertified_error())?;
+        Ok(StateResponse { height: state.get_height(), state })
+    }
+
+    fn read_account(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Account>> {
+        self.read_record(
+            "account",
+            id,
+            Ledger::get_account,
+            with_proof.then_some(Ledger::prove_account),
+            access,
+        )
+    }
+
+    fn read_item(
+        &self,
+        id: ItemId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Item>> {
+        self.read_record(
+            "item",
+            id,
+            Ledger::get_item,
+            with_proof.then_some(Ledger::prove_item),
+            access,
+        )
+    }
+
+    fn read_collection(
+        &self,
+        id: CollectionId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Collection>> {
+        let prove_collection = with_proof.then_some(Ledger::prove_collection);
+        self.read_record("collection", id, Ledger::get_collection, prove_collection, access)
+    }
+
+    fn read_tickets(
+        &self,
+        id: DrawId,
+        cursor: u32,
+        limit: usize,
+        access: Access,
+    ) -> ReadResult<TicketPage> {
+        self.load_ticket_page(id, cursor, limit, access)
+    }
+
+    fn read_draw(
         &self,
         id: DrawId,
         with_proof: bool,
@@ -31,7 +87,7 @@ impl ProofService {
         }
     }
 
-    pub(crate) fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
+    fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
         let state = self.head.read_state();
         let draw = self.load_draw(&state, id, access)?;
         let next_beacon = self.head.get_beacon_after(state.tip.height);
@@ -63,15 +119,17 @@ impl ProofService {
             winners,
         })
     }
+}
 
-    pub(crate) fn create_uncertified_error(&self) -> ApiError {
+impl ProofService {
+    fn create_uncertified_error(&self) -> ApiError {
         let message =
             format!("the state certificate of height {} has not arrived", self.head.get_height());
         self.head.create_error(ErrorCode::Unavailable, message)
     }
 
     /// Reads a record of the tip, or proves it in the newest certified state.
-    pub(crate) fn read_record<Id: Copy + Display, R>(
+    fn read_record<Id: Copy + Display, R>(
         &self,
         record_name: &str,
         id: Id,

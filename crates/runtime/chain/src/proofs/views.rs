@@ -1,14 +1,32 @@
 //! Pages of validators, groups and DKGs.
 
+use dervanta_api::{MembershipSource, ReadResult};
 use dervanta_membership::{GroupEntry, KeySetup, Membership, compute_departure_limit};
 use dervanta_types::*;
 
+use super::ProofService;
+
+impl MembershipSource for ProofService {
+    fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
+        Ok(list_validators(&self.head.read_state().membership, cursor, limit))
+    }
+
+    fn read_groups(
+        &self,
+        stage: Option<GroupStage>,
+        cursor: u32,
+        limit: usize,
+    ) -> ReadResult<ViewPage<GroupView>> {
+        Ok(list_groups(&self.head.read_state().membership, stage, cursor, limit))
+    }
+
+    fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
+        Ok(list_dkgs(&self.head.read_state().membership, cursor, limit))
+    }
+}
+
 /// Returns at most `limit` validators, from the ID `cursor`.
-pub(crate) fn list_validators(
-    membership: &Membership,
-    cursor: u32,
-    limit: usize,
-) -> ViewPage<ValidatorView> {
+fn list_validators(membership: &Membership, cursor: u32, limit: usize) -> ViewPage<ValidatorView> {
     let validators = membership.iter_validators().skip_while(|(id, _)| id.0 < cursor);
     let exit_wait_reasons = membership.list_exit_wait_reasons();
     let views = validators.filter_map(|(id, validator)| {
@@ -26,7 +44,7 @@ pub(crate) fn list_validators(
 }
 
 /// Returns at most `limit` groups in `stage` or in any stage, from the ID `cursor`.
-pub(crate) fn list_groups(
+fn list_groups(
     membership: &Membership,
     stage: Option<GroupStage>,
     cursor: u32,
@@ -54,7 +72,7 @@ pub(crate) fn list_groups(
 }
 
 /// Returns at most `limit` DKGs, from the group ID `cursor`.
-pub(crate) fn list_dkgs(membership: &Membership, cursor: u32, limit: usize) -> ViewPage<DkgView> {
+fn list_dkgs(membership: &Membership, cursor: u32, limit: usize) -> ViewPage<DkgView> {
     let setups = membership.get_key_setups().filter(|setup| setup.get_group_id().0 >= cursor);
     build_page(membership, setups.map(describe_dkg), limit)
 }

@@ -1,6 +1,6 @@
 //! Submission of transactions, and the checks that consensus calls.
 
-use dervanta_api::{Access, Backend, ReadError};
+use dervanta_api::{Access, ReadError};
 use dervanta_chain::MAX_PENDING_BYTES;
 use dervanta_lanes::EntryVerdict;
 use dervanta_types::api::ErrorCode::*;
@@ -137,7 +137,8 @@ async fn admits_nothing_if_the_status_of_an_old_transaction_requires_the_disk() 
     let batch = [old, fixture.sign_transfer(0, 150, 2)];
     let encoded = batch.each_ref().map(EncodedTransaction::from);
 
-    let result = node.chain.submit_transactions(&encoded, Access::MemoryOnly);
+    let result =
+        node.chain.create_backend().transactions.submit_transactions(&encoded, Access::MemoryOnly);
     assert!(matches!(result, Err(ReadError::RequiresDisk)), "{result:?}");
     assert!(node.submitted_ids.lock().is_empty());
     assert_eq!(node.api.submit_transactions(&batch).await, Ok(vec![Applied, Pending]));
@@ -292,8 +293,9 @@ async fn applies_blocks_while_a_bond_request_awaits_its_verification() {
     barrier.wait();
 
     let (chain, (sender, receiver)) = (node.chain.clone(), mpsc::channel());
-    let submission =
-        std::thread::spawn(move || chain.submit_transactions(&[bond], Access::Disk).ok());
+    let submission = std::thread::spawn(move || {
+        chain.create_backend().transactions.submit_transactions(&[bond], Access::Disk).ok()
+    });
     std::thread::spawn(move || sender.send(node.commit_empty_blocks(20).len()));
     assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(20));
     assert!(!submission.is_finished());

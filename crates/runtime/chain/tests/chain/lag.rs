@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Barrier};
 
-use dervanta_api::{Access, Backend, ReadError};
+use dervanta_api::{Access, ReadError};
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
@@ -59,7 +59,11 @@ async fn refusal_states_the_height_at_which_the_sender_did_not_exist() {
 
     let (chain, transaction) = (node.chain.clone(), fixture.sign_transfer(4, 40, 1));
     let submission = std::thread::spawn(move || {
-        chain.submit_transactions(&[EncodedTransaction::from(&transaction)], Access::Disk).unwrap()
+        chain
+            .create_backend()
+            .transactions
+            .submit_transactions(&[EncodedTransaction::from(&transaction)], Access::Disk)
+            .unwrap()
     });
     yield_to_requests().await;
     let (public_key, amount) = (get_account_key(4).get_public_key(), Amount(100_000));
@@ -88,11 +92,17 @@ async fn reads_state_the_height_that_they_searched_while_blocks_arrive() {
     let queries = Vec::from_iter(transactions.iter().map(|entry| fixture.create_query(entry)));
     let chain = node.chain.clone();
     let check_reads = || {
-        let response = chain.read_receipts(&queries.repeat(20), Access::Disk).unwrap();
+        let response = chain
+            .create_backend()
+            .transactions
+            .read_receipts(&queries.repeat(20), Access::Disk)
+            .unwrap();
         let unknown_index = response.results.iter().position(|result| result.cause.is_some());
         assert_eq!(unknown_index.unwrap_or(queries.len()), response.height.to_index());
         let id = AccountId(response.height.0 as u32 + 4);
-        if let Err(ReadError::Api(error)) = chain.read_account(id, false, Access::Disk) {
+        if let Err(ReadError::Api(error)) =
+            chain.create_backend().records.read_account(id, false, Access::Disk)
+        {
             assert_eq!(error.height, response.height);
         }
     };
@@ -160,7 +170,8 @@ async fn serves_no_data_while_blocks_above_an_expired_tip_are_unverified() {
     // After a restart, the state of the expired tip is no longer in memory.
     node.chain.stored.set_expired_height(None);
     node.chain.stored.set_expired_height(Some(expired_tip.height));
-    let (status, genesis_state) = (node.chain.get_status(), fixture.genesis.load_state().unwrap());
+    let (status, genesis_state) =
+        (node.chain.create_backend().status.get_status(), fixture.genesis.load_state().unwrap());
     let tip = &genesis_state.tip;
     assert_eq!((status.block_id, status.state_root), (tip.block_id, tip.state_root));
 

@@ -31,7 +31,7 @@ pub async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
     let mut api = node.api.clone();
     api.address = listener.local_addr().unwrap();
     let (backend, limits) = (node.chain.clone(), fixture.limits.clone());
-    tokio::spawn(serve_api(listener, backend, Some(indexer.get_index()), limits));
+    tokio::spawn(serve_api(listener, backend.create_backend(), Some(indexer.get_index()), limits));
     (indexer, api)
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_api::{Access, Backend};
+use dervanta_api::Access;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;
@@ -69,7 +69,12 @@ async fn applies_blocks_while_a_reader_holds_an_unchanged_state() {
     let mut node = fixture.start_node().await;
     let old_state = node.chain.head.read_state();
     node.commit_transactions(&[fixture.sign_transfer(2, 5, 1)]);
-    let response = node.chain.read_account(AccountId(2), true, Access::NonBlocking).unwrap();
+    let response = node
+        .chain
+        .create_backend()
+        .records
+        .read_account(AccountId(2), true, Access::NonBlocking)
+        .unwrap();
     assert_eq!((response.height, response.record.balance), (Height(1), Amount(0)));
     assert_eq!(old_state.ledger.get_account(AccountId(2)).unwrap().balance, Amount(2));
 }

@@ -107,7 +107,8 @@ impl Fixture {
         tokio::time::sleep(Duration::from_millis(3)).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let server = tokio::spawn(serve_api(listener, chain.clone(), None, self.limits.clone()));
+        let server =
+            tokio::spawn(serve_api(listener, chain.create_backend(), None, self.limits.clone()));
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         Node { chain, writer, api: Api { address, client }, submitted_ids, server }
     }

@@ -183,7 +183,7 @@ impl Scenario {
         let (chain, _) = open_chain(Arc::new(genesis.unwrap()), options, Box::new(drop)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(serve_api(listener, chain, None, limits));
+        tokio::spawn(serve_api(listener, chain.create_backend(), None, limits));
         (endpoint, directory)
     }
 }

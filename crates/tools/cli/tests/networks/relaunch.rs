@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::{Access, Backend};
+use dervanta_api::Access;
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, load_final_state, open_chain};
@@ -276,7 +276,8 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     let (previous, next_block) = (chain.head.read_state(), read_next_block(&devnet, &chain));
     let beacon = next_block.block.header.beacon;
     chain.head.publish_beacon(next_block.get_height(), beacon).unwrap();
-    let served_winners = chain.read_winners(DrawId(0), Access::Disk).unwrap().winners;
+    let served_winners =
+        chain.create_backend().records.read_winners(DrawId(0), Access::Disk).unwrap().winners;
     drop(chain);
 
     run_ceremony(&workspace, &devnet, &previous, index_with_beacon);
@@ -312,7 +313,10 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     );
 
     let (chain, mut writer) = open_previous_chain(&workspace, index_with_beacon);
-    assert_eq!(chain.read_winners(DrawId(0), Access::Disk).unwrap().winners, served_winners);
+    assert_eq!(
+        chain.create_backend().records.read_winners(DrawId(0), Access::Disk).unwrap().winners,
+        served_winners
+    );
     writer.apply_block(&next_block).unwrap();
     let genesis = Genesis::open(&workspace.get_path("genesis")).unwrap();
     let replay_error = dervanta_history::History::load_genesis(&genesis, [].into()).err().unwrap();

@@ -39,7 +39,7 @@ pub(super) async fn open_stream(
     });
     // Genesis has no events.
     let last_id = last_id.max(EventId::create_end(Height(0)));
-    let newest_id = *context.backend.subscribe_newest_event().borrow();
+    let newest_id = *context.backend.status.subscribe_newest_event().borrow();
     let mut cursor = Cursor {
         newest_id: context.events.subscribe_newest_event(),
         keep_alive_deadline: Instant::now() + context.limits.keep_alive_interval,
@@ -150,7 +150,7 @@ impl Cursor {
 }
 
 async fn load_page(context: &Context, first_id: EventId) -> HttpResult<Page> {
-    let read = move |backend: &dyn Backend, access| read_page(backend, first_id, access);
+    let read = move |backend: &Backend, access| read_page(backend, first_id, access);
     let cell = context.events.get_page_cell(first_id);
     cell.get_or_try_init(|| context.run_event_read(read)).await.cloned()
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use dervanta_api::Backend;
+use dervanta_api::{KeySource, StatusSource};
 use dervanta_chain::{ChainState, VerifiedSnapshot};
 use dervanta_crypto::Hash;
 use dervanta_index::ChainSource;
@@ -169,7 +169,7 @@ fn compares_its_chain_with_a_url_that_reported_a_pause_before_a_restart() {
     fixture.apply_block(true_checkpoint.timestamp_ms + 1);
 
     let mut sources = start_sources(&fixture, configure_url(true_checkpoint)).unwrap();
-    assert!(fixture.chain.head.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
+    assert!(fixture.chain.head.may_follow_chain() && fixture.chain.head.read_checkpoint().is_ok());
     let result = wait_for_verdict(&mut sources);
     assert!(matches!(result, Err(CheckpointError::HistoryMismatch { .. })), "{result:?}");
 }
@@ -185,11 +185,11 @@ fn stays_out_of_consensus_until_a_url_verifies_a_higher_checkpoint() {
     assert!(
         !chain.head.may_follow_chain()
             && !chain.head.is_synced()
-            && chain.read_checkpoint().is_err()
+            && chain.head.read_checkpoint().is_err()
     );
 
     poll_until(&mut sources, |_| chain.head.may_follow_chain());
-    assert!(chain.read_checkpoint().is_ok());
+    assert!(chain.head.read_checkpoint().is_ok());
     start_sources(&fixture, CheckpointConfig { checkpoint, pinned_block, urls: Vec::new() })
         .unwrap();
 }
@@ -215,11 +215,11 @@ fn remembers_a_checkpoint_and_a_pinned_block_that_a_snapshot_skips() {
     let create_config = || CheckpointConfig { checkpoint, pinned_block, urls: Vec::new() };
     let snapshot =
         prepare_snapshot(&fixture, &mut start_sources(&fixture, create_config()).unwrap());
-    assert!(fixture.chain.read_checkpoint().is_err());
+    assert!(fixture.chain.head.read_checkpoint().is_err());
     fixture.writer.install_snapshot(snapshot).unwrap();
     for _ in 0..2 {
         start_sources(&fixture, create_config()).unwrap();
-        assert!(fixture.chain.read_checkpoint().is_ok());
+        assert!(fixture.chain.head.read_checkpoint().is_ok());
         forget_first_height(&mut fixture);
     }
 }
@@ -361,7 +361,7 @@ fn expired_checkpoint_of_a_url_does_not_replace_a_confirmation() {
         CheckpointConfig { urls: vec![serve_checkpoint(checkpoint)], ..Default::default() };
     let mut sources = start_sources(&fixture, config).unwrap();
     poll_until(&mut sources, |sources| sources.urls.get_paused_height().is_some());
-    assert!(!fixture.chain.head.may_follow_chain() && fixture.chain.read_checkpoint().is_ok());
+    assert!(!fixture.chain.head.may_follow_chain() && fixture.chain.head.read_checkpoint().is_ok());
 
     create_key_directory(&fixture);
     confirm_checkpoint(&fixture.get_path("keys"), checkpoint, None, get_unix_time_ms()).unwrap();
