@@ -176,9 +176,14 @@ test('a winner and a loser see their results despite omitted leaves, and the pro
 test('a ticket count names the first block of a pruned index', async () => {
   const player = await createPlayer(site);
   const { index } = await createRecord(site.devnet, 0, defineDraw({}));
+  player.allowsFailedRequests = true;
   await player.page.route('**/v1/accounts/*/tickets?*', async (route) => {
-    const json = (await (await route.fetch()).json()) as object;
-    await route.fulfill({ json: { ...json, entries: [], first_height: 2 } });
+    const json = { height: 9, first_height: 2 };
+    await route.fulfill(
+      route.request().url().includes('from_height=2')
+        ? { json: { ...json, entries: [] } }
+        : { status: 410, json: { ...json, code: 'pruned', message: '' } },
+    );
   });
   await player.page.goto(`/draw/${index}`);
   await executeForm(player, 'Buy 1 ticket', 'Buy tickets');

@@ -80,6 +80,8 @@ test.each([
 
 test('a changed transaction fails verification', async () => {
   const visitor = await Visitor.create(site);
+  // After the indexes have lied, the page also asks the other nodes.
+  visitor.allowsFailedRequests = true;
   await visitor.page.route('**/v1/transactions/*', (route) =>
     tamperResponse(route, /"sender":0/, '"sender":2'),
   );

@@ -112,7 +112,7 @@ export class ChainView {
   async acceptState(node: NodeClient, state: CertifiedState, signal: AbortSignal): Promise<void> {
     const { statement } = state.certificate;
     await this.keys.verifyState(node, state, signal);
-    node.repeats.recordHeight(statement.height);
+    node.recordHeight(statement.height);
     if (statement.height > (this.highestStatement?.height ?? -1)) {
       [this.#highestState, this.#arrivalTimeMs] = [structuredClone(state), performance.now()];
       const { roundIntervalMs } = this.keys.genesis.parameters;

@@ -196,7 +196,7 @@ export class Client {
     const lists = await this.#endpoints.surveyIndexes(
       (node, signal) => fetchAccountsByKey({ view: this.#view, node, signal }, publicKey),
       ({ length }) => length >= this.#endpoints.confirmationCount,
-      { ...options, isHedged: false, limitsEachAttempt: true },
+      { ...options, isHedged: false },
     );
     const accounts = new Map(lists.flat().map((account) => [account.id, account]));
     return [...accounts.values()].sort((left, right) => left.id - right.id);

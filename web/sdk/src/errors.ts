@@ -122,6 +122,8 @@ export class ClientError extends DervantaError<
 > {
   override readonly name = 'ClientError';
   declare readonly cause?: DervantaError;
+  /** If indexes lack some heights of a history: the lowest `fromHeight` that one claims to serve. */
+  firstHeight: number | undefined;
 }
 
 /** Nothing was signed, because nodes would refuse the transaction with `refusalCode`. */

@@ -7,7 +7,7 @@
 
 import { createParser, type EventSourceMessage } from 'eventsource-parser';
 import type { ChainView } from './chain-view.js';
-import { type DervantaError, FormatError, NodeError, VerificationError } from './errors.js';
+import { FormatError, NodeError, VerificationError } from './errors.js';
 import {
   createExhaustedError,
   type Endpoint,
@@ -15,7 +15,6 @@ import {
   Rotation,
 } from './network/endpoints.js';
 import { readChunks, requireNodeFault } from './network/node-client.js';
-import { isNodeIncapable } from './network/read-failures.js';
 import { acceptBeacon } from './reads/history.js';
 import { BEACON } from './schema/chain.js';
 import {
@@ -106,10 +105,6 @@ interface Position {
 export class EventStream {
   readonly #topics: readonly Topic[];
   readonly #accounts: number[] | undefined;
-  /** The endpoints that have accepted this stream. */
-  readonly #usedNodes = new Set<Endpoint>();
-  /** The time of each proxy's first `pruned` or `not_indexed` since the last new height. */
-  readonly #denialTimesMs = new Map<Endpoint, number>();
   /** The last event that was accepted. */
   #position: Position | undefined;
 
@@ -141,41 +136,32 @@ export class EventStream {
     }
   }
 
-  /** Yields events from one node after another. It fails once no node can continue. */
+  /** Yields events from one node after another. It outlasts any outage, and fails once no node can ever continue. */
   async *readEvents(signal?: AbortSignal): AsyncGenerator<ChainEvent, void> {
-    let rotation = new Rotation(this.endpoints.nodes);
+    const { nodes } = this.endpoints;
+    const createRotation = () =>
+      this.#accounts ? Rotation.createForIndex(nodes) : new Rotation(nodes);
+    let rotation = createRotation();
     for (;;) {
       const node = await rotation.selectNode(signal);
       const startHeight = this.#position?.height;
       try {
+        if (rotation.defersNodes) await node.checkIndex(signal);
         yield* this.#readConnection(node, signal);
       } catch (thrown) {
         signal?.throwIfAborted();
         const error = requireNodeFault(thrown);
         if (error.code !== 'not_indexed') this.endpoints.recordFailure(node, error);
-        if (PERMANENT_ERROR_CODES.includes(error.code) && !this.#shouldRetryProxy(node, error))
-          rotation.excludeNode(node);
+        if (PERMANENT_ERROR_CODES.includes(error.code)) rotation.excludeNode(node, error);
+        if (!rotation.hasUntriedNodes) rotation.restoreNodes();
         // No node can renew expired keys, so an unreachable one must not keep the stream waiting.
         const isExpired = error.code === 'trust_expired' && this.view.keys.isExpired(Date.now());
         if (!rotation.hasNodes || isExpired) throw createExhaustedError(node, error);
       }
       if (startHeight !== undefined && this.#position?.height !== startHeight) {
-        rotation = new Rotation(this.endpoints.nodes);
-        this.#denialTimesMs.clear();
+        rotation = createRotation();
       }
     }
-  }
-
-  /**
-   * Returns whether `error` may come from a proxy whose archive is restarting. A proxy without an
-   * archive gives the same answers, so `readTimeoutMs` limits the wait unless its index was seen.
-   */
-  #shouldRetryProxy(node: Endpoint, error: DervantaError): boolean {
-    if (!node.repeats.isProxy || !isNodeIncapable(error)) return false;
-    if (error.code === 'not_indexed' && this.#usedNodes.has(node)) return true;
-    const denialTimeMs = this.#denialTimesMs.get(node) ?? performance.now();
-    this.#denialTimesMs.set(node, denialTimeMs);
-    return performance.now() - denialTimeMs < this.endpoints.readTimeoutMs;
   }
 
   async *#readConnection(node: Endpoint, parentSignal?: AbortSignal): AsyncGenerator<ChainEvent> {
@@ -190,14 +176,12 @@ export class EventStream {
         index: FINAL_INDEX,
       });
       const topics = [...new Set(['beacon', ...this.#topics])].join(',');
-      if (this.#accounts) await node.checkIndex(signal);
       const query = {
         topics,
         account: this.#accounts?.join(','),
         last_event_id: formatEventId(position),
       };
       const response = await node.openResponse({ path: 'events', query }, signal);
-      this.#usedNodes.add(node);
       for await (const message of readMessages(response, signal)) {
         const next = parseEventId(message.id ?? '');
         this.#checkOrder(position, next);

@@ -32,7 +32,7 @@ export {
 } from './errors.js';
 export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
 export { parseBondRequest, parseEvidence } from './files.js';
-export type { ListOptions, Page, PagedList } from './paged-list.js';
+export type { HistoryOptions, ListOptions, Page, PagedList } from './paged-list.js';
 export type { Statement, StatementPeriod } from './reads/statements.js';
 export type {
   Beacon,

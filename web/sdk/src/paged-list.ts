@@ -19,7 +19,7 @@ export const MAX_PAGE_SIZE = 200;
 export interface Page<T> {
   /** Height at which the node read the page. */
   height: number;
-  /** In a list of past events: the first height that the node covers, which is 1 if it has all. */
+  /** In a list of past events: the first height that all of its pages cover together. */
   firstHeight: number | null;
   entries: T[];
   /** Cursor of the next page; `null` on the last. */
@@ -30,6 +30,15 @@ export interface Page<T> {
 export interface ListOptions extends CallOptions {
   /** Number of entries in each page, from 1 to 200. Default: the node's. */
   limit?: number;
+}
+
+/** Settings of a list of past events. */
+export interface HistoryOptions extends ListOptions {
+  /**
+   * The first height. Default: the start of the chain. If no index has all of the heights, the read
+   * fails, and its `ClientError` has a `firstHeight`.
+   */
+  fromHeight?: number;
 }
 
 const CURSOR_TEXT = defineString(256);
@@ -54,15 +63,12 @@ export class PagedList<T> implements AsyncIterable<T> {
   constructor(
     /** Returns the page at `cursor`, or the first. */
     readonly getPage: (cursor?: string | null) => Promise<Page<T>>,
-    /** Returns the `getPage` of one iteration, which may keep state between pages. */
-    private readonly startTraversal = () => getPage,
   ) {}
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T, void> {
     let cursor: string | null = null;
-    const getPage = this.startTraversal();
     do {
-      const page: Page<T> = await getPage(cursor);
+      const page: Page<T> = await this.getPage(cursor);
       if (cursor !== null && page.nextCursor === cursor) {
         throw new NodeError('invalid_response', 'next_cursor equals the cursor of its own page');
       }

@@ -20,6 +20,10 @@ interface NodeModules {
     mkdirSync: (path: string, options: object) => void;
     renameSync: (oldPath: string, newPath: string) => void;
   };
+  'node:net': {
+    getDefaultAutoSelectFamilyAttemptTimeout: () => number;
+    setDefaultAutoSelectFamilyAttemptTimeout: (timeoutMs: number) => void;
+  };
   'node:os': { homedir: () => string };
   'node:path': { isAbsolute: (path: string) => boolean };
 }

@@ -1,10 +1,15 @@
 /** Reads whose answers have no proof. */
 
 import type { ChainView } from './chain-view.js';
-import { createHistoryList } from './history-list.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
-import { definePage, type ListOptions, MAX_PAGE_SIZE, PagedList } from './paged-list.js';
+import {
+  definePage,
+  type HistoryOptions,
+  type ListOptions,
+  MAX_PAGE_SIZE,
+  PagedList,
+} from './paged-list.js';
 import { fetchStatementPage, type StatementPeriod } from './reads/statements.js';
 import {
   checkArgument,
@@ -184,11 +189,7 @@ export class UnverifiedReader {
   async getTransaction(id: Hex, options: CallOptions = {}): Promise<TransactionEntry> {
     checkOptions(options, {});
     const path = `transactions/${checkArgument('id', HASH, id)}`;
-    return this.endpoints.readWithFailover(
-      (node, signal) =>
-        node.fetchTransaction(TRANSACTION_ENTRY, { path, query: this.view.getReadQuery() }, signal),
-      { ...options, needsIndex: true },
-    );
+    return this.#readCurrent(TRANSACTION_ENTRY, { path }, { ...options, needsIndex: true });
   }
 
   /** Lists the transactions of the block at `height`. */
@@ -222,14 +223,12 @@ export class UnverifiedReader {
   }
 
   /** Lists the ticket purchases of `account`, newest first. */
-  listAccountTickets(account: number, options: ListOptions = {}): PagedList<TicketEntry> {
-    checkOptions(options, { limit: true });
+  listAccountTickets(account: number, options: HistoryOptions = {}): PagedList<TicketEntry> {
     return this.#createHistoryList(TICKET_ENTRY, getAccountRequest(account, 'tickets'), options);
   }
 
   /** Lists the transactions and prizes of `account`, newest first. */
-  listAccountHistory(account: number, options: ListOptions = {}): PagedList<HistoryEntry> {
-    checkOptions(options, { limit: true });
+  listAccountHistory(account: number, options: HistoryOptions = {}): PagedList<HistoryEntry> {
     return this.#createHistoryList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
   }
 
@@ -265,8 +264,7 @@ export class UnverifiedReader {
   }
 
   /** Lists the sales, transfers and awards of `item`, newest first. */
-  listItemTrades(item: number, options: ListOptions = {}): PagedList<TradeEntry> {
-    checkOptions(options, { limit: true });
+  listItemTrades(item: number, options: HistoryOptions = {}): PagedList<TradeEntry> {
     const path = `items/${checkArgument('item', U53, item)}/trades`;
     return this.#createHistoryList(TRADE_ENTRY, { path }, options);
   }
@@ -311,20 +309,15 @@ export class UnverifiedReader {
     });
   }
 
-  #createHistoryList<T extends { height: number }>(
+  #createHistoryList<T>(
     entry: Parser<T>,
     { path }: NodeRequest,
-    { limit, signal }: ListOptions,
+    options: HistoryOptions,
   ): PagedList<T> {
-    if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
-    return createHistoryList(
-      this.endpoints,
-      (node, pageQuery, signal) => {
-        const query = { ...pageQuery, ...this.view.getReadQuery() };
-        return node.fetchJson(definePage(entry), { path, query }, signal);
-      },
-      { limit, signal },
-    );
+    checkOptions(options, { limit: true, fromHeight: true });
+    const { fromHeight } = options;
+    if (fromHeight !== undefined) checkArgument('fromHeight', U53, fromHeight);
+    return this.#createList(entry, { path, query: { from_height: fromHeight } }, options);
   }
 
   /** Reads current state, from at least the highest verified height. */

@@ -87,7 +87,7 @@ test('a read of old headers has no total timeout', async () => {
   expect(result).toBe('header');
 });
 
-test('replaces a node that uses up the time of its attempt', async () => {
+test('starts at another node beside a slow one', async () => {
   const endpoints = new Endpoints({ endpoints: ['http://127.0.0.1/0', 'http://127.0.0.1/1'] });
   vi.useFakeTimers();
   onTestFinished(() => void vi.useRealTimers());
@@ -97,8 +97,20 @@ test('replaces a node that uses up the time of its attempt', async () => {
       if (attemptCount++ === 0) await waitUntil(Infinity, signal);
       return attemptCount;
     },
-    { isHedged: false, limitsEachAttempt: true },
+    { isHedged: false },
   );
   const [result] = await Promise.all([read, vi.advanceTimersByTimeAsync(31_000)]);
   expect(result).toBe(2);
+});
+
+test('a read whose nodes are all slow ends at readTimeoutMs', async () => {
+  const endpoints = new Endpoints({ endpoints: ['http://127.0.0.1/0', 'http://127.0.0.1/1'] });
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const handleError = vi.fn();
+  endpoints
+    .readWithFailover((_, signal) => waitUntil(Infinity, signal), { isHedged: false })
+    .catch(handleError);
+  await vi.advanceTimersByTimeAsync(endpoints.readTimeoutMs);
+  expect(handleError).toHaveBeenCalledWith(expect.objectContaining({ code: 'timeout' }));
 });

@@ -230,9 +230,12 @@ test('states the height at which a draw is open', async () => {
 });
 
 const truncateHistory: ProxyHandler = () =>
-  Response.json({ height: client.highestHeight, first_height: 1000, entries: [] });
+  Response.json(
+    { code: 'pruned', message: '', height: client.highestHeight, first_height: 1000 },
+    { status: 410 },
+  );
 
-test('a history continues at the node with the longest index', async () => {
+test('a history comes from the only complete index', async () => {
   const listEntries = (other: Client) =>
     collectElements(other.unverified.listAccountHistory(buyer.account, { limit: 20 }));
   const { length } = await listEntries(client);
@@ -246,7 +249,7 @@ test('a traversal fails if only a shorter index serves its last page', async () 
   const other = await connectProxy(/history.*cursor/, truncateHistory);
   await expect(
     collectElements(other.unverified.listAccountHistory(seller.account, { limit: 1 })),
-  ).rejects.toMatchObject({ code: 'pruned' });
+  ).rejects.toMatchObject({ firstHeight: 1000, cause: { code: 'pruned' } });
 });
 
 test('refuses an empty page of a statement that has a cursor', async () => {

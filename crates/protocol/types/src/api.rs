@@ -72,6 +72,17 @@ pub struct ApiError {
     pub message: String,
     /// Final height of the node.
     pub height: Height,
+    /// If an index answers `pruned`: the first height that it covers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub first_height: Option<Height>,
+}
+
+impl ApiError {
+    /// Returns an error without a `first_height`.
+    pub fn new(code: ErrorCode, message: String, height: Height) -> Self {
+        Self { code, message, height, first_height: None }
+    }
 }
 
 /// Query parameters of every read of current state.

@@ -71,6 +71,15 @@ impl Default for ListOptions {
     }
 }
 
+/// Query parameter that selects the heights of a list of past events.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryRange {
+    /// The first height. The default is the start of the chain. A node that lacks any of the heights
+    /// answers `pruned`, with its `first_height`.
+    pub from_height: Option<Height>,
+}
+
 /// A key by which accounts are listed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum AccountKey {
@@ -111,7 +120,7 @@ pub struct ListingFilter {
 pub struct ListPage<T> {
     /// The page is exact at this height.
     pub height: Height,
-    /// In a list of past events: the first height that it covers, which is 1 if it is complete.
+    /// In a list of past events: the first height that all of its pages cover together.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub first_height: Option<Height>,

@@ -68,7 +68,7 @@ pub struct StatementRow {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct StatementPeriod {
-    /// The first height. The default is the first that the node covers.
+    /// The first height. The default is 1, or the first height after protocol version 1.
     pub from_height: Option<Height>,
     /// The last height. The default is the newest that the node has indexed.
     pub to_height: Option<Height>,

@@ -58,7 +58,7 @@ impl Context {
             let tail_start = message.ceil_char_boundary(message.len() - head_end);
             message = format!("{}...{}", &message[..head_end], &message[tail_start..]);
         }
-        HttpError(ApiError { code, message, height })
+        HttpError(ApiError::new(code, message, height))
     }
 
     pub fn get_index(&self) -> HttpResult<Arc<dyn IndexBackend>> {

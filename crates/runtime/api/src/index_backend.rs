@@ -13,6 +13,8 @@ use tokio::sync::watch;
 pub struct PageRequest {
     /// The position and the size of the page.
     pub list: ListOptions,
+    /// The heights of a list of tickets, history entries or trades.
+    pub range: HistoryRange,
     /// The read fails with `height_not_reached` while the index is below this height.
     pub min_height: Height,
 }
@@ -121,7 +123,8 @@ pub trait IndexBackend: Send + Sync + 'static {
         page: PageRequest,
     ) -> IndexResult<ListPage<TransactionEntry>>;
 
-    /// Reads a transaction from the disk. `expiry` only refines the error if it is absent.
+    /// Reads a transaction from the disk. If it is absent, the error is `pruned` unless the history
+    /// covers every height at which a transaction with `expiry` can execute.
     ///
     /// An absent transaction that is not pending gives `height_not_reached` while the history is
     /// below the node's height, since a block in between may hold it.

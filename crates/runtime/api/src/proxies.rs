@@ -28,14 +28,25 @@ pub(crate) fn find_client_address(
 ) -> IpAddr {
     let values = headers.get_all("x-forwarded-for");
     let mut hops = (values.iter().flat_map(|value| value.as_bytes().split(|&byte| byte == b',')))
-        .map(|entry| str::from_utf8(entry).ok()?.trim().parse().ok());
+        .filter(|entry| !entry.trim_ascii().is_empty())
+        .map(|entry| parse_hop(str::from_utf8(entry).ok()?));
     let mut address = peer;
     while proxies.iter().any(|proxy| proxy.0.contains(&address.to_canonical()))
         && let Some(Some(previous_address)) = hops.next_back()
     {
         address = previous_address;
     }
-    address
+    address.to_canonical()
+}
+
+/// Parses an address that may have quotes, brackets, a zone or a port.
+fn parse_hop(entry: &str) -> Option<IpAddr> {
+    let entry = entry.trim().trim_matches('"');
+    let host = entry.strip_prefix('[').unwrap_or(entry).split([']', '%']).next()?;
+    host.parse().ok().or_else(|| {
+        let (address, port) = host.rsplit_once(':')?;
+        port.parse::<u16>().ok().and(address.parse().ok())
+    })
 }
 
 #[cfg(test)]
@@ -45,7 +56,7 @@ mod tests {
     #[test]
     fn accepts_only_the_entries_that_trusted_proxies_appended() {
         let proxies = ["127.0.0.1", "10.0.0.0/24"].map(|text| text.parse().unwrap());
-        let cases: [(_, &[_], _); 7] = [
+        let cases: [(_, &[_], _); 18] = [
             ("192.0.2.1", &["192.0.2.9"], "192.0.2.1"),
             ("127.0.0.1", &[], "127.0.0.1"),
             ("127.0.0.1", &["192.0.2.9, 192.0.2.1"], "192.0.2.1"),
@@ -53,6 +64,17 @@ mod tests {
             ("127.0.0.1", &["192.0.2.9, 192.0.2.1, 10.0.0.7"], "192.0.2.1"),
             ("127.0.0.1", &["192.0.2.9, unknown"], "127.0.0.1"),
             ("::ffff:127.0.0.1", &["192.0.2.1"], "192.0.2.1"),
+            ("127.0.0.1", &["192.0.2.1:54321"], "192.0.2.1"),
+            ("127.0.0.1", &["192.0.2.1:54321, 10.0.0.7:443"], "192.0.2.1"),
+            ("127.0.0.1", &["[2001:db8::1]"], "2001:db8::1"),
+            ("127.0.0.1", &["[2001:db8::1]:54321"], "2001:db8::1"),
+            ("127.0.0.1", &["\"[2001:db8::1]:54321\""], "2001:db8::1"),
+            ("127.0.0.1", &["2001:db8::1:54321"], "2001:db8::1"),
+            ("127.0.0.1", &["[fe80::1%eth0]:54321"], "fe80::1"),
+            ("127.0.0.1", &["::ffff:192.0.2.1"], "192.0.2.1"),
+            ("127.0.0.1", &["192.0.2.1, ,"], "192.0.2.1"),
+            ("127.0.0.1", &["192.0.2.9, 192.0.2.1:http"], "127.0.0.1"),
+            ("127.0.0.1", &["192.0.2.9, example.org:80"], "127.0.0.1"),
         ];
         for (peer, values, expected) in cases {
             let mut headers = HeaderMap::new();

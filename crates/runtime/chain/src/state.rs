@@ -69,7 +69,7 @@ impl ChainState {
 
     /// Creates an error that holds in this state, although the node may have a newer one by now.
     pub(super) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
-        ApiError { code, message, height: self.tip.height }
+        ApiError::new(code, message, self.tip.height)
     }
 
     pub(super) fn describe_block(&self, block: &Block) -> BlockResponse {

@@ -135,7 +135,7 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
 }
 
 fn create_error(status: u16, code: ErrorCode) -> (StatusCode, Json<ApiError>) {
-    let error = ApiError { code, message: format!("{code:?}\u{1b}[2J"), height: Height(1) };
+    let error = ApiError::new(code, format!("{code:?}\u{1b}[2J"), Height(1));
     (StatusCode::from_u16(status).unwrap(), Json(error))
 }
 

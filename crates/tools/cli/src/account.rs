@@ -10,7 +10,7 @@ use crate::account_keys::KeyCommand;
 use crate::address::AccountArgument;
 use crate::confirmation::{confirm_recipient, get_max_unconfirmed_amount};
 use crate::key_changes::check_key_is_settled;
-use crate::lists::{AccountListArguments, PageArguments};
+use crate::lists::{AccountHistoryArguments, AccountListArguments, PageArguments};
 use crate::options::GlobalOptions;
 use crate::output::merge_objects;
 use crate::signing::TransactionOptions;
@@ -39,9 +39,9 @@ pub enum AccountCommand {
     /// List an account's items, as a node with an index reports them
     Items(AccountListArguments),
     /// List an account's tickets and their results, newest first, as a node with an index reports them
-    Tickets(AccountListArguments),
+    Tickets(AccountHistoryArguments),
     /// List an account's transactions and prizes, newest first, as a node with an index reports them
-    History(AccountListArguments),
+    History(AccountHistoryArguments),
     /// Print every change of an account's balance, and check the sum against the proven balance
     Statement(StatementArguments),
     /// Prove the balances of accounts at one height

@@ -6,7 +6,7 @@ use dervanta_types::{Amount, ItemId, Operation};
 
 use crate::address::AccountArgument;
 use crate::confirmation::confirm_recipient;
-use crate::lists::{ListingArguments, PageArguments};
+use crate::lists::{ListingArguments, PageArguments, RangeArguments};
 use crate::options::GlobalOptions;
 use crate::signing::TransactionOptions;
 
@@ -79,6 +79,8 @@ pub enum ItemCommand {
         item: ItemId,
         #[command(flatten)]
         page: PageArguments,
+        #[command(flatten)]
+        range: RangeArguments,
     },
     /// Show an item's owner, issuer, price and name
     Show {
@@ -108,8 +110,9 @@ impl ItemCommand {
             }
             Self::Burn { item, transaction } => (transaction, Operation::BurnItem { item }),
             Self::Listings(arguments) => return arguments.print_list(options).await,
-            Self::Trades { item, page } => {
-                return page.print_list(options, List::for_trades(item)).await;
+            Self::Trades { item, page, range } => {
+                let list = List::for_trades(item).with_from_height(range.from_height);
+                return page.print_list(options, list).await;
             }
             Self::Show { item } => {
                 let record = options.connect_client().await?.get_item(item).await?;

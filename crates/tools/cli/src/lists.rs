@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
-use dervanta_client::List;
+use dervanta_client::{List, PastEvent};
 use dervanta_types::marketplace::{
     Cursor, DEFAULT_LIST_LIMIT, DrawStage, ListOptions, ListingFilter, ListingOrder, MAX_LIST_LIMIT,
 };
-use dervanta_types::{AccountId, Amount, CollectionId};
+use dervanta_types::{AccountId, Amount, CollectionId, Height};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -54,7 +54,7 @@ impl AccountListArguments {
     pub async fn print_list<T: Serialize + DeserializeOwned>(
         self,
         options: &GlobalOptions,
-        select_list: fn(AccountId) -> List<T>,
+        select_list: impl FnOnce(AccountId) -> List<T>,
     ) -> Result<()> {
         let account = match self.account {
             Some(account) => options.resolve_account(&account)?,
@@ -63,6 +63,32 @@ impl AccountListArguments {
             }
         };
         self.page.print_list(options, select_list(account)).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RangeArguments {
+    /// First height; the default is the start of the chain, which needs a complete index
+    #[arg(long, value_name = "HEIGHT")]
+    pub from_height: Option<Height>,
+}
+
+#[derive(clap::Args)]
+pub struct AccountHistoryArguments {
+    #[command(flatten)]
+    list: AccountListArguments,
+    #[command(flatten)]
+    range: RangeArguments,
+}
+
+impl AccountHistoryArguments {
+    pub async fn print_list<T: PastEvent + Serialize + DeserializeOwned>(
+        self,
+        options: &GlobalOptions,
+        select_list: fn(AccountId) -> List<T>,
+    ) -> Result<()> {
+        let select_list = |account| select_list(account).with_from_height(self.range.from_height);
+        self.list.print_list(options, select_list).await
     }
 }
 

@@ -37,7 +37,7 @@ const COLUMNS: [Column; 12] = [
 pub struct StatementArguments {
     /// Index or address of the account; the default is the wallet's
     account: Option<AccountArgument>,
-    /// First height; the default is the first that the answering node covers
+    /// First height; the default is the start of the chain
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
     /// Last height; the default is the newest final height

@@ -48,8 +48,7 @@ impl Client {
                 |node| node.get_list_page(&list, options, self.get_read_options()),
                 |pages| pages.len() >= self.endpoints.get_confirmation_count(),
             )
-            .await
-            .results;
+            .await;
         let candidates: BTreeSet<_> = (pages.iter().chain([&first_page]))
             .flat_map(|page| page.entries.iter().take(options.limit))
             .filter_map(|entry| entry.id.try_into().ok().map(AccountId))

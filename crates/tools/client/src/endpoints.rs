@@ -1,9 +1,11 @@
 //! Endpoint health, selection and failover.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use dervanta_types::Height;
 use dervanta_types::api::ErrorCode;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -29,6 +31,8 @@ const MIN_READ_ATTEMPT_COUNT: usize = 6;
 const MAX_READ_ATTEMPT_COUNT: usize = 32;
 /// Time without a response after which a read also starts at another node.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// Number of attempts that start within one read timeout if each node sends its answer slowly.
+const SLOW_ATTEMPT_COUNT: u32 = 3;
 /// Five random nodes are all faulty with probability `0.3^5`, or 0.24%.
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 5;
 /// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
@@ -56,13 +60,6 @@ struct Health {
 struct ReadAttempt {
     endpoint_index: usize,
     start_time: Instant,
-}
-
-/// The outcome of [`Endpoints::survey_indexes`].
-pub(crate) struct Survey<T> {
-    pub results: Vec<T>,
-    /// Whether the read timeout ended it before `results` were sufficient.
-    pub is_timed_out: bool,
 }
 
 /// The configured nodes, which share one connection pool.
@@ -204,7 +201,7 @@ impl Endpoints {
     }
 
     /// Performs [`Self::read_with_failover`] with `read_timeout` instead of the configured one.
-    /// It does not hedge, which would duplicate a long download.
+    /// Only a slow attempt makes it hedge, since that duplicates a long download.
     pub async fn read_within<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         read_timeout: Duration,
@@ -233,6 +230,30 @@ impl Endpoints {
         self.read_in_rotation(rotation, read_timeout, read).await
     }
 
+    /// Calls `open` on one node after another, without a timeout. It fails only once every node has
+    /// refused permanently, since one that is unavailable may be the only archive.
+    pub async fn open_stream<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        open: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        use ErrorCode::{InvalidRequest, NotIndexed, Pruned};
+        let (open, refusing_endpoints) = (&open, &Mutex::new(HashSet::new()));
+        let read = |node: &'a NodeClient| async move {
+            open(node).await.inspect_err(|error| {
+                if matches!(error.get_code(), Some(Pruned | NotIndexed | InvalidRequest)) {
+                    refusing_endpoints.lock().insert(node.get_endpoint());
+                }
+            })
+        };
+        loop {
+            let result = self.read_with_failover(read).await;
+            if result.is_ok() || refusing_endpoints.lock().len() == self.count_nodes() {
+                return result;
+            }
+            tokio::time::sleep(add_jitter(MAX_RETRY_INTERVAL)).await;
+        }
+    }
+
     /// Calls `read` once on each node that may have an index, until `is_sufficient` accepts the
     /// successful results or the read timeout ends. The order is random, and a result counts only
     /// once all earlier attempts have ended, so that a faulty node gains nothing by answering first.
@@ -241,7 +262,7 @@ impl Endpoints {
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
         is_sufficient: impl Fn(&[&T]) -> bool,
-    ) -> Survey<T> {
+    ) -> Vec<T> {
         let mut indices: Vec<_> =
             (self.get_unindexed_flags(Instant::now()).into_iter().enumerate())
                 .filter_map(|(index, is_unindexed)| (!is_unindexed).then_some(index))
@@ -254,16 +275,16 @@ impl Endpoints {
         // The keys of both maps are attempt numbers.
         let (mut hedge_times, mut results) = (BTreeMap::new(), BTreeMap::new());
         let mut unasked_indices = indices.into_iter().enumerate();
-        let is_timed_out = loop {
+        loop {
             let is_prefix_sufficient = |end: usize| {
                 is_sufficient(&Vec::from_iter(results.range(..end).map(|(_, result)| result)))
             };
             if is_prefix_sufficient(hedge_times.keys().next().copied().unwrap_or(usize::MAX)) {
-                break false;
+                break;
             }
             let (now, needs_results) = (Instant::now(), !is_prefix_sufficient(usize::MAX));
             if now >= deadline {
-                break needs_results;
+                break;
             }
             let recent_count = hedge_times.values().filter(|&&time| time > now).count();
             let start_count = if needs_results { max_concurrent_count - recent_count } else { 0 };
@@ -274,7 +295,7 @@ impl Endpoints {
             let hedge_time = hedge_times.values().copied().find(|&time| time > now);
             let wake_time = hedge_time.map_or(deadline, |time| time.min(deadline));
             let Ok(completion) = timeout_at(wake_time, attempts.next()).await else { continue };
-            let Some((number, index, result)) = completion else { break false };
+            let Some((number, index, result)) = completion else { break };
             hedge_times.remove(&number);
             match result {
                 Ok(value) => drop(results.insert(number, value)),
@@ -284,8 +305,8 @@ impl Endpoints {
                 Err(error) if error.is_missing_data() => {}
                 Err(error) => self.record_failure(index, &error),
             }
-        };
-        Survey { results: results.into_values().collect(), is_timed_out }
+        }
+        results.into_values().collect()
     }
 
     async fn read_in_rotation<'a, T, F: Future<Output = Result<T, NodeError>>>(
@@ -309,7 +330,8 @@ impl Endpoints {
                 let mut hedge_time = Instant::now() + HEDGE_DELAY;
                 if rotation.has_read_attempts()
                     && missing_count < MAX_CONFIRMATION_COUNT
-                    && (running_attempts.is_empty() || rotation.can_hedge(&running_attempts))
+                    && (running_attempts.is_empty()
+                        || rotation.can_hedge(&running_attempts, read_timeout))
                 {
                     let (endpoint_index, start_time) = rotation.schedule_attempt(&[]);
                     running_attempts.push(ReadAttempt { endpoint_index, start_time });
@@ -438,11 +460,14 @@ impl Rotation<'_> {
     }
 
     /// Returns whether a read may start an attempt in addition to `running_attempts`.
-    fn can_hedge(&self, running_attempts: &[ReadAttempt]) -> bool {
-        self.is_hedged
-            && running_attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
+    fn can_hedge(&self, running_attempts: &[ReadAttempt], read_timeout: Duration) -> bool {
+        let is_overdue = |attempt: &ReadAttempt| {
+            attempt.start_time.elapsed() >= read_timeout / SLOW_ATTEMPT_COUNT
+                || self.is_hedged && self.endpoints.is_unresponsive(attempt)
+        };
+        running_attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
             && self.is_tried.contains(&false)
-            && running_attempts.iter().all(|attempt| self.endpoints.is_unresponsive(attempt))
+            && running_attempts.iter().all(is_overdue)
     }
 
     /// Drops an endpoint that does not serve the operation. Its attempt costs no backoff and does
@@ -499,15 +524,17 @@ fn compute_backoff(minimum: Duration, maximum: Duration, exponent: u32) -> Durat
 }
 
 /// Ranks errors by how much they tell the caller. A failed read reports the highest.
-fn rank_error(error: &NodeError) -> u8 {
-    match error {
+fn rank_error(error: &NodeError) -> (u8, Option<Reverse<Height>>) {
+    let class = match error {
         // A receipt without a state certificate outranks its denial by a node that lacks the block.
-        NodeError::Api { status: 200, error, .. } if error.code == ErrorCode::NotFinal => 4,
-        _ if error.is_missing_data() => 3,
+        NodeError::Api { status: 200, error, .. } if error.code == ErrorCode::NotFinal => 5,
+        _ if error.get_first_height().is_some() => 3,
+        _ if error.is_missing_data() => 4,
         NodeError::Verification(_) => 2,
         NodeError::Api { error, .. } if error.code != ErrorCode::NotIndexed => 1,
         _ => 0,
-    }
+    };
+    (class, error.get_first_height().map(Reverse))
 }
 
 #[cfg(test)]
@@ -517,7 +544,7 @@ mod tests {
     use super::*;
 
     /// Surveys 100 endpoints. Only attempt 31 succeeds, and no other ends before it starts.
-    async fn survey_unresponsive_nodes(read_timeout: Duration) -> Survey<usize> {
+    async fn survey_unresponsive_nodes(read_timeout: Duration) -> Vec<usize> {
         let urls = (0..100).map(|index| format!("http://node.invalid/{index}")).collect();
         let config = ClientConfig { read_timeout, ..ClientConfig::new(urls, ChainId([0; 32])) };
         let (endpoints, attempt_count) = (Endpoints::new(&config).unwrap(), Mutex::new(0));
@@ -535,11 +562,24 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn survey_continues_past_unresponsive_nodes_and_reports_a_timeout() {
-        let survey = survey_unresponsive_nodes(Duration::from_secs(60)).await;
-        assert_eq!((survey.results, survey.is_timed_out), (vec![31], false));
-        let survey = survey_unresponsive_nodes(HEDGE_DELAY).await;
-        assert_eq!((survey.results, survey.is_timed_out), (vec![], true));
+    async fn survey_continues_past_unresponsive_nodes_until_its_timeout() {
+        assert_eq!(survey_unresponsive_nodes(Duration::from_secs(60)).await, [31]);
+        assert!(survey_unresponsive_nodes(HEDGE_DELAY).await.is_empty());
+    }
+
+    #[tokio::test]
+    async fn read_starts_at_another_node_beside_a_slow_one() {
+        let urls = (0..3).map(|index| format!("http://node.invalid/{index}")).collect();
+        let endpoints = Endpoints::new(&ClientConfig::new(urls, ChainId([0; 32]))).unwrap();
+        let attempt_count = Mutex::new(0);
+        let read = async |_| {
+            *attempt_count.lock() += 1;
+            if *attempt_count.lock() == 1 {
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        };
+        assert_eq!(endpoints.read_within(Duration::from_secs(6), read).await, Ok(()));
     }
 
     #[tokio::test]

@@ -132,6 +132,14 @@ impl NodeError {
         }
     }
 
+    /// Returns the first height of an index that lacks some of the requested heights.
+    pub fn get_first_height(&self) -> Option<Height> {
+        match self {
+            Self::Api { error, .. } => error.first_height,
+            _ => None,
+        }
+    }
+
     /// Returns whether the node says that it lacks the data, as a healthy node also may.
     pub fn is_missing_data(&self) -> bool {
         use ErrorCode::{NotFinal, NotFound, Pruned};

@@ -73,7 +73,7 @@ pub use error::{ClientError, NodeError, PredictedFailure, SigningHeightError, Ve
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
-pub use marketplace::List;
+pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer, SigningError, is_listing, is_signed_by_key, list_missing_signers};

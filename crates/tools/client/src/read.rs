@@ -1,7 +1,6 @@
 //! Verified reads with failover.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dervanta_types::api::*;
@@ -329,25 +328,12 @@ async fn fetch_receipt(
     query: ReceiptQuery,
 ) -> Result<(CertifiedState, ReceiptProof), NodeError> {
     let request = ReceiptsRequest { queries: vec![query], wait_ms: 0 };
-    let has_pruned_answer = AtomicBool::new(false);
-    let fetch_known_status = || async {
-        // nginx passes the `GET` on even to an archive that it skips.
-        let response = match has_pruned_answer.load(Ordering::Relaxed) {
-            true => node.get_receipt(query).await?,
-            false => node.get_receipts(&request).await?,
-        };
-        let is_unknown = response.results.first().is_some_and(|result| {
-            result.status == TransactionStatus::Unknown && result.receipt_proof.is_none()
-        });
-        if !is_unknown {
-            return Ok(response);
-        }
-        let error = explain_missing_receipt(query, &response);
-        has_pruned_answer.fetch_or(error.get_code() == Some(ErrorCode::Pruned), Ordering::Relaxed);
-        Err(error)
-    };
     let get_proof = |response: &ReceiptsResponse| response.results.first()?.receipt_proof.clone();
-    let mut response = node.repeat_request(fetch_known_status).await?;
+    let mut response = node.get_receipts(&request).await?;
+    if response.results.first().is_some_and(|result| result.cause == Some(UnknownCause::Pruned)) {
+        // A proxy passes this route to its archives.
+        response = node.get_receipt(query).await?;
+    }
     if let Some(&ReceiptResult { status: TransactionStatus::Pending, cause, .. }) =
         response.results.first()
     {
@@ -385,7 +371,7 @@ fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> 
         "transaction {} may have executed: the node {reason} a block of its validity window",
         query.id
     );
-    let error = ApiError { code, message, height: response.height };
+    let error = ApiError::new(code, message, response.height);
     NodeError::Api { status: 200, error, retry_after: None }
 }
 

@@ -11,10 +11,8 @@ use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, Verif
 
 /// Maximum number of rows in a [`Statement`]. A longer one must be read in several periods.
 pub const MAX_STATEMENT_ROW_COUNT: usize = 1_000_000;
-/// Time in which one node must serve all pages, as a multiple of the read timeout.
-const ATTEMPT_TIMEOUT_FACTOR: u32 = 4;
-/// Number of slow nodes after which the read fails.
-const SLOW_ATTEMPT_COUNT: u32 = 3;
+/// Time for all pages of a statement, as a multiple of the read timeout.
+const TIMEOUT_FACTOR: u32 = 4;
 
 /// The changes of a balance, whose amounts sum to a proven balance.
 ///
@@ -87,19 +85,9 @@ impl Client {
             return Err(ClientError::InvalidPeriod { from_height, to_height: height });
         }
         let balance = Verified { height, value: value.balance };
-        let timeout = self.config.read_timeout.saturating_mul(ATTEMPT_TIMEOUT_FACTOR);
-        let read = |node| async move {
-            let statement = tokio::time::timeout(
-                timeout,
-                fetch_statement(node, account, period.from_height, balance),
-            );
-            statement
-                .await
-                .map_err(|_| NodeError::Transport(format!("the statement took over {timeout:?}")))?
-        };
-        self.endpoints
-            .read_from_index_within(timeout.saturating_mul(SLOW_ATTEMPT_COUNT), read)
-            .await
+        let timeout = self.config.read_timeout.saturating_mul(TIMEOUT_FACTOR);
+        let read = |node| fetch_statement(node, account, period.from_height, balance);
+        self.endpoints.read_from_index_within(timeout, read).await
     }
 
     /// Returns one node's page of a statement, which is not verified.

@@ -201,7 +201,7 @@ async fn receive_request(body: Body) -> Result<GrantRequest, HttpError> {
 
 /// Returns an error of height 0, which stands for a request that reached no node.
 fn create_error(code: ErrorCode, message: String) -> HttpError {
-    HttpError(ApiError { code, message, height: Height(0) })
+    HttpError(ApiError::new(code, message, Height(0)))
 }
 
 fn convert_client_error(error: ClientError) -> HttpError {

@@ -1,7 +1,8 @@
-import type { ListOptions, PagedList } from '@dervanta/sdk';
+import type { HistoryOptions, PagedList } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useLocation } from 'preact-iso/router';
 
+import { readLongestHistory } from '../chain/history.js';
 import { useQuery } from '../chain/use-query.js';
 import { formatNumber } from '../text/format.js';
 import { Icon } from './icon.js';
@@ -10,7 +11,7 @@ import { EmptyState } from './status.js';
 
 const PAGE_SIZE = 24;
 
-export type PageOptions = ListOptions & { limit: number };
+export type PageOptions = HistoryOptions & { limit: number };
 
 interface PagedViewProps<T> {
   /** Identifies the list. Another value loads it again. */
@@ -32,7 +33,14 @@ export function PagedView<T>(props: PagedViewProps<T>) {
   const { cursor: urlCursor, ...otherParameters } = parameters;
   const cursor = previewLength === undefined ? urlCursor : undefined;
   const query = useQuery(
-    (signal) => openList({ limit: previewLength ?? PAGE_SIZE, signal }).getPage(cursor),
+    (signal) =>
+      readLongestHistory((fromHeight) =>
+        openList({
+          limit: previewLength ?? PAGE_SIZE,
+          signal,
+          ...(fromHeight !== undefined && { fromHeight }),
+        }).getPage(cursor),
+      ),
     [listKey, cursor],
     isStatic ? 'once' : 'live',
   );

@@ -1,6 +1,7 @@
 import type { BalanceCause, Statement, StatementRow } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
+import { readLongestHistory } from '../chain/history.js';
 import { Form } from '../components/form.js';
 import { LocalPages } from '../components/local-pages.js';
 import { PagedView } from '../components/paged-view.js';
@@ -36,7 +37,10 @@ export function AccountStatement({ account }: { account: number }) {
   const [statement, setStatement] = useState<Statement>();
   async function reconcileStatement() {
     setStatement(undefined);
-    setStatement((await client.getStatements([account]))[0]);
+    const statements = await readLongestHistory((fromHeight) =>
+      client.getStatements([account], { fromHeight }),
+    );
+    setStatement(statements[0]);
   }
   return (
     <>

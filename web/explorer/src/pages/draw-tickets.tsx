@@ -2,6 +2,7 @@ import { type Client, type Draw, isValuablePrize, type VerifiedTickets } from '@
 import { useLocation } from 'preact-iso/router';
 
 import { scanPurchases } from '../chain/purchase-scan.js';
+import { readLongestHistory } from '../chain/history.js';
 import { useQuery } from '../chain/use-query.js';
 import { Form } from '../components/form.js';
 import { Section } from '../components/layout.js';
@@ -51,9 +52,11 @@ export async function fetchReportedPurchases(
     const purchases = await scanPurchases(client, index, account, signal);
     return { purchases, hasOlderPage: false, firstHeight: 1 };
   }
-  const { entries, nextCursor, firstHeight } = await client.unverified
-    .listAccountTickets(account, { limit: SEARCHED_PURCHASE_COUNT, signal })
-    .getPage();
+  const { entries, nextCursor, firstHeight } = await readLongestHistory((fromHeight) =>
+    client.unverified
+      .listAccountTickets(account, { limit: SEARCHED_PURCHASE_COUNT, fromHeight, signal })
+      .getPage(),
+  );
   return {
     purchases: entries.filter(({ draw }) => draw === index).reverse(),
     hasOlderPage: nextCursor !== null,

@@ -31,7 +31,7 @@ const MIN_READ_ATTEMPT_COUNT = 6;
 const MAX_READ_ATTEMPT_COUNT = 32;
 /** Eight random nodes are all faulty with probability `0.3^8`, below `10^-4`. */
 const MAX_CONFIRMATION_COUNT = 8;
-/** Number of slow nodes after which a read with `limitsEachAttempt` fails. */
+/** Number of attempts that start within one read timeout if each node sends its answer slowly. */
 const SLOW_ATTEMPT_COUNT = 3;
 /** Time after which a node that denied having the indexes is asked again. */
 const INDEX_RECHECK_INTERVAL_MS = 300_000;
@@ -61,14 +61,15 @@ export class Endpoint extends NodeClient {
   /** Until this time, a read prefers to start at another node. */
   unresponsiveUntilMs = 0;
   unindexedUntilMs = 0;
-  #isIndexed = false;
+  isIndexed = false;
 
-  /** Fails unless the node's status claims the indexes. A browser would log a 501 as an error. */
-  async checkIndex(signal: AbortSignal): Promise<void> {
-    this.#isIndexed ||= (await this.fetchJson(NODE_STATUS, { path: 'status' }, signal)).indexed;
-    // A status describes only one of the nodes behind a proxy.
-    if (!this.#isIndexed && !this.repeats.hasSeveralNodes)
-      throw new NodeError('not_indexed', 'the node has no marketplace index');
+  /**
+   * Fails unless the node's status claims the index, since a browser would log a 501 as an error.
+   * That only defers the node: a proxy's status may not be that of its archive.
+   */
+  async checkIndex(signal?: AbortSignal): Promise<void> {
+    this.isIndexed ||= (await this.fetchJson(NODE_STATUS, { path: 'status' }, signal)).indexed;
+    if (!this.isIndexed) throw new NodeError('not_indexed', 'the node has no marketplace index');
   }
 }
 
@@ -81,8 +82,6 @@ export interface ReadOptions {
   isHedged?: boolean;
   /** Whether only indexed nodes serve the route. */
   needsIndex?: boolean;
-  /** Whether `timeoutMs` applies to each attempt, so that a slow node is replaced. Default: `false`. */
-  limitsEachAttempt?: boolean;
 }
 
 /** The configured nodes. */
@@ -150,13 +149,7 @@ export class Endpoints {
    */
   async readWithFailover<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
-    {
-      signal,
-      timeoutMs = this.readTimeoutMs,
-      isHedged = true,
-      needsIndex = false,
-      limitsEachAttempt = false,
-    }: ReadOptions,
+    { signal, timeoutMs = this.readTimeoutMs, isHedged = true, needsIndex = false }: ReadOptions,
   ): Promise<T> {
     const maxAttemptCount = clampNumber(
       3 * this.nodes.length,
@@ -165,24 +158,24 @@ export class Endpoints {
     );
     const { nodes } = this;
     const rotation = needsIndex
-      ? new Rotation(preferNodes(nodes, (node) => node.unindexedUntilMs <= performance.now()))
+      ? Rotation.createForIndex(nodes)
       : new Rotation(
           nodes,
           sampleNode(nodes.filter((node) => node.unresponsiveUntilMs <= performance.now())),
         );
-    const totalTimeoutMs = limitsEachAttempt ? SLOW_ATTEMPT_COUNT * timeoutMs : timeoutMs;
-    const deadline = new Deadline(totalTimeoutMs, signal);
+    const deadline = new Deadline(timeoutMs, signal);
     const failures = new ReadFailures<Endpoint>();
     let isTimedOut = false;
     let missingCount = 0;
     const attempts = new ReadAttempts(
       isHedged ? this.#hedgeDelayMs : Infinity,
+      timeoutMs / SLOW_ATTEMPT_COUNT,
       deadline.signal,
       async (node: Endpoint) => {
-        if (needsIndex) await node.checkIndex(deadline.signal);
-        return limitsEachAttempt
-          ? readWithin(timeoutMs, read, node, deadline.signal)
-          : read(node, deadline.signal);
+        if (rotation.defersNodes) await node.checkIndex(deadline.signal);
+        const result = await read(node, deadline.signal);
+        if (needsIndex) [node.isIndexed, node.unindexedUntilMs] = [true, 0];
+        return result;
       },
     );
     try {
@@ -195,7 +188,10 @@ export class Endpoints {
         ) {
           attempts.startAttempt(rotation.scheduleAttempt([]));
         }
-        if (attempts.isEmpty) break;
+        if (attempts.isEmpty) {
+          if (missingCount === 0 && rotation.restoreNodes()) continue;
+          break;
+        }
         const attempt = await attempts.waitForCompletion();
         if (!attempt) continue;
         const { node } = attempt;
@@ -213,7 +209,7 @@ export class Endpoints {
           const error = requireNodeFault(thrown);
           this.#recordReadError(node, error);
           if (isNodeIncapable(error) || PERMANENT_CODES.includes(error.code)) {
-            rotation.excludeNode(node);
+            rotation.excludeNode(node, error);
           } else if (isDataAbsent(error)) missingCount++;
           failures.recordError(node, error);
         }
@@ -226,51 +222,32 @@ export class Endpoints {
     }
     const failure = failures.selectFailure(this.confirmationCount);
     // After a timeout, a node that was not asked may still hold the data.
-    if (!failure || (isTimedOut && isNodeIncapable(failure.error))) {
-      throw new ClientError('timeout', `no endpoint answered within ${totalTimeoutMs} ms`);
-    }
-    throw createExhaustedError(failure.node, failure.error);
+    const error =
+      !failure || (isTimedOut && isNodeIncapable(failure.error))
+        ? new ClientError('timeout', `no endpoint answered within ${timeoutMs} ms`)
+        : createExhaustedError(failure.node, failure.error);
+    error.firstHeight = failures.firstHeight;
+    throw error;
   }
 
   /**
-   * Returns the first result of `read` on an indexed node, and those of {@link surveyOtherIndexes}.
-   * Only the first read can fail.
+   * Returns the first result of `read` on an indexed node, and those of one call on each other,
+   * until `isSufficient` accepts them or `readTimeoutMs` has passed. Only the first read can fail.
    */
   async surveyIndexes<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
     isSufficient: (results: readonly T[]) => boolean,
     options: ReadOptions,
   ): Promise<T[]> {
+    const endTimeMs = performance.now() + this.readTimeoutMs;
     const first = await this.readWithFailover(
       async (node, signal) => ({ node, result: await read(node, signal) }),
       { ...options, needsIndex: true },
     );
-    const { results } = await this.surveyOtherIndexes(
-      first.node,
-      read,
-      (results) => isSufficient([first.result, ...results]),
-      options.signal,
-    );
-    return [first.result, ...results];
-  }
-
-  /**
-   * Calls `read` once on each indexed node except `excludedNode`, until `isSufficient` accepts the
-   * successful results. `isTimedOut` means that `readTimeoutMs` passed before that. A proxy for
-   * several nodes is never excluded.
-   */
-  async surveyOtherIndexes<T>(
-    excludedNode: Endpoint,
-    read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
-    isSufficient: (results: readonly T[]) => boolean,
-    signal: AbortSignal | undefined,
-  ): Promise<{ results: T[]; isTimedOut: boolean }> {
     const nodes = this.nodes.filter(
-      (node) =>
-        (node !== excludedNode || node.repeats.hasSeveralNodes) &&
-        node.unindexedUntilMs <= performance.now(),
+      (node) => node !== first.node && node.unindexedUntilMs <= performance.now(),
     );
-    const deadline = new Deadline(this.readTimeoutMs, signal);
+    const deadline = new Deadline(endTimeMs - performance.now(), options.signal);
     const readOnce = async (node: Endpoint, attemptSignal: AbortSignal): Promise<T[]> => {
       try {
         await node.checkIndex(attemptSignal);
@@ -281,10 +258,14 @@ export class Endpoints {
       }
     };
     try {
-      const options = { hedgeDelayMs: this.#hedgeDelayMs, signal: deadline.signal };
-      const results = await surveyNodes(nodes, readOnce, isSufficient, options);
-      signal?.throwIfAborted();
-      return { results, isTimedOut: deadline.signal.aborted && !isSufficient(results) };
+      const results = await surveyNodes(
+        nodes,
+        readOnce,
+        (results) => isSufficient([first.result, ...results]),
+        { hedgeDelayMs: this.#hedgeDelayMs, signal: deadline.signal },
+      );
+      options.signal?.throwIfAborted();
+      return [first.result, ...results];
     } finally {
       deadline.release();
     }
@@ -298,30 +279,14 @@ export class Endpoints {
   }
 }
 
-/** Calls `read` on `node`, whose failure it is if that takes over `timeoutMs`. */
-async function readWithin<T>(
-  timeoutMs: number,
-  read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
-  node: Endpoint,
-  signal: AbortSignal,
-): Promise<T> {
-  const deadline = new Deadline(timeoutMs, signal);
-  try {
-    return await read(node, deadline.signal);
-  } catch (error) {
-    if (signal.aborted || !deadline.signal.aborted) throw error;
-    throw new NodeError('transport', `the read took over ${timeoutMs} ms`);
-  } finally {
-    deadline.release();
-  }
-}
-
 /** The order and pace in which one call tries endpoints. */
 export class Rotation {
   attemptCount = 0;
   #nodes: readonly Endpoint[];
   #untriedNodes: readonly Endpoint[] = [];
   #nextAttemptTimeMs = 0;
+  /** The nodes that seem to have no index, until {@link restoreNodes}. */
+  #deferredNodes: Endpoint[] | undefined;
 
   /** The first attempt goes to `firstNode`, unless that has failed recently. */
   constructor(
@@ -329,6 +294,19 @@ export class Rotation {
     private readonly firstNode?: Endpoint,
   ) {
     this.#nodes = nodes;
+  }
+
+  /** Returns a rotation that defers each node that seems to have no index. */
+  static createForIndex(nodes: readonly Endpoint[]): Rotation {
+    const nowMs = performance.now();
+    const rotation = new Rotation(nodes.filter((node) => node.unindexedUntilMs <= nowMs));
+    rotation.#deferredNodes = nodes.filter((node) => node.unindexedUntilMs > nowMs);
+    if (!rotation.hasNodes) rotation.restoreNodes();
+    return rotation;
+  }
+
+  get defersNodes(): boolean {
+    return this.#deferredNodes !== undefined;
   }
 
   get hasNodes(): boolean {
@@ -340,10 +318,21 @@ export class Rotation {
   }
 
   /** Removes the selected `node`, which cannot serve the call. Its attempt does not count. */
-  excludeNode(node: Endpoint): void {
+  excludeNode(node: Endpoint, { code }: DervantaError): void {
+    if (code === 'not_indexed') this.#deferredNodes?.push(node);
     this.#nodes = this.#nodes.filter((other) => other !== node);
     this.attemptCount = Math.max(this.attemptCount - 1, 0);
     this.#nextAttemptTimeMs = 0;
+  }
+
+  /** Makes the deferred nodes the next ones, and defers none again. Returns whether there were any. */
+  restoreNodes(): boolean {
+    const nodes = this.#deferredNodes ?? [];
+    this.#deferredNodes = undefined;
+    if (nodes.length === 0) return false;
+    [this.#nodes, this.#untriedNodes] = [[...this.#nodes, ...nodes], nodes];
+    this.attemptCount = this.#nextAttemptTimeMs = 0;
+    return true;
   }
 
   /** Returns the next node once {@link scheduleAttempt} allows a request to it. */

@@ -1,13 +1,16 @@
 /** HTTP requests to one node, with bounded time and size. */
 
-import { DervantaError, FormatError, NodeError, quoteText, ResponseError } from '../errors.js';
+import { DervantaError, FormatError, NodeError, ResponseError } from '../errors.js';
 import { parseJson, type Parser } from '../schema/codec.js';
 import { API_ERROR } from '../schema/responses.js';
 import { Deadline } from '../timing.js';
-import { isNodeIncapable } from './read-failures.js';
-import { RepeatPolicy } from './repeats.js';
+import { fetchResponse, throwTransportError } from './fetch.js';
 
 const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
+/** Maximum number of outdated errors that one request discards. */
+const MAX_OUTDATED_ERROR_COUNT = 16;
+/** The errors that a lagging node has for a request that a current node serves. */
+const LAG_CODES = ['not_final', 'not_found', 'height_not_reached', 'not_synced'];
 
 /** One HTTP request. */
 export interface NodeRequest {
@@ -26,7 +29,8 @@ export class NodeClient {
   readonly endpoint: string;
   /** Value of `performance.now()` when the headers of the last response arrived. */
   lastResponseTimeMs = -Infinity;
-  readonly repeats: RepeatPolicy;
+  /** The highest height that the endpoint has served. */
+  #highestHeight = 0;
 
   constructor(
     endpoint: string,
@@ -43,7 +47,6 @@ export class NodeClient {
       const reason = 'expected an http:// or https:// URL without credentials, query or fragment';
       throw new FormatError(reason, ['endpoints']);
     }
-    this.repeats = new RepeatPolicy(timeoutMs / 2);
     this.endpoint = url.href.replace(/\/+$/, '');
   }
 
@@ -61,30 +64,29 @@ export class NodeClient {
     }
   }
 
-  /** Like `fetchJson`, for the lookup of a transaction whose expiry is unknown. */
-  async fetchTransaction<T>(
-    parser: Parser<T>,
-    request: NodeRequest,
-    signal?: AbortSignal,
-  ): Promise<T> {
-    try {
-      return await this.fetchJson(parser, request, signal);
-    } catch (error) {
-      const isNotFound = error instanceof ResponseError && error.code === 'not_found';
-      if (!isNotFound || !this.repeats.hasSeveralNodes) throw error;
-      // With expiry 1 a partial index answers `pruned`, so the repeats search for a longer one.
-      const query = { ...request.query, expiry: 1 };
-      return this.fetchJson(parser, { ...request, query }, signal).catch((cause: unknown) => {
-        throw cause instanceof ResponseError && isNodeIncapable(cause) ? error : cause;
-      });
-    }
+  /** Records that a node of the endpoint has reached `height`. */
+  recordHeight(height: number): void {
+    this.#highestHeight = Math.max(this.#highestHeight, height);
   }
 
   /** Sends `request`, and returns a successful response whose body is not read yet. */
-  openResponse(request: NodeRequest, signal: AbortSignal): Promise<Response> {
-    const send = () => this.#sendRequest(request, signal);
+  async openResponse(request: NodeRequest, signal: AbortSignal): Promise<Response> {
+    const knownHeight = this.#highestHeight;
     // Every route except the submission is a read.
-    return request.path === 'transactions' ? send() : this.repeats.repeatRequest(send);
+    const maxErrorCount = request.path === 'transactions' ? 0 : MAX_OUTDATED_ERROR_COUNT;
+    for (let errorCount = 0; ; errorCount++) {
+      try {
+        return await this.#sendRequest(request, signal);
+      } catch (error) {
+        // A node's height never decreases, so an outdated error comes from a second node behind a
+        // proxy whose health check has not noticed the lag yet.
+        const isOutdated =
+          error instanceof ResponseError &&
+          error.body.height < knownHeight &&
+          LAG_CODES.includes(error.code);
+        if (!isOutdated || errorCount === maxErrorCount) throw error;
+      }
+    }
   }
 
   async #sendRequest(
@@ -95,17 +97,12 @@ export class NodeClient {
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined && value !== null) url.searchParams.set(name, String(value));
     }
-    // A request without custom headers needs no CORS preflight. The HTTP cache is bypassed, since
-    // it would repeat a false answer, or one from an earlier chain at the same URL.
-    const response = await fetch(url, {
+    // A request without custom headers needs no CORS preflight.
+    const response = await fetchResponse(url, {
       ...(body !== undefined && { method: 'POST', body: JSON.stringify(body) }),
-      cache: 'no-store',
-      credentials: 'omit',
-      redirect: 'error',
       signal,
-    }).catch(throwTransportError);
+    });
     this.lastResponseTimeMs = performance.now();
-    this.repeats.recordHeaders(response.headers);
     if (response.ok) return response;
     const retryAfterMs = parseRetryAfter(response.headers.get('retry-after') ?? '');
     const error = await readJson(API_ERROR, response, signal).catch((cause: unknown) => {
@@ -167,17 +164,6 @@ async function readJson<T>(parser: Parser<T>, response: Response, signal: AbortS
     const message = `invalid response with HTTP status ${response.status}: ${cause.message}`;
     throw new NodeError('invalid_response', message, { cause });
   }
-}
-
-/** Only Node.js reveals that no connection was established. A browser reports `transport`. */
-function throwTransportError(error: unknown): never {
-  const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
-  const code = cause instanceof Error && 'code' in cause ? cause.code : undefined;
-  if (code === 'ECONNREFUSED' || code === 'ENOTFOUND') {
-    throw new NodeError('connect', `cannot connect: ${code}`, { cause });
-  }
-  const reason = cause instanceof Error ? cause.message : String(cause);
-  throw new NodeError('transport', `request failed: ${quoteText(reason)}`, { cause });
 }
 
 /** Returns `error` if a node can have caused it. Any other is the caller's, and is thrown again. */

@@ -5,6 +5,8 @@ import type { NodeClient } from './node-client.js';
 
 /** Five random nodes are all faulty with probability `0.3^5`, or 0.24%. */
 const MAX_CONCURRENT_ATTEMPT_COUNT = 5;
+/** A timer can fire this much before `performance.now()` reaches its time. */
+const TIMER_TOLERANCE_MS = 5;
 
 interface ReadAttempt<Node, T> {
   node: Node;
@@ -17,6 +19,8 @@ export class ReadAttempts<Node extends NodeClient, T> {
 
   constructor(
     private readonly hedgeDelayMs: number,
+    /** An attempt that has run for this long allows another, even if its node responds. */
+    private readonly slowAttemptMs: number,
     private readonly signal: AbortSignal,
     private readonly read: (node: Node) => Promise<T>,
   ) {}
@@ -27,9 +31,10 @@ export class ReadAttempts<Node extends NodeClient, T> {
 
   /** Whether an attempt may start in addition to the running ones. */
   get canHedge(): boolean {
-    return (
-      this.#attempts.length < MAX_CONCURRENT_ATTEMPT_COUNT && this.#attempts.every(isUnresponsive)
-    );
+    const isOverdue = (attempt: ReadAttempt<Node, T>) =>
+      performance.now() - attempt.startTimeMs >= this.slowAttemptMs ||
+      (this.hedgeDelayMs < Infinity && isUnresponsive(attempt));
+    return this.#attempts.length < MAX_CONCURRENT_ATTEMPT_COUNT && this.#attempts.every(isOverdue);
   }
 
   startAttempt({ node, startTimeMs }: { node: Node; startTimeMs: number }): void {
@@ -37,10 +42,12 @@ export class ReadAttempts<Node extends NodeClient, T> {
     this.#attempts.push({ node, startTimeMs, result });
   }
 
-  /** Removes and returns an attempt whose `result` has settled, or `undefined` after `hedgeDelayMs`. */
+  /** Removes and returns an attempt whose `result` has settled, or `undefined` once it may be time for another. */
   async waitForCompletion(): Promise<ReadAttempt<Node, T> | undefined> {
     const backoffMs = Math.max((this.#attempts.at(-1)?.startTimeMs ?? 0) - performance.now(), 0);
-    const deadline = new Deadline(backoffMs + this.hedgeDelayMs);
+    const deadline = new Deadline(
+      backoffMs + Math.min(this.hedgeDelayMs, this.slowAttemptMs + TIMER_TOLERANCE_MS),
+    );
     const completed = await new Promise<ReadAttempt<Node, T> | undefined>((resolve) => {
       deadline.signal.addEventListener('abort', () => resolve(undefined));
       for (const attempt of this.#attempts) {

@@ -27,6 +27,12 @@ export class ReadFailures<Node> {
     if (!previous || getRank(error) >= getRank(previous)) this.#errors.set(node, error);
   }
 
+  /** The lowest first height of the indexes that have answered `pruned`. */
+  get firstHeight(): number | undefined {
+    const height = Math.min(...[...this.#errors.values()].map(getFirstHeight));
+    return height < Infinity ? height : undefined;
+  }
+
   /**
    * Returns the failure that explains the read. A node that gave no answer may hold the data, so
    * its failure outranks `pruned` and `not_indexed`, and also a denial by fewer than
@@ -37,9 +43,15 @@ export class ReadFailures<Node> {
     const isConfirmed =
       failures.filter(({ error }) => isDataAbsent(error)).length >= confirmationCount;
     return failures.sort(
-      (left, right) => rankError(right.error, isConfirmed) - rankError(left.error, isConfirmed),
+      (left, right) =>
+        rankError(right.error, isConfirmed) - rankError(left.error, isConfirmed) ||
+        getFirstHeight(left.error) - getFirstHeight(right.error),
     )[0];
   }
+}
+
+function getFirstHeight(error: DervantaError): number {
+  return (error instanceof ResponseError ? error.body.firstHeight : null) ?? Infinity;
 }
 
 function rankError(error: DervantaError, isAbsenceConfirmed: boolean): number {

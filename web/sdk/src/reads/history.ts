@@ -120,7 +120,7 @@ export async function fetchBeacon(attempt: Attempt, height: number): Promise<Ver
     attempt.signal,
   );
   checkHeight(height, beacon.height);
-  attempt.node.repeats.recordHeight(height - 1);
+  attempt.node.recordHeight(height - 1);
   return acceptBeacon(attempt, beacon);
 }
 

@@ -11,7 +11,7 @@ import type { Attempt } from './attempt.js';
 
 /** The heights of a statement. Both are inclusive. */
 export interface StatementPeriod {
-  /** Default: the first that the node covers. */
+  /** Default: the start of the chain. */
   fromHeight?: number;
   /** Default: the current one. */
   toHeight?: number;

@@ -1,7 +1,6 @@
 /** Reads of included transactions. */
 
 import { NodeError, requireField, VerificationError } from '../errors.js';
-import type { NodeRequest } from '../network/node-client.js';
 import type { Hex } from '../schema/codec.js';
 import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
 import { type ReceiptResult, RECEIPTS_RESPONSE, STATE_RESPONSE } from '../schema/responses.js';
@@ -18,43 +17,27 @@ export async function fetchTransactionBody(
   id: Hex,
 ): Promise<TransactionBody> {
   const request = { path: `transactions/${id}`, query: view.getReadQuery() };
-  const body = await node.fetchTransaction(TRANSACTION_BODY, request, signal);
+  const body = await node.fetchJson(TRANSACTION_BODY, request, signal);
   if (computeTransactionId(view.keys.chainId, body) !== id) {
     throw new VerificationError('wrong_transaction', `the body does not hash to transaction ${id}`);
   }
   return body;
 }
 
-/**
- * Returns the result of `checkResponse` for the status of the transaction `id`, with repeats. After
- * `pruned` they use the GET route, which nginx passes on even to an archive that it skips.
- */
-function repeatStatusRequest<T>(
-  { node, signal }: Attempt,
-  query: { id: Hex; expiry: number | undefined },
-  checkResponse: (response: ReturnType<typeof RECEIPTS_RESPONSE.parse>) => T,
-): Promise<T> {
-  let request: NodeRequest = { path: 'receipts', body: { queries: [query], wait_ms: 0 } };
-  return node.repeats.repeatRequest(async () => {
-    const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
-    try {
-      return checkResponse(response);
-    } catch (error) {
-      if (error instanceof NodeError && error.code === 'pruned')
-        request = { path: `receipts/${query.id}`, query: { expiry: query.expiry } };
-      throw error;
-    }
-  });
+/** Returns the status of the transaction `id`. A proxy passes the second route to its archives. */
+async function fetchStatus({ node, signal }: Attempt, id: Hex, expiry: number | undefined) {
+  const request = { path: 'receipts', body: { queries: [{ id, expiry }], wait_ms: 0 } };
+  const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
+  if (response.results[0]?.cause !== 'pruned') return response;
+  return node.fetchJson(RECEIPTS_RESPONSE, { path: `receipts/${id}`, query: { expiry } }, signal);
 }
 
 /** Fails unless the node proves that no block includes the transaction `id` with `expiry`. */
 export async function checkExpiry(attempt: Attempt, id: Hex, expiry: number): Promise<void> {
   const { view, node, signal } = attempt;
-  const { response, proof } = await repeatStatusRequest(attempt, { id, expiry }, (response) => {
-    const proof = response.results[0]?.expiryProof;
-    if (!proof) throw explainMissingProof(`expiry proof for transaction ${id}`, response, expiry);
-    return { response, proof };
-  });
+  const response = await fetchStatus(attempt, id, expiry);
+  const proof = response.results[0]?.expiryProof;
+  if (!proof) throw explainMissingProof(`expiry proof for transaction ${id}`, response, expiry);
   const state = requireField(response.state, 'state');
   await view.acceptState(node, state, signal);
   verifyExpiry(state.summary.history, id, expiry, proof);
@@ -105,12 +88,7 @@ async function fetchReceiptProof(attempt: Attempt, id: Hex, expiry: number | und
     return node.fetchJson(RECEIPTS_RESPONSE, { path: 'receipts', body, waitMs }, signal);
   };
   const subject = `receipt for transaction ${id}`;
-  let response = await repeatStatusRequest(attempt, { id, expiry }, (response) => {
-    const [result] = response.results;
-    if (result?.status === 'unknown' && !result.receiptProof)
-      throw explainMissingProof(subject, response, expiry);
-    return response;
-  });
+  let response = await fetchStatus(attempt, id, expiry);
   // A receipt of the newest block is `pending` until that block's state certificate arrives.
   if (response.results[0]?.status === 'pending') {
     const longPoll = fetchResponse(CERTIFICATE_WAIT_MS);

@@ -26,12 +26,15 @@ export interface ApiError {
   message: string;
   /** Final height of the node. */
   height: number;
+  /** If an index answers `pruned`: the first height that it covers. */
+  firstHeight?: number | null;
 }
 
-export const API_ERROR = defineRecord<ApiError>({
+export const API_ERROR = defineRecord<Required<ApiError>>({
   code: defineString(64),
   message: TEXT,
   height: U53,
+  firstHeight: defineOptional(U53),
 });
 
 export const STATE_RESPONSE = defineRecord({ state: CERTIFIED_STATE });

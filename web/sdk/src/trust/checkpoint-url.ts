@@ -1,6 +1,7 @@
 /** Downloads a checkpoint from a URL that the application trusts. */
 
 import { ClientError, FormatError, NodeError, redactUrl } from '../errors.js';
+import { fetchResponse } from '../network/fetch.js';
 import { readText } from '../network/node-client.js';
 import type { Genesis } from '../schema/genesis.js';
 import { Deadline } from '../timing.js';
@@ -44,12 +45,7 @@ export async function fetchCheckpoint(
 
 async function downloadCheckpoint(url: string, signal: AbortSignal): Promise<Checkpoint> {
   try {
-    const response = await fetch(url, {
-      cache: 'no-store',
-      credentials: 'omit',
-      redirect: 'error',
-      signal,
-    });
+    const response = await fetchResponse(url, { signal });
     if (!response.ok) throw new NodeError('invalid_response', `HTTP status ${response.status}`);
     return parseCheckpoint(await readText(response, signal));
   } catch (error) {

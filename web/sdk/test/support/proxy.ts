@@ -34,7 +34,6 @@ export async function startProxy(
     outgoing.writeHead(response.status, {
       'access-control-allow-origin': '*',
       location: response.headers.get('location') ?? '',
-      'dervanta-node-count': response.headers.get('dervanta-node-count') ?? '',
     });
     await response.body?.pipeTo(
       new WritableStream({

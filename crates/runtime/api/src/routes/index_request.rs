@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use dervanta_types::api::{ErrorCode, ReadOptions};
-use dervanta_types::marketplace::{ListOptions, MAX_LIST_LIMIT};
+use dervanta_types::marketplace::{HistoryRange, ListOptions, MAX_LIST_LIMIT};
 use tokio::time::{Instant, timeout_at};
 
 use super::{FreshnessOptions, check_count};
@@ -23,6 +23,7 @@ pub(super) struct IndexRequest {
     index: Arc<dyn IndexBackend>,
     pub options: ReadOptions,
     list: ListOptions,
+    range: HistoryRange,
 }
 
 impl FromRequestParts<Arc<Context>> for IndexRequest {
@@ -34,8 +35,9 @@ impl FromRequestParts<Arc<Context>> for IndexRequest {
             QueryValue::from_request_parts(parts, context).await?;
         let QueryValue::<ListOptions>(list) =
             QueryValue::from_request_parts(parts, context).await?;
+        let QueryValue(range) = QueryValue::from_request_parts(parts, context).await?;
         check_count(context, "limit", list.limit, MAX_LIST_LIMIT)?;
-        Ok(Self { context: context.clone(), index, options: options.into(), list })
+        Ok(Self { context: context.clone(), index, options: options.into(), list, range })
     }
 }
 
@@ -65,7 +67,7 @@ impl IndexRequest {
         required_access: Access,
         read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
     ) -> HttpResult<T> {
-        let Self { context, options, list, .. } = self;
+        let Self { context, options, list, range, .. } = self;
         let deadline = Instant::now() + context.limits.read_wait_timeout;
         let node_height = context.backend.status.get_status().height;
         let min_height = if options.allow_stale {
@@ -73,7 +75,7 @@ impl IndexRequest {
         } else {
             options.min_height.max(node_height)
         };
-        let page = PageRequest { list: *list, min_height };
+        let page = PageRequest { list: *list, range: *range, min_height };
         loop {
             let (index, mut advances) = (self.index.clone(), self.index.subscribe_advances());
             let result = context.read_current_state(*options, move |_, access| {

@@ -85,7 +85,7 @@ async fn list_account_items(
     get,
     path = "/v1/accounts/{index}/tickets",
     tag = "marketplace",
-    params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
+    params(("index" = AccountId, Path), HistoryRange, ListOptions, FreshnessOptions),
     responses((status = 200, body = ListPage<TicketEntry>), HistoryErrors)
 )]
 async fn list_account_tickets(
@@ -100,7 +100,7 @@ async fn list_account_tickets(
     get,
     path = "/v1/accounts/{index}/history",
     tag = "marketplace",
-    params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
+    params(("index" = AccountId, Path), HistoryRange, ListOptions, FreshnessOptions),
     responses((status = 200, body = ListPage<AccountHistoryEntry>), HistoryErrors)
 )]
 async fn list_account_history(
@@ -130,7 +130,7 @@ async fn list_listings(
     get,
     path = "/v1/items/{index}/trades",
     tag = "marketplace",
-    params(("index" = ItemId, Path), ListOptions, FreshnessOptions),
+    params(("index" = ItemId, Path), HistoryRange, ListOptions, FreshnessOptions),
     responses((status = 200, body = ListPage<TradeEntry>), HistoryErrors)
 )]
 async fn list_item_trades(
@@ -218,7 +218,7 @@ async fn list_block_transactions(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct TransactionOptions {
-    /// Expiry of the transaction. It lets the node tell `pruned` and `not_final` from `not_found`.
+    /// Expiry of the transaction. It limits the heights that the node needs to answer `not_found`.
     expiry: Option<Height>,
 }
 

@@ -35,10 +35,6 @@ fn list_names(parameters: &Value) -> Vec<String> {
         .filter(|parameter| parameter["in"] == "query")
         .filter_map(|parameter| Some(parameter["name"].as_str()?.into()))
         .collect();
-    // Clients send the three options of a read of current state together.
-    if names.iter().any(|name| name == "min_height") {
-        names.push("proof".into());
-    }
     names.sort_unstable();
     names.dedup();
     names

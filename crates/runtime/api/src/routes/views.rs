@@ -190,6 +190,6 @@ async fn read_entry<V: MembershipView>(
     let entry = entries.pop().filter(|entry| entry.get_id() == id);
     entry.map(|entry| ViewResponse { height, entry }).ok_or_else(|| {
         let message = format!("{} {id} does not exist", V::KIND);
-        HttpError(ApiError { code: ErrorCode::NotFound, message, height })
+        HttpError(ApiError::new(ErrorCode::NotFound, message, height))
     })
 }

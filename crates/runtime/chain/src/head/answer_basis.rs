@@ -21,10 +21,10 @@ impl AnswerBasis {
     pub fn create_error(self, code: ErrorCode, message: String) -> ApiError {
         let Self { height, is_synced } = self;
         if is_synced {
-            return ApiError { code, message, height };
+            return ApiError::new(code, message, height);
         }
         let message = format!("the node is not synced, and at its height {message}");
-        ApiError { code: ErrorCode::NotSynced, message, height }
+        ApiError::new(ErrorCode::NotSynced, message, height)
     }
 }
 

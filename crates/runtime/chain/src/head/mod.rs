@@ -183,7 +183,7 @@ impl ChainHead {
 
     /// Creates an error that does not depend on a state which the caller has read.
     pub(crate) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
-        ApiError { code, message, height: self.get_height() }
+        ApiError::new(code, message, self.get_height())
     }
 }
 
@@ -193,5 +193,5 @@ pub(crate) fn check_finality(height: Height, tip_height: Height) -> Result<(), A
         return Ok(());
     }
     let message = format!("height {height} is not final at this node");
-    Err(ApiError { code: ErrorCode::NotFinal, message, height: tip_height })
+    Err(ApiError::new(ErrorCode::NotFinal, message, tip_height))
 }

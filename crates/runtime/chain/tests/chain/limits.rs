@@ -31,6 +31,9 @@ async fn answers_every_malformed_request_with_an_api_error() {
         ("/v1/events?accounts=7", (400, InvalidRequest)),
         ("/v1/accounts/0?minheight=9", (400, InvalidRequest)),
         ("/v1/blocks/1?proof=true", (400, InvalidRequest)),
+        ("/v1/accounts/0/items?proof=true", (400, InvalidRequest)),
+        ("/v1/draws/0/tickets?proof=true", (400, InvalidRequest)),
+        ("/v1/validators?proof=true", (400, InvalidRequest)),
         ("/v1/receipts/abc", (400, InvalidRequest)),
         ("/v1/draws/0/tickets?limit=10001", (400, InvalidRequest)),
     ] {

@@ -194,7 +194,9 @@ async fn index_serves_no_forged_row_and_continues_above_the_forgery() {
     scenario.supply_blocks(&mut node);
     node.chain.stored.link_ranges(None).unwrap();
     wait_for_history(&indexer, SNAPSHOT_HEIGHT + 1).await;
-    let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
+    let format_path = |height| format!("{HISTORY_PATH}&from_height={height}");
+    assert_eq!(api.get_refusal(&format_path(SNAPSHOT_HEIGHT)).await.0, 410);
+    let page: ListPage<AccountHistoryEntry> = api.get_json(&format_path(SNAPSHOT_HEIGHT + 1)).await;
     assert_eq!((page.first_height, page.entries.len()), (Some(Height(SNAPSHOT_HEIGHT + 1)), 1));
 }
 

@@ -51,12 +51,6 @@ fn commit_transfers(fixture: &Fixture, node: &mut Node, block_count: usize) {
     }
 }
 
-/// Returns the `first_height` of account 1's history, and its number of entries.
-async fn get_history_range(api: &Api) -> (Option<Height>, usize) {
-    let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
-    (page.first_height, page.entries.len())
-}
-
 #[tokio::test]
 async fn node_without_index_refuses_queries_and_stores_nothing() {
     let fixture = Fixture::new();
@@ -216,10 +210,14 @@ async fn late_index_starts_at_genesis_or_at_the_oldest_snapshot() {
         let (indexer, api) = start_index(&fixture, &node).await;
         wait_for_history(&indexer, 85).await;
         let expected = (Some(Height(first_height)), 86 - first_height as usize);
-        assert_eq!(get_history_range(&api).await, expected);
+        let page: ListPage<AccountHistoryEntry> =
+            api.get_json(&format!("{HISTORY_PATH}&from_height={first_height}")).await;
+        assert_eq!((page.first_height, page.entries.len()), expected);
         assert_eq!(api.get_refusal("/v1/blocks/86/transactions").await, (404, NotFinal));
         if !is_archive {
-            assert_eq!(api.get_refusal("/v1/blocks/70/transactions").await, (410, Pruned));
+            for path in ["/v1/blocks/70/transactions", HISTORY_PATH, STATEMENT_PATH] {
+                assert_eq!(api.get_refusal(path).await, (410, Pruned), "{path}");
+            }
         }
     }
 }

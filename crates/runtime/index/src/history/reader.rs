@@ -29,6 +29,11 @@ impl<'a> HistoryReader<'a> {
         Self { store, first_height: store.get_base_height().get_next(), height: store.get_height() }
     }
 
+    /// Returns a reader that omits the heights below `first_height`, which this one covers.
+    pub fn with_first_height(&self, first_height: Height) -> Self {
+        Self { first_height, ..*self }
+    }
+
     /// Returns `None` for a block of protocol version 1, or one that an earlier release indexed.
     pub fn find_block(&self, height: Height) -> HistoryResult<Option<BlockResponse>> {
         let untraced_height = self.store.tip.lock().untraced_height;
@@ -75,6 +80,11 @@ impl<'a> StateReader<'a> {
         let Tip { height, untraced_height, state } = store.tip.lock().clone();
         let first_height = store.get_base_height().max(untraced_height).get_next();
         Some(Self { history: HistoryReader { store, first_height, height }, state: state? })
+    }
+
+    /// Performs [`HistoryReader::with_first_height`].
+    pub fn with_first_height(&self, first_height: Height) -> Self {
+        Self { history: self.history.with_first_height(first_height), state: self.state.clone() }
     }
 
     /// Describes the state after `height`, which may be the one before `first_height`.

@@ -87,8 +87,7 @@ impl IndexBackend for Index {
         page: PageRequest,
     ) -> IndexResult<ListPage<TicketEntry>> {
         self.check_account(buyer)?;
-        let start = self.parse_cursor(page, Position::from_cursor)?;
-        self.read_events(page, start, |reader| {
+        self.read_events(page, |reader, start| {
             reader.list_tickets(&self.chain.read_ledger(), buyer, start, page.list.limit)
         })
     }
@@ -99,16 +98,16 @@ impl IndexBackend for Index {
         page: PageRequest,
     ) -> IndexResult<ListPage<AccountHistoryEntry>> {
         self.check_account(account)?;
-        let start = self.parse_cursor(page, Position::from_cursor)?;
-        self.read_events(page, start, |reader| reader.list_history(account, start, page.list.limit))
+        self.read_events(page, |reader, start| reader.list_history(account, start, page.list.limit))
     }
 
     fn read_trades(&self, item: ItemId, page: PageRequest) -> IndexResult<ListPage<TradeEntry>> {
         self.check_record::<Item>("item", item.0)?;
         let start = self.parse_cursor(page, Position::from_cursor)?;
         self.read_state(get_required_height(page, start), |reader| {
-            self.build_event_page(reader, start, || {
-                reader.list_trades(item, start, page.list.limit)
+            let from_height = self.resolve_from_height(reader, page.range.from_height)?;
+            self.list_from_height(reader, from_height, start, |_| {
+                reader.with_first_height(from_height).list_trades(item, start, page.list.limit)
             })
         })
     }
@@ -158,10 +157,12 @@ impl IndexBackend for Index {
         let start =
             self.parse_cursor(page, |cursor| Position::from_cursor(cursor).filter(is_in_block))?;
         let start = start.unwrap_or(Position::for_transaction(height, 0));
-        // Genesis has no transactions, so every history covers it.
-        let required_start = (height > Height(0)).then_some(start);
-        self.read_events(page, required_start, |reader| {
-            reader.list_transactions(start, page.list.limit)
+        self.read_store(page.min_height.max(height), |reader| {
+            // Genesis has no transactions, so every history covers it.
+            if height > Height(0) {
+                self.check_retention(reader, height)?;
+            }
+            self.build_event_page(reader, reader.list_transactions(start, page.list.limit))
         })
     }
 
@@ -186,26 +187,58 @@ impl Index {
     fn read_events<T>(
         &self,
         page: PageRequest,
-        start: Option<Position>,
-        read: impl FnOnce(&HistoryReader) -> EventPage<T>,
+        read: impl FnOnce(&HistoryReader, Option<Position>) -> EventPage<T>,
     ) -> IndexResult<ListPage<T>> {
+        let start = self.parse_cursor(page, Position::from_cursor)?;
+        let from_height = page.range.from_height.unwrap_or_default().max(Height(1));
         self.read_store(get_required_height(page, start), |reader| {
-            self.build_event_page(reader, start, || read(reader))
+            self.list_from_height(reader, from_height, start, |reader| read(reader, start))
         })
     }
 
-    /// Fails unless `reader` covers `start`.
+    /// Returns the page at `start` of a list that goes back to `from_height`. Every page fails unless
+    /// `reader` covers all of those heights, so that no list ends early.
+    fn list_from_height<T>(
+        &self,
+        reader: &HistoryReader,
+        from_height: Height,
+        start: Option<Position>,
+        read: impl FnOnce(&HistoryReader) -> EventPage<T>,
+    ) -> IndexResult<ListPage<T>> {
+        self.check_retention(reader, from_height)?;
+        let reader = reader.with_first_height(from_height);
+        let is_empty = start.map_or(reader.height, |position| position.height) < from_height;
+        self.build_event_page(
+            &reader,
+            if is_empty { Ok((Vec::new(), None)) } else { read(&reader) },
+        )
+    }
+
     fn build_event_page<T>(
         &self,
         reader: &HistoryReader,
-        start: Option<Position>,
-        read: impl FnOnce() -> EventPage<T>,
+        page: EventPage<T>,
     ) -> IndexResult<ListPage<T>> {
         let HistoryReader { first_height, height, .. } = *reader;
-        self.check_retention(reader, start.map_or(first_height, |position| position.height))?;
-        let (entries, next_position) = self.check_result(read())?;
+        let (entries, next_position) = self.check_result(page)?;
         let next_cursor = next_position.map(Position::to_cursor);
         Ok(ListPage { height, first_height: Some(first_height), entries, next_cursor })
+    }
+
+    /// Returns the first height of trades or a statement. No node has those for protocol version 1,
+    /// so by default they start after it.
+    fn resolve_from_height(
+        &self,
+        reader: &StateReader,
+        from_height: Option<Height>,
+    ) -> IndexResult<Height> {
+        if from_height.is_none() && reader.first_height > Height(1) {
+            let base_state = reader.describe_state(Height(reader.first_height.0 - 1));
+            if self.check_result(base_state)?.summary.is_none() {
+                return Ok(reader.first_height);
+            }
+        }
+        Ok(from_height.unwrap_or_default().max(Height(1)))
     }
 
     /// Returns whether no visible row of `store`, nor its base state, comes from a withheld or
@@ -272,7 +305,7 @@ impl Index {
             return Ok(());
         }
         let message = format!("{record_name} {id} does not exist");
-        Err(ApiError { code: ErrorCode::NotFound, message, height: summary.height })
+        Err(ApiError::new(ErrorCode::NotFound, message, summary.height))
     }
 
     fn check_finality(&self, height: Height) -> IndexResult<()> {
@@ -281,7 +314,7 @@ impl Index {
             return Ok(());
         }
         let message = format!("height {height} is not final at this node");
-        Err(ApiError { code: ErrorCode::NotFinal, message, height: tip_height })
+        Err(ApiError::new(ErrorCode::NotFinal, message, tip_height))
     }
 
     fn check_retention(&self, reader: &HistoryReader, height: Height) -> IndexResult<()> {
@@ -290,7 +323,8 @@ impl Index {
             return Ok(());
         }
         let message = format!("height {height} is below the index's first_height {first_height}");
-        Err(self.create_error(ErrorCode::Pruned, message))
+        let first_height = Some(first_height);
+        Err(ApiError { first_height, ..self.create_error(ErrorCode::Pruned, message) })
     }
 
     /// Hands possible damage to the history thread, which verifies the store.
@@ -322,7 +356,7 @@ impl Index {
         let is_pending = self.chain.is_pending(&id);
         let ledger = self.chain.read_ledger();
         let ledger_height = ledger.get_height();
-        let may_precede_index = expiry.is_some_and(|expiry| {
+        let may_precede_index = expiry.map_or(first_height > Height(1), |expiry| {
             let first_valid_height = expiry.0.saturating_sub(self.chain.get_max_expiry_distance());
             first_valid_height.max(1) < first_height.0
                 && (expiry <= ledger_height || ledger.is_included(&id, expiry))
@@ -340,7 +374,8 @@ impl Index {
         };
         let range = format!("from first_height {first_height} to height {height}");
         let message = format!("no block {range} holds transaction {id}{cause}");
-        ApiError { code, message, height: ledger_height }
+        let first_height = (code == ErrorCode::Pruned).then_some(first_height);
+        ApiError { first_height, ..ApiError::new(code, message, ledger_height) }
     }
 
     fn create_lag_error(&self, height: Option<Height>, min_height: Height) -> ApiError {
@@ -352,6 +387,6 @@ impl Index {
     }
 
     fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
-        ApiError { code, message, height: self.chain.get_height() }
+        ApiError::new(code, message, self.chain.get_height())
     }
 }

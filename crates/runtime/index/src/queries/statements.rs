@@ -24,7 +24,7 @@ impl Index {
         let start_height = start.map(|position| position.height);
         let min_height = page.min_height.max(required_height).max(start_height.unwrap_or_default());
         self.read_state(min_height, |reader| {
-            let from_height = opening_height.map_or(reader.first_height, Height::get_next);
+            let from_height = self.resolve_from_height(reader, period.from_height)?;
             let to_height = period.to_height.unwrap_or(reader.height);
             self.check_retention(
                 reader,

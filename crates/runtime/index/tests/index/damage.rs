@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use dervanta_api::IndexBackend;
 use dervanta_index::install_panic_hook;
-use dervanta_types::{AccountId, Height};
+use dervanta_types::Height;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,9 +51,7 @@ impl Scenario {
     /// Checks a restart, wherever its history starts, and returns `first_height`.
     fn check_remaining_history(&self) -> Height {
         let node = Node::start(&self.chain, self.directory.path());
-        let page = node
-            .read_when_ready(|index| index.read_history(AccountId(0), node.create_request(None)));
-        let first_height = page.unwrap().first_height.unwrap();
+        let first_height = node.get_first_height();
         node.check_history(first_height);
         first_height
     }

@@ -182,6 +182,7 @@ impl Node {
                 self.read_list(first_height, |index, page| index.read_history(account, page));
             assert_eq!(actual, history, "account {account}");
         }
+        assert_eq!(self.get_first_height(), first_height);
         self.check_tickets_and_trades(first_height);
         self.check_statements(first_height);
         self.check_past_accounts(Height(first_height.0 - 1));

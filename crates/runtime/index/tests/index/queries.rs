@@ -124,9 +124,39 @@ fn distinguishes_unknown_not_final_and_pruned() {
         get_error_code(index.read_transaction(id, expiry.map(Height), Height(0)))
     };
     let codes = [None, Some(70), Some(71), Some(80), Some(81)].map(get_lookup_error);
-    assert_eq!(codes, [NotFound, Pruned, NotFound, NotFound, NotFinal]);
+    assert_eq!(codes, [Pruned, Pruned, NotFound, NotFound, NotFinal]);
     chain.availability.lock().pending_id = Some(id);
     assert_eq!(get_lookup_error(None), NotFinal);
+}
+
+#[test]
+fn answers_a_history_request_completely_or_states_its_first_height() {
+    let (chain, directory) = (TestChain::new(3), TempDir::new().unwrap());
+    chain.execute_random_blocks(40);
+    chain.availability.lock().base_height = Height(10);
+    let node = Node::start(&chain, directory.path());
+    let (index, account) = (&node.index, AccountId(0));
+    let list_history = |height| {
+        node.read_list(Some(Height(height)), |index, page| index.read_history(account, page))
+    };
+    let (entries, recent_entries) = (list_history(11), list_history(30));
+    assert!((1..entries.len()).contains(&recent_entries.len()));
+    assert!(entries.starts_with(&recent_entries));
+    assert_eq!(list_history(41), []);
+
+    for from_height in [None, Some(Height(0)), Some(Height(10))] {
+        let page = PageRequest { range: HistoryRange { from_height }, ..node.create_request(None) };
+        let period = StatementPeriod { from_height, to_height: None };
+        for error in [
+            index.read_history(account, page).unwrap_err(),
+            index.read_tickets(account, page).unwrap_err(),
+            index.read_trades(ItemId(0), page).unwrap_err(),
+            index.read_statement(account, period, page).unwrap_err(),
+            index.read_transaction(TransactionId([7; 32]), None, Height(0)).unwrap_err(),
+        ] {
+            assert_eq!((error.code, error.first_height), (Pruned, Some(Height(11))));
+        }
+    }
 }
 
 #[test]

@@ -69,10 +69,11 @@ impl Node {
     pub fn check_statements(&self, first_height: Height) -> Vec<StatementRow> {
         let mut rows = Vec::new();
         for account in self.list_accounts() {
-            let statement = self.check_statement(account, StatementPeriod::default());
+            let period = StatementPeriod { from_height: Some(first_height), to_height: None };
+            let statement = self.check_statement(account, period);
             assert_eq!(
-                (statement.from_height, statement.to_height),
-                (first_height, self.chain.get_height())
+                (statement.first_height, statement.from_height, statement.to_height),
+                (first_height, first_height, self.chain.get_height())
             );
             rows.extend(statement.entries);
         }

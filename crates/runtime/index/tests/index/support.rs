@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dervanta_api::{IndexResult, PageRequest};
+use dervanta_api::{IndexBackend, IndexResult, PageRequest};
 use dervanta_index::{ChainSource, Index, Indexer};
-use dervanta_types::Height;
 use dervanta_types::api::ErrorCode;
-use dervanta_types::marketplace::{Cursor, ListOptions, ListPage};
+use dervanta_types::marketplace::{Cursor, HistoryRange, ListOptions, ListPage};
+use dervanta_types::{AccountId, Height};
 
 use crate::chain::TestChain;
 
@@ -71,10 +71,19 @@ impl Node {
     /// Requests a page at the chain's height.
     pub fn create_request(&self, cursor: Option<Cursor>) -> PageRequest {
         let list = ListOptions { cursor, limit: PAGE_LIMIT };
-        PageRequest { list, min_height: self.chain.get_height() }
+        PageRequest { list, range: HistoryRange::default(), min_height: self.chain.get_height() }
     }
 
-    /// Concatenates the pages of a list, and checks their heights and sizes.
+    /// Returns the first height of the history, as a request for all of it reveals that.
+    pub fn get_first_height(&self) -> Height {
+        let request = self.create_request(None);
+        match self.read_when_ready(|index| index.read_history(AccountId(0), request)) {
+            Ok(_) => Height(1),
+            Err(error) => error.first_height.ok_or(error).unwrap(),
+        }
+    }
+
+    /// Concatenates the pages of a list from `first_height`, and checks their heights and sizes.
     pub fn read_list<T>(
         &self,
         first_height: Option<Height>,
@@ -82,8 +91,9 @@ impl Node {
     ) -> Vec<T> {
         let (mut entries, mut cursor) = (Vec::new(), None);
         loop {
-            let page = self.read_when_ready(|index| read(index, self.create_request(cursor)));
-            let page = page.unwrap();
+            let range = HistoryRange { from_height: first_height };
+            let request = PageRequest { range, ..self.create_request(cursor) };
+            let page = self.read_when_ready(|index| read(index, request)).unwrap();
             assert_eq!((page.height, page.first_height), (self.chain.get_height(), first_height));
             assert!(cursor.is_none() || !page.entries.is_empty());
             assert!(page.next_cursor.is_none() || page.entries.len() == PAGE_LIMIT);

@@ -296,21 +296,13 @@ impl Scenario {
         devnet.edit_node_command(PRUNING_NODE, |command| command.push("--index".into()));
         devnet.restart_node(PRUNING_NODE).unwrap();
         devnet.wait_until_ready([PRUNING_NODE], WAIT_TIMEOUT).await.unwrap();
-        self.wait_for_json(PRUNING_NODE, "/v1/accounts/0/history", |_| true).await;
-
-        let history = self.get_json(ARCHIVE_NODE, "/v1/accounts/0/history", 200).await;
-        let limit = history["entries"].as_array().unwrap().len() - 1;
-        let path = format!("/v1/accounts/0/history?limit={limit}");
-        let page = self.get_json(ARCHIVE_NODE, &path, 200).await;
-        let cursor = page["next_cursor"].as_str().unwrap();
+        self.wait_for_json(PRUNING_NODE, "/v1/accounts/0/history?from_height=99999", |_| true)
+            .await;
         for operation in self.iter_operations(410) {
             let query = match operation.template.as_str() {
                 path if LATE_PRUNING_TEMPLATES.contains(&path) => continue,
                 "/v1/events" => "after=0".into(),
                 "/v1/transactions/{id}" => format!("expiry={}", self.transaction.body.expiry),
-                path if path.starts_with("/v1/accounts/") || path.ends_with("/trades") => {
-                    format!("cursor={cursor}")
-                }
                 _ => String::new(),
             };
             self.call_operation(self.get_endpoint(PRUNING_NODE), operation, &query, 410).await;

@@ -56,7 +56,7 @@ async fn scan_blocks(node: &NodeClient) -> Vec<(Height, TransactionBody)> {
 async fn check_index(cluster: &Cluster) -> Height {
     let (archive, chain_id) = (cluster.get_client(0), cluster.devnet.get_manifest().chain_id);
     let options = ReadOptions { allow_stale: true, ..ReadOptions::default() };
-    let first_height = read_list(cluster, 1, List::for_history(AccountId(0))).await.0.unwrap();
+    let first_height = read_list(cluster, 1, List::for_block(Height(0))).await.0.unwrap();
     let listings = read_list(cluster, 1, List::for_listings()).await.1;
     let mut indexed_count = 0;
     for (height, body) in scan_blocks(&archive).await {
@@ -76,7 +76,10 @@ async fn check_index(cluster: &Cluster) -> Height {
         let id = body.compute_id(&chain_id);
         let expected = archive.get_transaction(id, ReadOptions::default()).await.unwrap();
         assert_eq!((expected.sender, &expected.operation), (body.sender, &body.operation));
-        let history = read_list(cluster, 1, List::for_history(body.sender)).await.1;
+        let history =
+            read_list(cluster, 1, List::for_history(body.sender).with_from_height(first_height))
+                .await
+                .1;
         let is_indexed = expected.height >= first_height;
         assert_eq!(history.contains(&AccountHistoryEntry::Transaction(expected)), is_indexed);
         indexed_count += usize::from(height >= first_height);
@@ -119,7 +122,8 @@ async fn check_statements(cluster: &Cluster, first_height: Height) {
     let opening_accounts = client.get_past_accounts(opening_height, &ids).await.unwrap();
     assert_eq!(opening_accounts.len(), ids.len());
     for (account, opening_account) in accounts.into_iter().zip(opening_accounts) {
-        let statement = client.get_statement(account, StatementPeriod::default()).await.unwrap();
+        let period = StatementPeriod { from_height: Some(first_height), to_height: None };
+        let statement = client.get_statement(account, period).await.unwrap();
         let opening_row = statement.rows.first().filter(|row| row.height < first_height);
         assert_eq!(opening_row.map_or(Amount(0), |row| row.balance), opening_account.balance);
         let period = StatementPeriod {

@@ -87,8 +87,8 @@ impl EventSubscription {
         self.last_id
     }
 
-    /// Waits for the next event. It fails only if no node accepts the subscription. No event is lost
-    /// if the call fails or is cancelled, so it may be repeated.
+    /// Waits for the next event. It outlasts any outage, and fails only if every node refuses the
+    /// subscription permanently. No event is lost if the call fails or is cancelled.
     pub async fn receive_event(&mut self) -> Result<Event, ClientError> {
         loop {
             let mut connection = match self.connection.take() {
@@ -110,11 +110,7 @@ impl EventSubscription {
         let (endpoints, path) = (&self.client.endpoints, &self.filter.format_path(self.last_id));
         let open_stream =
             |node| async move { Ok((node, NodeClient::open_stream(node, path).await?)) };
-        let (node, response) = if self.filter.accounts.is_empty() {
-            endpoints.read_with_failover(open_stream).await?
-        } else {
-            endpoints.read_from_index(open_stream).await?
-        };
+        let (node, response) = endpoints.open_stream(open_stream).await?;
         Ok(Connection {
             node: node.clone(),
             stream: EventStream::new(response),

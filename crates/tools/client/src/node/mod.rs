@@ -1,14 +1,16 @@
 //! Unverified HTTP calls to one node, bounded in size and time.
 
-mod repeats;
 mod routes;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use dervanta_http_client::{RequestError, read_body_within};
 use dervanta_types::Height;
+use dervanta_types::api::ErrorCode;
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
@@ -16,7 +18,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use self::repeats::RepeatPolicy;
 pub(crate) use self::routes::{RemoteRecord, format_filter, format_query};
 use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
@@ -32,6 +33,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_POOLED_NODE_COUNT: usize = 1000;
 const SHORT_IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
+/// Maximum number of outdated errors that one request discards.
+const MAX_OUTDATED_ERROR_COUNT: usize = 16;
 /// The only route that is not a read.
 const SUBMISSION_PATH: &str = "/v1/transactions";
 
@@ -68,7 +71,8 @@ pub struct NodeClient {
     observer: Option<Observer>,
     /// Time at which the headers of the last response arrived.
     last_response_time: Arc<Mutex<Option<Instant>>>,
-    repeats: Arc<RepeatPolicy>,
+    /// The highest height that the endpoint has served.
+    highest_height: Arc<AtomicU64>,
 }
 
 struct Response {
@@ -114,7 +118,7 @@ impl NodeClient {
             request_timeout: DEFAULT_REQUEST_TIMEOUT,
             observer: None,
             last_response_time: Arc::default(),
-            repeats: Arc::default(),
+            highest_height: Arc::default(),
         }
     }
 
@@ -123,7 +127,7 @@ impl NodeClient {
         Self {
             url: EndpointUrl::parse_text(endpoint).map(Arc::new),
             last_response_time: Arc::default(),
-            repeats: Arc::default(),
+            highest_height: Arc::default(),
             ..self.clone()
         }
     }
@@ -139,7 +143,7 @@ impl NodeClient {
         Self {
             http_client,
             last_response_time: Arc::default(),
-            repeats: Arc::default(),
+            highest_height: Arc::default(),
             ..self.clone()
         }
     }
@@ -161,10 +165,6 @@ impl NodeClient {
 
     /// Returns a successful response whose body has no timeout. The observer does not see it.
     pub(crate) async fn open_stream(&self, path: &str) -> Result<reqwest::Response, NodeError> {
-        self.repeat_request(|| self.open_stream_once(path)).await
-    }
-
-    async fn open_stream_once(&self, path: &str) -> Result<reqwest::Response, NodeError> {
         let timeout = self.request_timeout;
         let response =
             tokio::time::timeout(timeout, self.create_request(Method::GET, path)?.send());
@@ -172,29 +172,15 @@ impl NodeClient {
             .await
             .map_err(|_| NodeError::Transport(format!("no response within {timeout:?}")))?
             .map_err(convert_error)?;
-        self.repeats.record_headers(response.headers());
         if response.status().is_success() {
             return Ok(response);
         }
         Err(read_response(response, MAX_RECORD_BYTES).await?.into_error())
     }
 
-    /// Returns the number of further nodes behind the endpoint, if it is a proxy.
-    pub(crate) fn get_other_node_count(&self) -> u32 {
-        self.repeats.get_other_node_count()
-    }
-
     /// Records that a node of the endpoint has reached `height`.
     pub(crate) fn record_height(&self, height: Height) {
-        self.repeats.record_height(height);
-    }
-
-    /// Calls the idempotent `send` again while another node of the endpoint may lack its error.
-    pub(crate) async fn repeat_request<T, F: Future<Output = Result<T, NodeError>>>(
-        &self,
-        send: impl Fn() -> F,
-    ) -> Result<T, NodeError> {
-        self.repeats.repeat_request(self.request_timeout / 2, send).await
+        self.highest_height.fetch_max(height.0, Relaxed);
     }
 
     /// Returns whether the headers of any response have arrived since `time`.
@@ -247,7 +233,16 @@ impl NodeClient {
             let remaining_time = timeout.saturating_sub(start_time.elapsed());
             self.send_request_once(path, body.clone(), remaining_time, max_response_bytes)
         };
-        if path == SUBMISSION_PATH { send().await } else { self.repeat_request(send).await }
+        // A node's height never decreases, so an outdated error comes from a second node behind a
+        // proxy whose health check has not noticed the lag yet.
+        let known_height = Height(self.highest_height.load(Relaxed));
+        for _ in 0..MAX_OUTDATED_ERROR_COUNT {
+            match send().await {
+                Err(error) if path != SUBMISSION_PATH && is_outdated(&error, known_height) => {}
+                result => return result,
+            }
+        }
+        send().await
     }
 
     async fn send_request_once(
@@ -266,7 +261,6 @@ impl NodeClient {
         let result = match request.send().await {
             Ok(response) => {
                 *self.last_response_time.lock() = Some(Instant::now());
-                self.repeats.record_headers(response.headers());
                 read_response(response, max_response_bytes).await
             }
             Err(error) => Err(convert_error(error)),
@@ -287,6 +281,13 @@ impl NodeClient {
         let response = result?;
         if response.status.is_success() { Ok(response.body) } else { Err(response.into_error()) }
     }
+}
+
+/// Returns whether a node below `known_height` caused `error` by its lag.
+fn is_outdated(error: &NodeError, known_height: Height) -> bool {
+    use ErrorCode::{HeightNotReached, NotFinal, NotFound, NotSynced};
+    matches!(error, NodeError::Api { error, .. } if error.height < known_height
+        && matches!(error.code, NotFinal | NotFound | HeightNotReached | NotSynced))
 }
 
 async fn read_response(

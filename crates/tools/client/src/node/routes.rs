@@ -228,7 +228,8 @@ impl NodeClient {
         index: u64,
         options: ReadOptions,
     ) -> Result<RecordResponse<R>, NodeError> {
-        let path = format!("/v1/{}s/{index}?{}", R::KIND, format_query(options));
+        let path =
+            format!("/v1/{}s/{index}?{}&proof={}", R::KIND, format_query(options), options.proof);
         self.get_bounded_json(&path, R::MAX_RESPONSE_BYTES).await
     }
 }
@@ -257,8 +258,9 @@ impl RemoteRecord for Draw {
     const MAX_RESPONSE_BYTES: usize = 1280 * 1024;
 }
 
-pub(crate) fn format_query(ReadOptions { min_height, allow_stale, proof }: ReadOptions) -> String {
-    format!("min_height={min_height}&allow_stale={allow_stale}&proof={proof}")
+/// Omits `proof`, which only the routes of single records take.
+pub(crate) fn format_query(ReadOptions { min_height, allow_stale, .. }: ReadOptions) -> String {
+    format!("min_height={min_height}&allow_stale={allow_stale}")
 }
 
 fn format_root_query(root_height: Option<Height>) -> String {

@@ -27,7 +27,7 @@ pub(super) fn check_admission(
     (check_signatures(chain_id, transaction, records))
         .and_then(|()| check_times(&transaction.body, quote, records))
         .and_then(|()| check_fee(&transaction.body, quote, records))
-        .map_err(|(code, message)| ApiError { code, message, height: quote.height })
+        .map_err(|(code, message)| ApiError::new(code, message, quote.height))
 }
 
 fn check_signatures(

@@ -127,8 +127,7 @@ mod tests {
     #[test]
     fn ignores_invalid_signature_from_a_node_that_lacks_the_key_change() {
         let is_refusal = |height| {
-            let error =
-                ApiError { code: ErrorCode::InvalidSignature, message: String::new(), height };
+            let error = ApiError::new(ErrorCode::InvalidSignature, String::new(), height);
             let error = NodeError::Api { status: 400, error, retry_after: None };
             matches!(Admission::from_error(error, Height(7)), Admission::Refused(_))
         };

@@ -175,6 +175,7 @@ impl Client {
                 code,
                 message: error.to_string(),
                 height,
+                first_height: None,
             }));
         }
         // Genesis holds no transactions, and has no history entry to prove that.

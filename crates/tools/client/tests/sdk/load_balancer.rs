@@ -1,9 +1,12 @@
-//! Reads through one URL that alternates between a usable node and one that answers with an error.
+//! Reads through proxies, and among indexes of different lengths.
 
-use std::time::Duration;
+use std::sync::mpsc;
 
-use dervanta_client::{Client, ClientConfig, List, create_http_client_builder};
-use dervanta_types::marketplace::{ListOptions, TransactionEntry};
+use dervanta_client::{
+    Client, ClientConfig, ClientError, EventFilter, List, NodeError, create_http_client_builder,
+};
+use dervanta_types::api::ErrorCode;
+use dervanta_types::marketplace::ListOptions;
 use dervanta_types::*;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -11,36 +14,17 @@ use tokio::net::TcpListener;
 
 use crate::mock::*;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The status and the body of a response.
+type Answer = (u16, String);
 
-/// Connects through a proxy that answers every second request with `status` and `code` at height 0.
-/// Each response has the lines of `headers`, and the first error takes `first_error_delay`.
-async fn connect_through_proxy(
+/// Returns the URL of a proxy that forwards a request unless `handle_path` answers it.
+async fn start_proxy(
     chain: &SharedChain,
-    (status, code): (u16, &'static str),
-    headers: &'static str,
-    mut first_error_delay: Duration,
-) -> Client {
-    let mut is_forwarded = false;
-    connect_with_handler(chain, headers, move |_| {
-        is_forwarded = !is_forwarded;
-        let body = format!(r#"{{"code":"{code}","message":"set by the test","height":0}}"#);
-        (!is_forwarded).then(|| (status, body, std::mem::take(&mut first_error_delay)))
-    })
-    .await
-}
-
-/// Connects through a proxy that forwards a request unless `handle_path` returns the status, the
-/// body and the delay of a response. Each response has the lines of `headers`.
-async fn connect_with_handler(
-    chain: &SharedChain,
-    headers: &'static str,
-    mut handle_path: impl FnMut(&str) -> Option<(u16, String, Duration)> + Send + 'static,
-) -> Client {
-    let config = create_config(chain, &[Fault::Honest]).await;
-    let node_url = config.endpoints[0].clone();
+    mut handle_path: impl FnMut(&str) -> Option<Answer> + Send + 'static,
+) -> String {
+    let node_url = create_config(chain, &[Fault::Honest]).await.endpoints.remove(0);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let url = format!("http://{}", listener.local_addr().unwrap());
     let http_client = create_http_client_builder().build().unwrap();
     tokio::spawn(async move {
         loop {
@@ -49,178 +33,142 @@ async fn connect_with_handler(
             let Ok(Some(request_line)) = lines.next_line().await else { continue };
             while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
             let path = request_line.split(' ').nth(1).unwrap();
-            let (status, body) = if let Some((status, body, delay)) = handle_path(path) {
-                tokio::time::sleep(delay).await;
-                (status, body)
+            let (status, body) = if let Some(answer) = handle_path(path) {
+                answer
             } else {
                 let response = http_client.get(format!("{node_url}{path}")).send().await.unwrap();
                 (response.status().as_u16(), response.text().await.unwrap())
             };
-            let response =
-                format!("HTTP/1.1 {status} \r\nconnection: close\r\n{headers}\r\n{body}");
+            let response = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
             _ = socket.write_all(response.as_bytes()).await;
         }
     });
-    Client::connect(ClientConfig { endpoints, request_timeout: REQUEST_TIMEOUT, ..config })
-        .await
-        .unwrap()
+    url
 }
 
-#[tokio::test]
-async fn verifies_a_draw_if_every_second_request_reaches_an_unusable_node() {
-    let chain = create_chain(60_000);
-    close_draw(&chain, 10);
-    chain.lock().produce_block(&[]);
-    for (error, headers) in [
-        ((404, "not_final"), ""),
-        ((503, "height_not_reached"), ""),
-        ((410, "pruned"), "dervanta-node-count: 2\r\n"),
-        ((501, "not_indexed"), "dervanta-node-count: 2\r\n"),
-    ] {
-        let client = connect_through_proxy(&chain, error, headers, Duration::ZERO).await;
-        assert_eq!(client.verify_draw(DrawId(0)).await.err(), None, "{error:?}");
-    }
+async fn connect_endpoints(chain: &SharedChain, endpoints: Vec<String>) -> Client {
+    let config = create_config(chain, &[Fault::Honest]).await;
+    Client::connect(ClientConfig { endpoints, ..config }).await.unwrap()
 }
 
-#[tokio::test]
-async fn does_not_take_one_slow_node_for_all_nodes_of_a_proxy() {
-    let chain = create_chain(60_000);
-    close_draw(&chain, 10);
-    chain.lock().produce_block(&[]);
-    let (error, headers) = ((410, "pruned"), "dervanta-node-count: 2\r\n");
-    let client = connect_through_proxy(&chain, error, headers, REQUEST_TIMEOUT / 2).await;
-    assert_eq!(client.verify_draw(DrawId(0)).await.err(), None);
+fn create_error(status: u16, code: &str) -> Answer {
+    (status, json!({ "code": code, "message": "set by the test", "height": 0 }).to_string())
 }
 
-#[tokio::test]
-async fn history_states_the_range_of_an_archive_behind_the_same_url() {
-    let chain = create_chain(60_000);
-    for (headers, archive_height, expected_first_height) in [
-        ("dervanta-node-count: 2\r\n", 100, 1),
-        ("dervanta-node-count: 2\r\n", 48, 50),
-        ("", 100, 50),
-    ] {
-        let client = connect_with_handler(&chain, headers, move |path| {
-            let (height, first_height) =
-                if path.contains("cursor=") { (archive_height, 1) } else { (100, 50) };
-            let page = json!({
-                "height": height, "first_height": first_height, "entries": [], "next_cursor": null
-            });
-            path.contains("/history?").then(|| (200, page.to_string(), Duration::ZERO))
-        })
-        .await;
-        let list = List::for_history(AccountId(0));
-        let page = client.get_unverified_list(&list, ListOptions::default()).await.unwrap();
-        assert_eq!(
-            (page.first_height, page.next_cursor),
-            (Some(Height(expected_first_height)), None),
-            "headers {headers:?}, archive_height {archive_height}"
-        );
-    }
-}
-
-/// Every eighth request reaches the archive, which is more than the 6 attempts of a read.
-#[tokio::test]
-async fn finds_an_old_transaction_beside_shorter_indexes() {
-    let chain = create_chain(60_000);
-    let entry = TransactionEntry {
-        id: TransactionId([7; 32]),
-        height: Height(1),
-        sender: AccountId(0),
-        expiry: Height(9),
-        salt: 0,
-        operation: Operation::Transfer { recipient: AccountId(1), amount: Amount(5) },
-        outcome: Outcome::Applied(Created::Nothing),
-        max_fee: None,
-        extensions: Vec::new(),
-        fee: None,
-        group: None,
+fn get_node_error(error: ClientError) -> NodeError {
+    let ClientError::Exhausted { error, .. } = error else {
+        panic!("expected ClientError::Exhausted, found {error:?}");
     };
-    for has_archive in [true, false] {
-        let (entry_json, mut request_count) = (json!(entry), 0);
-        let client = connect_with_handler(&chain, "dervanta-node-count: 2\r\n", move |path| {
-            path.starts_with("/v1/transactions/").then(|| {
-                request_count += 1;
-                let create_error = |code| json!({ "code": code, "message": code, "height": 1000 });
-                let (status, body) = match path.contains("expiry=") {
-                    _ if has_archive && request_count % 8 == 0 => (200, entry_json.clone()),
-                    true => (410, create_error("pruned")),
-                    false => (404, create_error("not_found")),
-                };
-                (status, body.to_string(), Duration::ZERO)
-            })
-        })
-        .await;
-        let result = client.get_unverified_transaction(entry.id).await;
-        if has_archive {
-            assert_eq!(result, Ok(entry.clone()));
-        } else {
-            assert!(format!("{result:?}").contains("not_found"), "{result:?}");
-        }
+    error
+}
+
+/// Returns the answer to `path` of an index without entries that starts at `first_height`.
+fn query_index(first_height: u64, path: &str) -> Option<Answer> {
+    let from_height = (path.split(['?', '&']).find_map(|pair| pair.strip_prefix("from_height=")))
+        .map_or(1, |text| text.parse().unwrap());
+    let is_lookup = path.starts_with("/v1/transactions/");
+    if !is_lookup && !path.contains("/history?") {
+        None
+    } else if from_height < first_height {
+        let error =
+            json!({ "code": "pruned", "message": "", "height": 99, "first_height": first_height });
+        Some((410, error.to_string()))
+    } else if is_lookup {
+        Some(create_error(404, "not_found"))
+    } else {
+        Some((200, json!({ "height": 99, "first_height": from_height, "entries": [] }).to_string()))
     }
 }
 
-/// While nginx skips the archive, only `GET /v1/receipts/{id}` reaches it.
+async fn read_history(client: &Client, from_height: Option<Height>) -> Result<Height, NodeError> {
+    let list = List::for_history(AccountId(0)).with_from_height(from_height);
+    let page = client.get_unverified_list(&list, ListOptions::default()).await;
+    Ok(page.map_err(get_node_error)?.first_height.unwrap())
+}
+
 #[tokio::test]
-async fn repeats_the_lookup_of_a_pruned_receipt_with_a_get() {
+async fn verifies_a_draw_if_every_second_request_reaches_a_lagging_node() {
+    let chain = create_chain(60_000);
+    close_draw(&chain, 10);
+    chain.lock().produce_block(&[]);
+    for (status, code) in [(404, "not_final"), (503, "height_not_reached")] {
+        let mut is_forwarded = false;
+        let proxy = start_proxy(&chain, move |_| {
+            is_forwarded = !is_forwarded;
+            (!is_forwarded).then(|| create_error(status, code))
+        });
+        let client = connect_endpoints(&chain, vec![proxy.await]).await;
+        assert_eq!(client.verify_draw(DrawId(0)).await.err(), None, "{code}");
+    }
+}
+
+#[tokio::test]
+async fn finds_the_complete_index_among_shorter_ones() {
+    let (chain, mut endpoints) = (create_chain(60_000), Vec::new());
+    for first_height in 1..=40 {
+        endpoints.push(start_proxy(&chain, move |path| query_index(first_height, path)).await);
+    }
+    let client = connect_endpoints(&chain, endpoints).await;
+    for _ in 0..8 {
+        assert_eq!(read_history(&client, None).await, Ok(Height(1)));
+        let error = client.get_unverified_transaction(TransactionId([7; 32])).await.unwrap_err();
+        assert_eq!(get_node_error(error).get_code(), Some(ErrorCode::NotFound));
+    }
+}
+
+/// The only index that may be complete is being rebuilt.
+#[tokio::test]
+async fn history_beside_an_unavailable_index_is_complete_or_states_the_first_height() {
+    let chain = create_chain(60_000);
+    let refuse_history =
+        |path: &str| path.contains("/history?").then(|| create_error(503, "height_not_reached"));
+    let mut endpoints = vec![start_proxy(&chain, refuse_history).await];
+    for first_height in [70, 50, 60] {
+        endpoints.push(start_proxy(&chain, move |path| query_index(first_height, path)).await);
+    }
+    let client = connect_endpoints(&chain, endpoints).await;
+    let first_height = read_history(&client, None).await.unwrap_err().get_first_height();
+    assert_eq!(read_history(&client, first_height).await, Ok(Height(50)));
+}
+
+#[tokio::test]
+async fn looks_a_pruned_receipt_up_on_the_route_of_archives() {
     let (chain, id) = (create_chain(60_000), TransactionId([7; 32]));
-    let (sender, receiver) = std::sync::mpsc::channel();
-    let client = connect_with_handler(&chain, "dervanta-node-count: 2\r\n", move |path| {
+    let (sender, receiver) = mpsc::channel();
+    let proxy = start_proxy(&chain, move |path| {
         path.starts_with("/v1/receipts").then(|| {
             _ = sender.send(path.to_owned());
             let result = json!({ "id": id, "status": "unknown", "cause": "pruned" });
-            (200, json!({ "height": 1000, "results": [result] }).to_string(), Duration::ZERO)
+            (200, json!({ "height": 1000, "results": [result] }).to_string())
         })
-    })
-    .await;
+    });
+    let client = connect_endpoints(&chain, vec![proxy.await]).await;
     client.get_receipt(id, Some(Height(9))).await.unwrap_err();
-    let paths: Vec<_> = receiver.try_iter().take(2).collect();
+    let paths = Vec::from_iter(receiver.try_iter());
     assert_eq!(paths, ["/v1/receipts".to_owned(), format!("/v1/receipts/{id}?expiry=9")]);
 }
 
+/// The outage takes more attempts than three reads have. The archive then lacks the height too.
 #[tokio::test]
-async fn history_does_not_end_at_a_failed_request_to_a_proxy() {
-    let chain = create_chain(60_000);
-    for (mut failure_count, expected_first_height) in [(2, Some(Height(1))), (1000, None)] {
-        let client = connect_with_handler(&chain, "dervanta-node-count: 3\r\n", move |path| {
-            let first_height = if path.contains("cursor=") { 1 } else { 50 };
-            if first_height == 1 && failure_count > 0 {
-                failure_count -= 1;
-                return Some((504, String::new(), Duration::ZERO));
+async fn stream_outlasts_a_long_archive_outage() {
+    let (chain, mut request_count) = (create_chain(60_000), 0);
+    let is_stream = |path: &str| path.starts_with("/v1/events");
+    let archive = start_proxy(&chain, move |path| {
+        is_stream(path).then(|| {
+            request_count += 1;
+            if request_count <= 20 {
+                create_error(503, "unavailable")
+            } else {
+                create_error(410, "pruned")
             }
-            let page = json!({
-                "height": 100, "first_height": first_height, "entries": [], "next_cursor": null
-            });
-            path.contains("/history?").then(|| (200, page.to_string(), Duration::ZERO))
         })
-        .await;
-        let list = List::for_history(AccountId(0));
-        let result = client.get_unverified_list(&list, ListOptions::default()).await;
-        assert_eq!(result.ok().and_then(|page| page.first_height), expected_first_height);
-    }
-}
-
-/// Two nodes have equal short indexes. The third waits 2 s for an index that it cannot open.
-#[tokio::test]
-#[should_panic(expected = "known issue: the last page failed")]
-async fn known_issue_history_fails_beside_an_unavailable_index() {
-    let (chain, mut search_count) = (create_chain(60_000), 0);
-    let client = connect_with_handler(&chain, "dervanta-node-count: 3\r\n", move |path| {
-        if !path.contains("cursor=") {
-            let page =
-                json!({ "height": 100, "first_height": 50, "entries": [], "next_cursor": null });
-            return path.contains("/history?").then(|| (200, page.to_string(), Duration::ZERO));
-        }
-        search_count += 1;
-        let (status, code, height, delay) = match search_count % 3 {
-            0 => (503, "height_not_reached", 0, Duration::from_secs(2)),
-            _ => (410, "pruned", 100, Duration::ZERO),
-        };
-        let body = json!({ "code": code, "message": code, "height": height });
-        Some((status, body.to_string(), delay))
-    })
-    .await;
-    let list = List::for_history(AccountId(0));
-    let result = client.get_unverified_list(&list, ListOptions::default()).await;
-    assert!(result.is_ok(), "known issue: the last page failed with {result:?}");
+    });
+    let (sender, receiver) = mpsc::channel();
+    let pruning_node = start_proxy(&chain, move |path| {
+        is_stream(path).then(|| sender.send(()).map(|()| create_error(410, "pruned")).unwrap())
+    });
+    let client = connect_endpoints(&chain, vec![archive.await, pruning_node.await]).await;
+    let mut events = client.subscribe_events(EventFilter::default(), None).await.unwrap();
+    let error = get_node_error(events.receive_event().await.unwrap_err());
+    assert_eq!((error.get_code(), receiver.try_iter().count()), (Some(ErrorCode::Pruned), 4));
 }

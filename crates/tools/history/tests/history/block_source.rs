@@ -25,7 +25,7 @@ async fn count_archive_requests(status: StatusCode, code: ErrorCode) -> [usize; 
         if index == 0 {
             std::future::pending::<()>().await;
         }
-        (status, axum::Json(ApiError { code, message: String::new(), height: Height(0) }))
+        (status, axum::Json(ApiError::new(code, String::new(), Height(0))))
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();

@@ -271,7 +271,7 @@ fn flags_wrong_outcomes() {
             SendOutcome::Final { height: Height(height), outcome, fee: None, group: None };
         assert_violations(&[ReceiptMismatch], |history| history.record_outcome(salt, outcome));
     }
-    let error = ApiError { code: ErrorCode::Overloaded, message: String::new(), height: Height(1) };
+    let error = ApiError::new(ErrorCode::Overloaded, String::new(), Height(1));
     for outcome in [SendOutcome::Expired, SendOutcome::Refused(error)] {
         assert_violations(&[UnexpectedInclusion], |history| history.record_outcome(1, outcome));
     }

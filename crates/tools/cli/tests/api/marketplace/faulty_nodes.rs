@@ -1,6 +1,5 @@
 //! The SDK's reads and subscriptions when a node lies or is killed.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -8,10 +7,10 @@ use axum::http::{Method, Uri};
 use axum::{Json, Router, routing};
 use dervanta_client::VerificationError::*;
 use dervanta_client::{
-    Client, ClientError, EventFilter, EventSubscription, List, SendOptions, Signer,
+    Client, ClientError, EventFilter, EventSubscription, SendOptions, Signer,
     create_http_client_builder,
 };
-use dervanta_types::marketplace::{ListOptions, TicketResult};
+use dervanta_types::marketplace::TicketResult;
 use dervanta_types::*;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -181,41 +180,6 @@ async fn client_completes_answers_that_omit_data() {
     let client = connect_client(&market.network, endpoints).await;
     let tickets = client.get_tickets(DrawId(0), AccountId(3 - winner.0)).await.unwrap();
     assert_eq!((tickets.result, tickets.is_complete), (Some(TicketResult::Lost), true));
-
-    let history = List::for_history(ACCOUNT);
-    let page = market.client.get_unverified_list(&history, ListOptions::default()).await.unwrap();
-    let truncate_history = |page: &mut Value| {
-        if page.get("entries").is_some() {
-            (page["entries"], page["first_height"]) = (json!([]), json!(1000));
-        }
-    };
-    let endpoints = append_archive(start_proxies(7, "", truncate_history).await);
-    repeat_read(&market, &endpoints, async |client| {
-        client.wait_for_beacon(page.height, WAIT_TIMEOUT).await.unwrap();
-        let actual = client.get_unverified_list(&history, ListOptions::default()).await.unwrap();
-        assert_eq!(
-            (actual.first_height, actual.entries.len()),
-            (Some(Height(1)), page.entries.len())
-        );
-    })
-    .await;
-
-    // The first answer is that of a pruning index, and every later one denies all entries.
-    let omit_older_entries = |page: &mut Value| {
-        static IS_FIRST_REQUEST: AtomicBool = AtomicBool::new(true);
-        let Some(entries) = page.get("entries") else { return };
-        if IS_FIRST_REQUEST.swap(false, Ordering::Relaxed) {
-            page["first_height"] = entries.as_array().unwrap().last().unwrap()["height"].clone();
-        } else {
-            (page["entries"], page["first_height"]) = (json!([]), json!(1));
-        }
-    };
-    let client =
-        connect_client(&market.network, start_proxies(4, "", omit_older_entries).await).await;
-    client.wait_for_beacon(page.height, WAIT_TIMEOUT).await.unwrap();
-    let actual = client.get_unverified_list(&history, ListOptions::default()).await.unwrap();
-    assert_eq!(actual.entries, page.entries);
-    assert!(actual.first_height > Some(Height(1)));
 
     // A node of an earlier release states no cause.
     let expiry = market.client.select_expiry().await.unwrap();

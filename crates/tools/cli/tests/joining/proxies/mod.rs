@@ -1,7 +1,7 @@
 //! Nodes behind real nginx and HAProxy processes, set up as in `docs/operators/https.md`.
 
+mod archives;
 mod process;
-mod searches;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,7 +11,7 @@ use dervanta_types::api::MAX_WAIT_MS;
 use eventsource_stream::Eventsource;
 use futures::StreamExt;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use reqwest::{Client, Method, Response};
+use reqwest::{Client, Response};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -36,59 +36,6 @@ async fn nginx_serves_the_api_over_https() {
 #[tokio::test]
 async fn haproxy_serves_the_api_over_https() {
     check_proxy(ProxyKind::Haproxy).await;
-}
-
-/// The mock archive closes the connection of a long poll, as a node does when it evicts one.
-#[tokio::test]
-async fn nginx_reads_old_data_from_an_archive_that_it_skips() {
-    let mut network = TestNetwork::start(|_| {}).await;
-    let addresses = [(); 2].map(|()| network.allocate_address());
-    let mut servers = JoinSet::new();
-    for (address, is_archive) in addresses.iter().zip([true, false]) {
-        let listener = TcpListener::bind(address).await.unwrap();
-        servers.spawn(async move {
-            while let Ok((mut stream, _)) = listener.accept().await {
-                let mut request = [0; 4096];
-                _ = stream.read(&mut request).await;
-                let status = match (is_archive, request.starts_with(b"POST /v1/receipts")) {
-                    (true, true) => continue,
-                    (true, false) | (false, true) => 200,
-                    (false, false) if request.starts_with(b"GET /v1/accounts") => 501,
-                    (false, false) => 410,
-                };
-                let response = format!(
-                    "HTTP/1.1 {status} Mock\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
-                );
-                _ = stream.write_all(response.as_bytes()).await;
-            }
-        });
-    }
-    let proxy = Proxy::start(ProxyKind::Nginx, &mut network, &[&addresses[0], &addresses[1]]).await;
-    let client = proxy.create_client(2);
-    let reaches_status = async |method: Method, path: &str, expected_status: u16| {
-        // Each request misses the archive with probability 1/2.
-        for _ in 0..64 {
-            let request = client.request(method.clone(), format!("{}{path}", proxy.url));
-            if request.send().await.unwrap().status() == expected_status {
-                return true;
-            }
-        }
-        false
-    };
-    for (method, path) in [
-        (Method::GET, "/v1/blocks/1"),
-        (Method::GET, "/v1/accounts/0/history"),
-        (Method::GET, "/v1/accounts/0/history?cursor=9"),
-        (Method::GET, "/v1/transactions/07?expiry=1"),
-        (Method::GET, "/v1/events?after=1"),
-        (Method::GET, "/v1/draws/0/ticket-proof"),
-        (Method::GET, "/v1/receipts/07?expiry=1"),
-        (Method::POST, "/v1/balances"),
-    ] {
-        // No poll gets a 502 if nginx still skips the archive.
-        reaches_status(Method::POST, "/v1/receipts", 502).await;
-        assert!(reaches_status(method, path, 200).await, "no request for {path} got status 200");
-    }
 }
 
 async fn check_proxy(kind: ProxyKind) {

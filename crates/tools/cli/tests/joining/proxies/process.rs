@@ -35,7 +35,7 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// Starts a proxy for one or two `upstreams`.
+    /// Starts a proxy for one to three `upstreams`. The first and the third are its archives.
     pub async fn start(kind: ProxyKind, network: &mut TestNetwork, upstreams: &[&str]) -> Self {
         let (directory, address) = (tempfile::tempdir().unwrap(), network.allocate_address());
         let path = directory.path().to_str().unwrap();
@@ -45,12 +45,17 @@ impl Proxy {
         write_file("certificate.pem.key", &identity.signing_key.serialize_pem());
 
         let adapt_file = |text: &str, own_replacements: &[(&str, &str)]| {
-            let mut replacements =
-                vec![("/etc/dervanta-tls", path), ("127.0.0.1:7001", upstreams[0])];
-            if let Some(upstream) = upstreams.get(1) {
-                replacements.extend([("192.0.2.2:7001", *upstream), ("#server", "server")]);
-            }
-            replacements.iter().chain(own_replacements).fold(text.to_owned(), |text, (old, new)| {
+            let replacements = [("/etc/dervanta-tls", path), ("127.0.0.1:7001", upstreams[0])];
+            let enable_line = |line: &str| {
+                let mut addresses =
+                    ["192.0.2.2:7001", "192.0.2.3:7001"].iter().zip(&upstreams[1..]);
+                match addresses.find(|(old, _)| line.contains(*old)) {
+                    Some((old, new)) => line.replace(old, new).replace("#server", "server"),
+                    None => line.to_owned(),
+                }
+            };
+            let text: String = text.split_inclusive('\n').map(enable_line).collect();
+            replacements.iter().chain(own_replacements).fold(text, |text, (old, new)| {
                 assert!(text.contains(old), "the configuration lacks {old:?}");
                 text.replace(old, new)
             })
