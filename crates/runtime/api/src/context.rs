@@ -5,20 +5,24 @@ use std::sync::{Arc, OnceLock};
 use axum::body::Bytes;
 use axum::extract::State;
 use dervanta_types::api::{ApiError, EncodedTransaction, ErrorCode, SubmitResponse};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::blocking_pools::BlockingPools;
 use crate::error::{HttpError, HttpResult};
 use crate::event_source::EventSource;
-use crate::quota::{Connection, POOL_COUNT, Permit, Pool, QuotaError, Resource, acquire_permit};
+use crate::quota::{Connection, Permit, Pool, QuotaError, Resource};
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
-const MEMORY_READ_THREAD_COUNT: usize = 2;
-const DISK_READ_THREAD_COUNT: usize = 2;
-const ADMISSION_THREAD_COUNT: usize = 2;
-const LONG_PROOF_THREAD_COUNT: usize = 1;
 /// A message can quote the request, with escapes that multiply its size.
 const MAX_ERROR_MESSAGE_BYTES: usize = 512;
+
+/// The queue in which a read waits for the disk.
+enum DiskQueue {
+    /// A read beyond its limit is refused.
+    Requests,
+    /// It has no limit besides the number of event streams.
+    Streams,
+}
 
 pub(crate) struct Context {
     pub backend: Arc<Backend>,
@@ -27,27 +31,23 @@ pub(crate) struct Context {
     pub events: EventSource,
     /// The OpenAPI document, from its first request.
     pub document: OnceLock<Bytes>,
-    /// The calls that may run at once, indexed by [`Pool`].
-    pools: [Arc<Semaphore>; POOL_COUNT],
+    pools: BlockingPools,
 }
 
 impl Context {
-    pub fn new(backend: Backend, index: Option<Arc<dyn IndexBackend>>, limits: ApiLimits) -> Self {
-        let pool_sizes = [
-            MEMORY_READ_THREAD_COUNT,
-            DISK_READ_THREAD_COUNT,
-            ADMISSION_THREAD_COUNT,
-            LONG_PROOF_THREAD_COUNT,
-            limits.max_replay_read_count,
-        ];
-        Self {
+    pub fn new(
+        backend: Backend,
+        index: Option<Arc<dyn IndexBackend>>,
+        limits: ApiLimits,
+    ) -> std::io::Result<Self> {
+        Ok(Self {
             events: EventSource::default(),
             document: OnceLock::new(),
-            pools: pool_sizes.map(|size| Arc::new(Semaphore::new(size))),
+            pools: BlockingPools::new(limits.max_replay_read_count)?,
             backend: Arc::new(backend),
             index,
             limits,
-        }
+        })
     }
 
     pub fn create_error(&self, code: ErrorCode, message: impl Into<String>) -> HttpError {
@@ -83,7 +83,7 @@ impl Context {
         &self,
         read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        self.run_read_on(Pool::MemoryRead, self.enter_disk_queue(), read).await
+        self.run_read_on(Pool::MemoryRead, DiskQueue::Requests, read).await
     }
 
     /// Like [`Self::run_read`], but waits for its turn at the disk instead of failing, and leaves
@@ -92,8 +92,7 @@ impl Context {
         &self,
         read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        let disk_permit = async { Ok(self.enter_pool(Pool::Replay).await) };
-        self.run_read_on(Pool::MemoryRead, disk_permit, read).await
+        self.run_read_on(Pool::MemoryRead, DiskQueue::Streams, read).await
     }
 
     /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block.
@@ -113,8 +112,10 @@ impl Context {
         &self,
         read: impl FnOnce(&Backend) -> ReadResult<T> + Send + 'static,
     ) -> HttpResult<T> {
-        let _permit = self.enter_disk_queue().await?;
-        self.run_blocking(Pool::LongProof, read).await?.map_err(|error| self.convert_error(error))
+        let _permit = self.enter_disk_queue()?;
+        self.run_blocking(&[Pool::LongProof], read)
+            .await?
+            .map_err(|error| self.convert_error(error))
     }
 
     fn convert_error(&self, error: ReadError) -> HttpError {
@@ -126,24 +127,27 @@ impl Context {
         }
     }
 
-    async fn enter_disk_queue(&self) -> HttpResult<Permit> {
+    fn enter_disk_queue(&self) -> HttpResult<Permit> {
         self.reserve_quota(Resource::QueuedDiskReads, 1)
     }
 
-    /// Awaits `disk_permit` only if `read` requires the disk.
+    /// Enters `disk_queue` only if `read` requires the disk.
     async fn run_read_on<T: Send + 'static>(
         &self,
         memory_pool: Pool,
-        disk_permit: impl Future<Output = HttpResult<impl Sized>>,
+        disk_queue: DiskQueue,
         read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         let memory_read = read.clone();
         let memory_read = move |backend: &Backend| memory_read(backend, Access::MemoryOnly);
-        let mut result = self.run_blocking(memory_pool, memory_read).await?;
+        let mut result = self.run_blocking(&[memory_pool], memory_read).await?;
         if matches!(result, Err(ReadError::RequiresDisk)) {
-            let _permit = disk_permit.await?;
+            let (_permit, pools) = match disk_queue {
+                DiskQueue::Requests => (Some(self.enter_disk_queue()?), &[Pool::DiskRead][..]),
+                DiskQueue::Streams => (None, &[Pool::Replay, Pool::DiskRead][..]),
+            };
             let disk_read = move |backend: &Backend| read(backend, Access::Disk);
-            result = self.run_blocking(Pool::DiskRead, disk_read).await?;
+            result = self.run_blocking(pools, disk_read).await?;
         }
         result.map_err(|error| self.convert_error(error))
     }
@@ -156,26 +160,16 @@ impl Context {
         let submit = move |backend: &Backend, access| {
             backend.transactions.submit_transactions(&transactions, access)
         };
-        self.run_read_on(Pool::Admission, self.enter_disk_queue(), submit).await
-    }
-
-    async fn enter_pool(&self, pool: Pool) -> [OwnedSemaphorePermit; 2] {
-        let turn = Connection::get_current().wait_for_turn(pool).await;
-        [turn, acquire_permit(&self.pools[pool as usize]).await]
+        self.run_read_on(Pool::Admission, DiskQueue::Requests, submit).await
     }
 
     async fn run_blocking<T: Send + 'static>(
         &self,
-        pool: Pool,
+        pools: &[Pool],
         call: impl FnOnce(&Backend) -> T + Send + 'static,
     ) -> HttpResult<T> {
-        let permit = self.enter_pool(pool).await;
         let backend = self.backend.clone();
-        // The task owns the permit, because it keeps running if the client disconnects.
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            call(&backend)
-        });
+        let task = self.pools.run_call(pools, move || call(&backend));
         task.await.map_err(|error| {
             self.create_error(ErrorCode::Unavailable, format!("the request was aborted: {error}"))
         })

@@ -4,6 +4,7 @@
 //! blocking calls, which run on a bounded number of threads outside the async runtime's workers.
 
 mod backend;
+mod blocking_pools;
 mod compression;
 mod context;
 mod error;

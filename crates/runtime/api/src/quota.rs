@@ -51,7 +51,7 @@ impl Resource {
 }
 
 /// A kind of blocking call, of which a bounded number run at once.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pool {
     MemoryRead,
     DiskRead,

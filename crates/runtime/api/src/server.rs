@@ -54,7 +54,7 @@ pub async fn serve_api(
     tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");
     let (quotas, header_timeout) = (limits.create_quotas(), limits.header_timeout);
     let proxies = limits.trusted_proxies.as_slice().into();
-    let context = Arc::new(Context::new(backend, index, limits));
+    let context = Arc::new(Context::new(backend, index, limits)?);
     let router = build_router(context.clone());
     tokio::select! {
         () = context.events.relay_notifications(&context.backend) => {

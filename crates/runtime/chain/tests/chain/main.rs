@@ -21,6 +21,7 @@ mod receipts;
 mod recovery;
 mod sharing;
 mod signers;
+mod slow_disk;
 mod stored_chains;
 mod support;
 mod transfer;

@@ -124,6 +124,9 @@ impl HeightLog {
         let index = self.index.read();
         let first_height = index.find_segment(height)?;
         match self.load_segment(index, first_height).and_then(|segment| read(&segment, height)) {
+            Err(_) if self.index.read().find_segment(height) != Some(first_height) => {
+                self.read_from_segments(height, read)
+            }
             Err(error) if error.is_corruption() => {
                 let mut segments = self.iter_overlapping_segments(first_height, height);
                 Some(segments.find_map(|segment| read(&segment, height).ok()).ok_or(error))
@@ -292,8 +295,8 @@ impl HeightLog {
         self.index.read().tail.clone()
     }
 
-    /// Opens the file before releasing `index`, so that a concurrent removal is not mistaken for
-    /// a lost file.
+    /// Releases `index` before it opens the file, so that a slow disk delays no append. Unless the
+    /// caller holds `write_guard`, a missing file may therefore have been removed meanwhile.
     fn load_segment(
         &self,
         index: RwLockReadGuard<'_, SegmentIndex>,
@@ -305,9 +308,8 @@ impl HeightLog {
             return Ok(tail.clone());
         }
         let path = self.directory.get_file_path(first_height);
-        let result = DataFile::open_read_only(&path);
         drop(index);
-        match result {
+        match DataFile::open_read_only(&path) {
             Err(error) if error.is_file_missing() => {
                 Err(StorageError::new_corrupt(path.get_path(), "segment file is missing"))
             }

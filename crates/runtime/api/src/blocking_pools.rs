@@ -1,0 +1,102 @@
+//! The threads on which backend calls run.
+//!
+//! Each [`Pool`] admits a few calls at once, which bounds their CPU time and memory. Every admitted
+//! call has a thread, so no pool waits for another. A call that waits for a slow disk uses no CPU,
+//! and therefore exchanges its permits for one of the stalled calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinError;
+
+use crate::quota::{Connection, POOL_COUNT, Pool, acquire_permit};
+
+const MEMORY_READ_THREAD_COUNT: usize = 2;
+const DISK_READ_THREAD_COUNT: usize = 2;
+const ADMISSION_THREAD_COUNT: usize = 2;
+const LONG_PROOF_THREAD_COUNT: usize = 1;
+/// Duration after which a disk read counts as stalled. Decoding a block of 15,000 receipts is faster.
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
+/// Each stalled read holds a thread and the memory of one record.
+const MAX_STALLED_READ_COUNT: usize = 16;
+
+pub(crate) struct BlockingPools {
+    /// Only its blocking threads are used. It is `None` once dropped.
+    runtime: Option<Runtime>,
+    /// The calls that may run at once, indexed by [`Pool`].
+    pools: [Arc<Semaphore>; POOL_COUNT],
+    stalled_reads: Arc<Semaphore>,
+}
+
+impl BlockingPools {
+    /// The threads start on demand, and inherit the priority of the server's threads.
+    pub fn new(max_replay_read_count: usize) -> std::io::Result<Self> {
+        let pool_sizes = [
+            MEMORY_READ_THREAD_COUNT,
+            DISK_READ_THREAD_COUNT,
+            ADMISSION_THREAD_COUNT,
+            LONG_PROOF_THREAD_COUNT,
+            max_replay_read_count,
+        ];
+        let runtime = Builder::new_current_thread()
+            .max_blocking_threads(pool_sizes.iter().sum::<usize>() + MAX_STALLED_READ_COUNT)
+            .thread_name("clients")
+            .build()?;
+        Ok(Self {
+            runtime: Some(runtime),
+            pools: pool_sizes.map(|size| Arc::new(Semaphore::new(size))),
+            stalled_reads: Arc::new(Semaphore::new(MAX_STALLED_READ_COUNT)),
+        })
+    }
+
+    /// Runs `call` once the current client has had its turn in each of `pools`.
+    pub async fn run_call<T: Send + 'static>(
+        &self,
+        pools: &[Pool],
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        let mut permits = Vec::new();
+        for &pool in pools {
+            permits.push(Connection::get_current().wait_for_turn(pool).await);
+            permits.push(acquire_permit(&self.pools[pool as usize]).await);
+        }
+        // The call owns the permits, because it keeps running if the client disconnects.
+        let permits = Arc::new(Mutex::new(permits));
+        if pools.contains(&Pool::DiskRead) {
+            self.schedule_exchange(&permits);
+        }
+        let runtime = self.runtime.as_ref().expect("only drop takes the runtime");
+        let task = runtime.spawn_blocking(move || {
+            let _permits = permits;
+            call()
+        });
+        task.await
+    }
+
+    /// Replaces `permits` with one of `stalled_reads`, if their call outlasts [`STALL_TIMEOUT`].
+    fn schedule_exchange(&self, permits: &Arc<Mutex<Vec<OwnedSemaphorePermit>>>) {
+        let (permits, stalled_reads) = (Arc::downgrade(permits), self.stalled_reads.clone());
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(STALL_TIMEOUT).await;
+                let Some(permits) = permits.upgrade() else { return };
+                if let Ok(permit) = stalled_reads.clone().try_acquire_owned() {
+                    *permits.lock() = vec![permit];
+                    return;
+                }
+            }
+        });
+    }
+}
+
+impl Drop for BlockingPools {
+    /// An async task drops the server, and must not wait for a stalled read.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
