@@ -164,7 +164,7 @@ ITEM = define_record(
     issuer=INTEGER,
     price=define_optional(INTEGER),
     name=encode_text,
-    listing_sequence=INTEGER,
+    version=INTEGER,
     edition=define_optional(define_record(collection=INTEGER, serial=INTEGER)),
 )
 DOCUMENT = define_record(uri=encode_text, hash=BYTES)

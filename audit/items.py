@@ -10,7 +10,7 @@ BURNED_ITEM = {
     "issuer": 0,
     "price": None,
     "name": "",
-    "listing_sequence": 0,
+    "version": "0",
     "edition": None,
 }
 
@@ -39,9 +39,9 @@ def move_item(state: State, item_id: int, previous_owner: int, owner: int) -> No
     if owner != previous_owner:
         sequence = 0
         if state.version >= 3 and state.transaction_id is not None:
-            state.previous_sequences[item_id, previous_owner] = item["listing_sequence"]
+            state.previous_sequences[item_id, previous_owner] = int(item["version"])
             sequence = state.previous_sequences.get((item_id, owner), 0)
-        item["listing_sequence"] = sequence
+        item["version"] = str(sequence)
     state.items[item_id] = item
 
 
@@ -69,7 +69,7 @@ def set_listing(
     if price is None and transaction.max_fee is None:
         fail_unless(item["price"] is not None, "item_not_listed")
     sequence = transaction.get_extension("listing_sequence", transaction.expiry << 20)
-    limit, min_sequence = (state.height + 61) << 20, item["listing_sequence"]
+    limit, min_sequence = (state.height + 61) << 20, int(item["version"])
     if state.version >= 3 and price is not None:
         previous_sequence = state.previous_sequences.get((item_id, sender), 0)
         fail_unless(previous_sequence <= sequence < limit, "stale_listing")
@@ -84,7 +84,7 @@ def set_listing(
         operations = [entry["operation"] for entry in transaction.operations]
         names = {name for entry in operations if isinstance(entry, dict) for name in entry}
         sequence = limit if names & HEIGHT_ORDERED_OPERATIONS else sequence + 1
-    state.items[item_id] = item | {"price": price, "listing_sequence": min(sequence, limit)}
+    state.items[item_id] = item | {"price": price, "version": str(min(sequence, limit))}
 
 
 def buy_item(state: State, buyer: int, item_id: int, price: int) -> None:

@@ -120,9 +120,11 @@ impl Ledger {
             ledger.accounts.edit_keys(account, |keys| keys.change.height = Height(0));
         }
         bond_refunds.into_iter().for_each(|(owner, amount)| ledger.refund_bond(owner, amount));
-        // Clients derive sequence numbers from the height, which starts again.
-        for (index, _) in self.items.iter_rows().filter(|(_, row)| row.listing_sequence > 0) {
-            ledger.items.edit_row(index, |row| row.listing_sequence = 0);
+        // A payment that is signed again for the new chain must not apply twice.
+        ledger.channels = self.channels.clone();
+        // Signatures cover the chain ID, so versions can start again, which saves their memory.
+        for (index, _) in self.items.iter_rows().filter(|(_, row)| row.version.0 > 0) {
+            ledger.items.edit_row(index, |row| row.version.0 = 0);
         }
         for (id, draw) in self.draws.iter_draws() {
             if draw.record.is_finished() {

@@ -22,9 +22,7 @@ impl Ledger {
         }
         for prize in &terms.prizes {
             let Prize::Item(item) = *prize else { continue };
-            self.items.edit_owned_item(item, creator, |row| {
-                (row.owner, row.price) = (Owner::Draw(id), None);
-            })?;
+            self.transfer_item(item, creator, Owner::Draw(id))?;
         }
         // The price includes this reservation. At the block's price, a few draws in one block could
         // reserve the whole state.
@@ -126,7 +124,7 @@ impl Ledger {
                     self.credit_coins(account, amount, BalanceCause::Prize, source);
                     paid_coins += amount.0;
                 }
-                Prize::Item(item) => self.release_item(item, draw, account),
+                Prize::Item(item) => self.release_prize(item, draw.creator, account),
             }
         }
         let shares = draw.sum_revenue_shares();
@@ -156,7 +154,7 @@ impl Ledger {
     ) {
         for prize in draw.terms.prizes.iter().skip(winner_count) {
             if let Prize::Item(item) = *prize {
-                self.release_item(item, draw, draw.creator);
+                self.release_prize(item, draw.creator, draw.creator);
             }
         }
         let escrowed_coins = convert_escrowed_coins(draw.terms.sum_coin_prizes(&draw.rules));
@@ -164,10 +162,6 @@ impl Ledger {
             (Amount(escrowed_coins.0 - awarded_coins.0), Counterparty::Draw(id));
         self.credit_coins(draw.creator, remainder, BalanceCause::DrawEscrow, source);
         self.credit_coins(draw.creator, draw.deposit, BalanceCause::DrawDeposit, source);
-    }
-
-    fn release_item(&mut self, item: ItemId, draw: &Draw, recipient: AccountId) {
-        self.items.edit_row(item.0, |row| row.set_owner(recipient, draw.creator));
     }
 
     /// Debits and returns a `cost` that may exceed every possible balance.

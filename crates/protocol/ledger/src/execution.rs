@@ -5,7 +5,7 @@ use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     AccountId, Amount, BalanceCause, BlockResults, ChainId, CheckedTransaction, Created, Failure,
     GroupOutcome, Height, Operation, Outcome, Parameters, ProtocolVersion, Receipt, RecordId,
-    SPACE_UNIT_BYTES, Transaction, TransactionBody, ValidatorRegistry,
+    SPACE_UNIT_BYTES, Transaction, TransactionBody, TransactionId, ValidatorRegistry,
 };
 
 use crate::admission::Offer;
@@ -13,6 +13,7 @@ use crate::balances::Counterparty;
 use crate::closing::{ClosingBudget, Queue};
 use crate::prices::{BlockFees, compute_prices};
 use crate::retired_tree::RetiredTree;
+use crate::version_seed::VersionSeed;
 use crate::{Ledger, Refusal, TraceEvent};
 
 /// Number of transactions whose records are loaded into the processor's cache together.
@@ -71,6 +72,8 @@ pub(crate) struct BlockScope<'a> {
     pub context: &'a BlockContext<'a>,
     pub registry: &'a mut dyn ValidatorRegistry,
     pub cancellation_budget: ClosingBudget,
+    /// ID of the current transaction.
+    pub transaction_id: TransactionId,
     /// The items and accounts whose order check the current transaction has passed. Its operations
     /// share one sequence number, so the first must not revoke the others.
     ordered_records: Vec<RecordId>,
@@ -122,6 +125,7 @@ impl Ledger {
             context,
             registry,
             cancellation_budget,
+            transaction_id: TransactionId([0; 32]),
             ordered_records: Vec::new(),
             created_bytes,
             group_operation_count,
@@ -140,6 +144,7 @@ impl Ledger {
             chunk.clear();
         }
 
+        self.version_seed = None;
         self.draws.apply_events(&mut results);
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
         let due_time_ms = context.timestamp_ms.saturating_sub(parameters.get_close_tolerance_ms());
@@ -212,6 +217,7 @@ impl Ledger {
         self.collections.commit_changes();
         self.draws.commit_changes();
         self.key_histories.commit_changes();
+        self.channels.commit_changes();
     }
 
     fn prefetch_records(&self, transactions: &[CheckedTransaction]) {
@@ -246,7 +252,9 @@ impl Ledger {
         transaction: &CheckedTransaction,
     ) -> Option<Receipt> {
         let CheckedTransaction { id: transaction_id, check_height, ref body } = *transaction;
-        if self.get_key_records().has_stale_signer(body, check_height) {
+        if self.get_key_records().has_stale_signer(body, check_height)
+            || body.get_min_version() > scope.context.version
+        {
             return None;
         }
         let parameters = scope.context.parameters;
@@ -260,6 +268,7 @@ impl Ledger {
         // This can decompress 16 keys, so it follows the checks that an unpaid transaction fails.
         body.check_form().ok()?;
         self.replay_set.insert_id(transaction_id, body.expiry);
+        scope.transaction_id = transaction_id;
 
         let mut group = None;
         let result = self
@@ -300,6 +309,12 @@ impl Ledger {
                 return Err(Failure::BlockLimitExceeded);
             }
         }
+        // Sequence numbers order a transaction that has no preconditions.
+        self.version_seed =
+            (!body.get_preconditions().is_empty()).then_some(VersionSeed(scope.context.randomness));
+        if self.version_seed.is_some() {
+            self.check_preconditions(body)?;
+        }
         scope.ordered_records.clear();
         let created = if body.get_group_operations().is_empty() {
             self.apply_operation(scope, body, body.sender, &body.operation)?
@@ -314,6 +329,7 @@ impl Ledger {
             *group_outcome = Some(Box::new(outcome));
             result?
         };
+        self.advance_channels(body);
         scope.created_bytes = created_bytes;
         Ok((created, fee))
     }
@@ -333,7 +349,7 @@ impl Ledger {
 mod tests {
     use dervanta_crypto::Ed25519PublicKey;
     use dervanta_types::{
-        Account, Draw, DrawId, DrawStatus, DrawTerms, Item, ItemId, Prize, Purchase,
+        Account, Draw, DrawId, DrawStatus, DrawTerms, Item, ItemId, Owner, Prize, Purchase,
     };
 
     use super::*;
@@ -373,7 +389,7 @@ mod tests {
         })?;
         ledger.draws.add_purchase(DrawId(0), Purchase { buyer: account, ticket_count: 1 });
         let item = ItemId(ledger.items.push_record(Item::new(AccountId(0), value.to_string()))?);
-        ledger.items.edit_owned_item(item, AccountId(0), |row| row.set_owner(account, AccountId(0)))
+        ledger.transfer_item(item, AccountId(0), Owner::Account(account))
     }
 
     #[test]

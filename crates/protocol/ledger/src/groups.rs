@@ -4,7 +4,7 @@ use dervanta_types::*;
 
 use crate::Ledger;
 use crate::execution::BlockScope;
-use crate::listing_operations::PreviousSequences;
+use crate::sequence_order::PreviousSequences;
 
 impl RoyaltyRecords for Ledger {
     fn find_seller(&self, item: ItemId) -> Option<(AccountId, Option<CollectionId>)> {

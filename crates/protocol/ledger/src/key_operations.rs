@@ -1,7 +1,7 @@
 //! The operations that change an account's keys.
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::{AccountId, Failure, Height, RecordId, TransactionBody, get_signing_height};
+use dervanta_types::{AccountId, Failure, Height, RecordVersion, TransactionBody};
 
 use crate::execution::BlockScope;
 use crate::keys::KeyRecords;
@@ -22,13 +22,13 @@ impl Ledger {
         let BlockContext { version, height, parameters, .. } = *context;
         let (old_key, _) = self.accounts.get_layout().get_keys(account);
         if version.has_key_history() && key != old_key {
-            // A plain transaction has no signing height, so a change back would revive it.
-            if self.key_histories.get_history(account).has_replaced_key(key, height) {
+            // A plain transaction has no precondition, so a change back would revive it.
+            if self.key_histories.get_record(account).has_replaced_key(key, height) {
                 return Err(Failure::WeakPublicKey);
             }
             let last_height = Height(height.0 + parameters.get_max_expiry_distance());
             (self.key_histories)
-                .edit_history(account, |history| history.add_replaced_key(old_key, last_height));
+                .edit_record(account, |history| history.add_replaced_key(old_key, last_height));
         }
         self.accounts
             .edit_keys(account, |keys| (keys.public_key, keys.change.height) = (key, height));
@@ -45,9 +45,9 @@ impl Ledger {
         if self.get_recovery_key(account).is_some() {
             self.check_recovery_cosigner(body, account)?;
         }
-        let recovery_height = self.check_recovery_order(scope, body, account)?;
+        let version = self.compute_recovery_version(scope, body, account)?;
         self.accounts.edit_keys(account, |keys| keys.change.recovery_key = recovery_key);
-        self.set_recovery_height(account, recovery_height);
+        self.set_recovery_version(account, version);
         Ok(())
     }
 
@@ -59,45 +59,32 @@ impl Ledger {
         key: Ed25519PublicKey,
     ) -> Result<(), Failure> {
         self.check_recovery_cosigner(body, account)?;
-        let recovery_height = self.check_recovery_order(scope, body, account)?;
+        let version = self.compute_recovery_version(scope, body, account)?;
         self.change_key(account, key, scope.context)?;
-        self.set_recovery_height(account, recovery_height);
+        self.set_recovery_version(account, version);
         Ok(())
     }
 
-    /// Fails if `body` was signed before the last recovery or change of the recovery key of
-    /// `account`. Returns the account's next recovery height, if that must be stored.
+    /// Returns the recovery version of `account` after an operation of `body`, if it changes.
     ///
-    /// `ChangeKey` does not raise that height, or a thief could invalidate every recovery.
-    fn check_recovery_order(
+    /// `ChangeKey` does not change it, or a thief could invalidate every recovery.
+    fn compute_recovery_version(
         &self,
         scope: &mut BlockScope,
         body: &TransactionBody,
         account: AccountId,
-    ) -> Result<Option<Height>, Failure> {
-        let BlockContext { version, height, parameters, .. } = *scope.context;
-        if !version.has_key_history() || !scope.begin_order_check(RecordId::Account(account)) {
-            return Ok(None);
-        }
-        let (signing_height, next_height) = match body.get_explicit_sequence() {
-            Some(sequence) if get_signing_height(sequence) >= height => {
-                return Err(Failure::RecoveryKeyRequired);
-            }
-            Some(sequence) => (get_signing_height(sequence), height),
-            // A client of version 2 may sign its next operation from a state before this block.
-            None => {
-                let distance = parameters.get_default_expiry_distance();
-                let signing_height = Height(body.expiry.0.saturating_sub(distance));
-                (signing_height, signing_height.min(height))
-            }
+    ) -> Result<Option<RecordVersion>, Failure> {
+        let Some(seed) = self.version_seed else {
+            let height = self.check_recovery_order(scope, body, account)?;
+            return Ok(height.map(|height| RecordVersion(height.0)));
         };
-        let is_current = signing_height >= self.key_histories.get_history(account).recovery_height;
-        is_current.then_some(Some(next_height)).ok_or(Failure::RecoveryKeyRequired)
+        let old_version = self.key_histories.get_record(account).recovery_version;
+        Ok(Some(seed.derive_recovery_version(account, old_version)))
     }
 
-    fn set_recovery_height(&mut self, account: AccountId, height: Option<Height>) {
-        if let Some(height) = height {
-            self.key_histories.edit_history(account, |history| history.recovery_height = height);
+    fn set_recovery_version(&mut self, account: AccountId, version: Option<RecordVersion>) {
+        if let Some(version) = version {
+            self.key_histories.edit_record(account, |history| history.recovery_version = version);
         }
     }
 

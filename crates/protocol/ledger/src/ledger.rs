@@ -5,9 +5,9 @@ use std::fmt;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Account, AccountId, Amount, BondTotals, Collection, CollectionId, Draw, DrawId, Height, Item,
-    ItemId, KEY_STATE_BYTES, LedgerSummary, Owner, Prices, Purchase, REPLAY_STATE_BYTES,
-    RecordProof, TransactionId,
+    Account, AccountChannels, AccountId, Amount, BondTotals, Collection, CollectionId, Draw,
+    DrawId, ExtensionRoot, Height, Item, ItemId, KEY_STATE_BYTES, KeyHistory, LedgerSummary, Owner,
+    Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, RootKind, TransactionId,
 };
 
 use crate::TraceEvent;
@@ -16,8 +16,9 @@ use crate::closing::Queue;
 use crate::collections::CollectionTable;
 use crate::draws::Draws;
 use crate::items::ItemTable;
-use crate::key_history::KeyHistories;
 use crate::replay_set::ReplaySet;
+use crate::sparse_table::SparseTable;
+use crate::version_seed::VersionSeed;
 
 /// The preimage of `replay_set_hash`: the trees that decide whether a signature can still execute.
 #[derive(Clone, Copy)]
@@ -46,11 +47,14 @@ pub struct Ledger {
     pub(crate) collections: CollectionTable,
     pub(crate) draws: Draws,
     pub(crate) replay_set: ReplaySet,
-    pub(crate) key_histories: KeyHistories,
+    pub(crate) key_histories: SparseTable<KeyHistory>,
+    pub(crate) channels: SparseTable<AccountChannels>,
     pub(crate) bonds: BondTotals,
     pub(crate) burned: Amount,
     pub(crate) congestion: u32,
     pub(crate) prices: Prices,
+    /// `None` unless the executing block has record versions.
+    pub(crate) version_seed: Option<VersionSeed>,
     /// `None` unless a trace is being recorded.
     pub(crate) trace: Option<Vec<TraceEvent>>,
 }
@@ -66,16 +70,18 @@ impl Ledger {
             collections,
             draws,
             replay_set,
-            key_histories: KeyHistories::default(),
+            key_histories: SparseTable::default(),
+            channels: SparseTable::default(),
             bonds,
             burned,
             congestion,
             prices,
+            version_seed: None,
             trace,
         }
     }
 
-    /// Returns the commitment to the whole state.
+    /// Returns the commitment to the state, except for the channels.
     pub fn get_summary(&self) -> LedgerSummary {
         LedgerSummary {
             height: self.height,
@@ -95,6 +101,14 @@ impl Ledger {
         }
     }
 
+    /// Returns the roots that extend [`Self::get_summary`] from protocol version 4.
+    pub fn list_roots(&self) -> Vec<ExtensionRoot> {
+        vec![
+            ExtensionRoot { kind: RootKind::KEY_HISTORIES, root: self.key_histories.get_root() },
+            ExtensionRoot { kind: RootKind::CHANNELS, root: self.channels.get_root() },
+        ]
+    }
+
     /// Returns the height of the last executed block, or 0 at genesis.
     pub fn get_height(&self) -> Height {
         self.height
@@ -109,6 +123,18 @@ impl Ledger {
     pub fn get_public_key(&self, id: AccountId) -> Option<Ed25519PublicKey> {
         self.accounts.check_existence(id).ok()?;
         Some(self.accounts.get_layout().get_keys(id).0)
+    }
+
+    /// Returns the key history of the account `id`, if that exists.
+    pub fn get_key_history(&self, id: AccountId) -> Option<KeyHistory> {
+        self.accounts.check_existence(id).ok()?;
+        Some(KeyHistory::clone(&self.key_histories.get_record(id)))
+    }
+
+    /// Returns the channels of the account `id`, if that exists.
+    pub fn get_channels(&self, id: AccountId) -> Option<AccountChannels> {
+        self.accounts.check_existence(id).ok()?;
+        Some(AccountChannels::clone(&self.channels.get_record(id)))
     }
 
     /// Returns the item `id`, if it was ever minted. A burned one equals [`Item::BURNED`].
@@ -163,6 +189,16 @@ impl Ledger {
         self.accounts.prove_record(id.0)
     }
 
+    /// Proves the key history of the account `id`, if that exists.
+    pub fn prove_key_history(&self, id: AccountId) -> Option<RecordProof<KeyHistory>> {
+        self.accounts.check_existence(id).ok().map(|()| self.key_histories.prove_record(id))
+    }
+
+    /// Proves the channels of the account `id`, if that exists.
+    pub fn prove_channels(&self, id: AccountId) -> Option<RecordProof<AccountChannels>> {
+        self.accounts.check_existence(id).ok().map(|()| self.channels.prove_record(id))
+    }
+
     /// Proves the leaf of the item `id`, if it was ever minted.
     pub fn prove_item(&self, id: ItemId) -> Option<RecordProof<Item>> {
         self.items.prove_record(id.0)
@@ -212,13 +248,15 @@ impl Ledger {
     pub(crate) fn get_replay_roots(&self) -> ReplayRoots {
         ReplayRoots {
             replay_set: self.replay_set.get_buckets().get_root().hash,
-            key_histories: self.key_histories.get_tree().map(|tree| tree.get_root().hash),
+            key_histories: (!self.key_histories.is_empty())
+                .then(|| self.key_histories.get_root().hash),
         }
     }
 
     pub(crate) fn get_state_bytes(&self) -> u64 {
         self.accounts.get_state_bytes()
             + KEY_STATE_BYTES * self.get_key_records().get_records().len() as u64
+            + self.channels.get_state_bytes()
             + self.items.get_state_bytes()
             + self.collections.get_state_bytes()
             + self.draws.get_table().get_state_bytes()

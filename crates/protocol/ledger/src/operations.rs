@@ -7,7 +7,6 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::is_weak_key;
 use dervanta_types::*;
 
-use crate::balances::Counterparty;
 use crate::execution::BlockScope;
 use crate::items::ItemRow;
 use crate::{Ledger, TraceEvent};
@@ -51,7 +50,7 @@ impl Ledger {
                 return Ok(Created::Item(ItemId(index)));
             }
             Operation::TransferItem { item, recipient } => {
-                self.items.edit_owned_item(item, sender, |row| row.set_owner(recipient, sender))?;
+                self.transfer_item(item, sender, Owner::Account(recipient))?;
                 self.accounts.check_existence(recipient)?;
             }
             Operation::BurnItem { item } => {
@@ -119,25 +118,5 @@ impl Ledger {
         let account = AccountId(index.try_into().expect("the index is below MAX_ROW_COUNT"));
         self.transfer_coins(sender, account, amount, BalanceCause::AccountCreation)?;
         Ok(account)
-    }
-
-    fn buy_item(&mut self, buyer: AccountId, item: ItemId, price: Amount) -> Result<(), Failure> {
-        let (seller, edition) = self.items.edit_item(item, |row| match (row.owner, row.price) {
-            (Owner::Account(seller), Some(asking_price)) if asking_price == price => {
-                row.set_owner(buyer, seller);
-                Ok((seller, row.get_edition()))
-            }
-            (_, Some(_)) => Err(Failure::PriceMismatch),
-            (_, None) => Err(Failure::ItemNotListed),
-        })?;
-        self.debit_coins(buyer, price, BalanceCause::ItemSale, Counterparty::Account(seller))?;
-        let (source, mut proceeds) = (Counterparty::Account(buyer), price);
-        if let Some((issuer, royalty_ppm)) = self.collections.find_royalty(edition, seller) {
-            let royalty = price.compute_share(royalty_ppm);
-            self.credit_coins(issuer, royalty, BalanceCause::Royalty, source);
-            proceeds.0 -= royalty.0;
-        }
-        self.credit_coins(seller, proceeds, BalanceCause::ItemSale, source);
-        Ok(())
     }
 }

@@ -132,7 +132,7 @@ impl State {
         check_match(chain_id == expected_id, "chain_id")?;
         check_match(membership.compute_hash() == summary.membership_hash, "membership summary")?;
         let membership: Membership = decode(&read_bytes(&mut reader, membership.size_bytes)?)?;
-        let ledger = Ledger::read_snapshot(&mut reader, &summary.ledger)?;
+        let ledger = Ledger::read_snapshot(&mut reader, &summary.ledger, summary.get_roots())?;
         check_match(reader.read(&mut [0])? == 0, "length")?;
         check_match(ledger.get_height() == header.height, "ledger height")?;
         check_match(membership.get_height() == header.height, "membership height")?;

@@ -170,7 +170,8 @@ pub fn compute_summary(
             Some(HistoryBlock::Recorded(block)) => block.timestamp_ms,
             Some(HistoryBlock::AncestorOf(_)) | None => 0,
         };
-        SummaryExtension::new(confirmed_time_ms, [])
+        let roots = ledger.list_roots().into_iter().map(|entry| (entry.kind, entry.root));
+        SummaryExtension::new(confirmed_time_ms, roots)
     });
     StateSummary {
         ledger: ledger.get_summary(),

@@ -59,13 +59,17 @@ pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 /// Below 2^56 no branch depends on the length, which a processor cannot predict for IDs or balances.
 #[inline(always)]
 pub fn append_varint(value: u64, buffer: &mut Vec<u8>) {
-    if value >> 56 != 0 {
-        return append_encoding(&value, buffer);
-    }
     // Each step halves the groups of bits and moves them apart, until each byte has 7.
     let mut bits = (value & 0x0fff_ffff) | (value & 0x00ff_ffff_f000_0000) << 4;
     bits = (bits & 0x0000_3fff_0000_3fff) | (bits & 0x0fff_c000_0fff_c000) << 2;
     bits = (bits & 0x007f_007f_007f_007f) | (bits & 0x3f80_3f80_3f80_3f80) << 1;
+    if let high_byte @ 1.. = (value >> 56) as u8 {
+        // Bit 63 is both the continuation bit of the ninth byte and the value of the tenth.
+        let end = buffer.len() + 9 + usize::from(high_byte >> 7);
+        buffer.extend_from_slice(&(bits | 0x8080_8080_8080_8080).to_le_bytes());
+        buffer.extend_from_slice(&[high_byte, 1]);
+        return buffer.truncate(end);
+    }
     let last_index = (bits | 1).ilog2() as usize / 8;
     let continuation_bits = 0x8080_8080_8080_8080 & !(u64::MAX << (8 * last_index));
     let end = buffer.len() + last_index + 1;

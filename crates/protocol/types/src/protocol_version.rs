@@ -71,6 +71,11 @@ impl ProtocolVersion {
         self >= Self::V3
     }
 
+    /// Returns whether preconditions order listings and recoveries, instead of sequence numbers.
+    pub fn has_record_versions(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether a cancellation wins a tie, and a sequence number from the future fails.
     pub fn has_strict_sequences(self) -> bool {
         self >= Self::V3

@@ -5,9 +5,12 @@ use dervanta_crypto::{Ed25519PublicKey, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, Amount, BondTotals, Collection, DrawId, Edition, Height, Prices};
+use crate::{
+    AccountChannels, AccountId, Amount, BondTotals, Collection, DrawId, Edition, ExtensionRoot,
+    Height, KeyHistory, Prices, RecordVersion, RootKind,
+};
 
-/// A record in one of the state's dense tables.
+/// A record in one of the state's tables.
 ///
 /// Leaf `i` of a table is the encoded list of the records from `i * RECORDS_PER_LEAF`. Only the
 /// last leaf may hold fewer. A leaf whose records have all left the state is the empty list.
@@ -17,8 +20,8 @@ pub trait Record: Serialize + Sized {
     /// The value of each record in an empty leaf, if there is one.
     const REMOVED: Option<Self> = None;
 
-    /// Returns the root of this record's table.
-    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot;
+    /// Returns the root of this record's table, in a state whose extension has `roots`.
+    fn get_table_root(summary: &LedgerSummary, roots: &[ExtensionRoot]) -> MerkleRoot;
 
     /// Returns the number of IDs that this record's table has assigned.
     fn get_record_count(summary: &LedgerSummary) -> u64;
@@ -82,8 +85,9 @@ pub struct Item {
     pub price: Option<Amount>,
     /// Display name.
     pub name: String,
-    /// Least sequence number with which the owner can list the item or cancel its listing.
-    pub listing_sequence: u64,
+    /// The value that a listing, a cancellation or a swap must state. Each of them replaces it, and
+    /// so does a change of the owner.
+    pub version: RecordVersion,
     /// The item's collection and serial number. Such an item has an empty name.
     pub edition: Option<Edition>,
 }
@@ -99,15 +103,15 @@ impl Item {
     /// Returns an item as `issuer` mints it.
     pub const fn new(issuer: AccountId, name: String) -> Self {
         let owner = Owner::Account(issuer);
-        Self { owner, issuer, price: None, name, listing_sequence: 0, edition: None }
+        Self { owner, issuer, price: None, name, version: RecordVersion(0), edition: None }
     }
 }
 
 impl Record for Account {
     const RECORDS_PER_LEAF: usize = 8;
 
-    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
-        &summary.accounts
+    fn get_table_root(summary: &LedgerSummary, _: &[ExtensionRoot]) -> MerkleRoot {
+        summary.accounts
     }
 
     fn get_record_count(summary: &LedgerSummary) -> u64 {
@@ -119,8 +123,8 @@ impl Record for Item {
     const RECORDS_PER_LEAF: usize = 16;
     const REMOVED: Option<Self> = Some(Self::BURNED);
 
-    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
-        &summary.items
+    fn get_table_root(summary: &LedgerSummary, _: &[ExtensionRoot]) -> MerkleRoot {
+        summary.items
     }
 
     fn get_record_count(summary: &LedgerSummary) -> u64 {
@@ -131,8 +135,8 @@ impl Record for Item {
 impl Record for crate::Draw {
     const RECORDS_PER_LEAF: usize = 1;
 
-    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
-        &summary.draws
+    fn get_table_root(summary: &LedgerSummary, _: &[ExtensionRoot]) -> MerkleRoot {
+        summary.draws
     }
 
     fn get_record_count(summary: &LedgerSummary) -> u64 {
@@ -176,11 +180,38 @@ pub struct LedgerSummary {
 impl Record for Collection {
     const RECORDS_PER_LEAF: usize = 1;
 
-    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
-        &summary.collections
+    fn get_table_root(summary: &LedgerSummary, _: &[ExtensionRoot]) -> MerkleRoot {
+        summary.collections
     }
 
     fn get_record_count(summary: &LedgerSummary) -> u64 {
         summary.collections.leaf_count
+    }
+}
+
+impl Record for KeyHistory {
+    const RECORDS_PER_LEAF: usize = 1;
+    const REMOVED: Option<Self> =
+        Some(Self { recovery_version: RecordVersion(0), replaced_keys: Vec::new() });
+
+    fn get_table_root(_: &LedgerSummary, roots: &[ExtensionRoot]) -> MerkleRoot {
+        RootKind::KEY_HISTORIES.find_root(roots)
+    }
+
+    fn get_record_count(summary: &LedgerSummary) -> u64 {
+        summary.account_count.into()
+    }
+}
+
+impl Record for AccountChannels {
+    const RECORDS_PER_LEAF: usize = 1;
+    const REMOVED: Option<Self> = Some(Self { channels: Vec::new() });
+
+    fn get_table_root(_: &LedgerSummary, roots: &[ExtensionRoot]) -> MerkleRoot {
+        RootKind::CHANNELS.find_root(roots)
+    }
+
+    fn get_record_count(summary: &LedgerSummary) -> u64 {
+        summary.account_count.into()
     }
 }

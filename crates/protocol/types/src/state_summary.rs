@@ -24,6 +24,18 @@ const EMPTY_ROOT: MerkleRoot = MerkleRoot { leaf_count: 0, hash: Hash::ZERO };
 )]
 pub struct RootKind(pub u32);
 
+impl RootKind {
+    /// The [`KeyHistory`](crate::KeyHistory) of each account.
+    pub const KEY_HISTORIES: Self = Self(0);
+    /// The [`AccountChannels`](crate::AccountChannels) of each account.
+    pub const CHANNELS: Self = Self(1);
+
+    /// Returns the root of this tree, which is empty unless `roots` lists it.
+    pub fn find_root(self, roots: &[ExtensionRoot]) -> MerkleRoot {
+        roots.iter().find(|entry| entry.kind == self).map_or(EMPTY_ROOT, |entry| entry.root)
+    }
+}
+
 /// The root of a tree that has at least one leaf.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ExtensionRoot {
@@ -90,8 +102,12 @@ impl StateSummary {
 
     /// Returns the root of the tree `kind`, which is empty unless the extension lists it.
     pub fn get_root(&self, kind: RootKind) -> MerkleRoot {
-        let mut roots = self.extension.iter().flat_map(|extension| &extension.roots);
-        roots.find(|entry| entry.kind == kind).map_or(EMPTY_ROOT, |entry| entry.root)
+        kind.find_root(self.get_roots())
+    }
+
+    /// Returns the roots of the extension, if there is one.
+    pub fn get_roots(&self) -> &[ExtensionRoot] {
+        self.extension.as_ref().map_or(&[], |extension| &extension.roots)
     }
 }
 

@@ -163,6 +163,22 @@ pub trait RecordSource: Send + Sync {
         access: Access,
     ) -> ReadResult<RecordResponse<Account>>;
 
+    /// Reads an account's key history from the current state.
+    fn read_key_history(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<KeyHistory>>;
+
+    /// Reads an account's channels from the current state.
+    fn read_channels(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<AccountChannels>>;
+
     /// Reads an item from the current state.
     fn read_item(
         &self,

@@ -185,7 +185,7 @@ impl Genesis {
             return migration::read_genesis_state(&self.header, &membership_bytes, reader)
                 .map_err(|cause| GenesisError::new_invalid(&path, cause));
         };
-        let result = Ledger::read_snapshot(reader, &summary.ledger);
+        let result = Ledger::read_snapshot(reader, &summary.ledger, summary.get_roots());
         check_commitment(
             !matches!(result, Err(LedgerSnapshotError::SummaryMismatch)),
             &path,

@@ -212,6 +212,34 @@ impl RecordSource for FaultyBackend {
         )
     }
 
+    fn read_key_history(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<KeyHistory>> {
+        self.falsify_record(
+            id.0.into(),
+            access,
+            || self.backend.records.read_key_history(id, with_proof, access),
+            |history| history.recovery_version.0 ^= 1,
+        )
+    }
+
+    fn read_channels(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<AccountChannels>> {
+        self.falsify_record(
+            id.0.into(),
+            access,
+            || self.backend.records.read_channels(id, with_proof, access),
+            |record| record.increment_number(ChannelId(0)),
+        )
+    }
+
     fn read_item(
         &self,
         id: ItemId,

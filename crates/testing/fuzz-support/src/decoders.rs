@@ -104,7 +104,7 @@ pub const TRANSACTION: Target = Target {
 pub const SNAPSHOT: Target = Target {
     name: "snapshot",
     check_input: |input| {
-        Ledger::read_snapshot(input, &FIXTURE.ledger.get_summary())
+        Ledger::read_snapshot(input, &FIXTURE.ledger.get_summary(), &FIXTURE.ledger.list_roots())
             .inspect(assert_snapshot_round_trip)
             .is_ok()
     },
@@ -118,8 +118,12 @@ fn encode_snapshot(ledger: &Ledger) -> Vec<u8> {
 }
 
 fn assert_snapshot_round_trip(ledger: &Ledger) {
-    let loaded = Ledger::read_snapshot(&*encode_snapshot(ledger), &ledger.get_summary())
-        .expect("the state is valid");
+    let loaded = Ledger::read_snapshot(
+        &*encode_snapshot(ledger),
+        &ledger.get_summary(),
+        &ledger.list_roots(),
+    )
+    .expect("the state is valid");
     assert_eq!(loaded.get_summary(), ledger.get_summary());
 }
 

@@ -71,8 +71,31 @@ pub fn set_max_fee(mut transaction: Transaction, max_fee: Option<u64>) -> Transa
     transaction
 }
 
+pub fn build_versions(item: u64, versions: &[u64]) -> Precondition {
+    Precondition::Item {
+        item: ItemId(item),
+        versions: versions.iter().copied().map(RecordVersion).collect(),
+    }
+}
+
+pub fn build_number(account: u32, channel: u32, number: u64) -> Precondition {
+    Precondition::Channel { account: AccountId(account), channel: ChannelId(channel), number }
+}
+
+pub fn add_preconditions(
+    transaction: Transaction,
+    preconditions: impl IntoIterator<Item = Precondition>,
+) -> Transaction {
+    Transaction { body: transaction.body.with_preconditions(preconditions), ..transaction }
+}
+
 pub fn restore_snapshot(ledger: &Ledger) -> Ledger {
-    Ledger::read_snapshot(encode_snapshot(ledger).as_slice(), &ledger.get_summary()).unwrap()
+    Ledger::read_snapshot(
+        encode_snapshot(ledger).as_slice(),
+        &ledger.get_summary(),
+        &ledger.list_roots(),
+    )
+    .unwrap()
 }
 
 pub fn build_transfer(recipient: u32, amount: u64) -> Operation {

@@ -328,7 +328,11 @@ impl MockChain {
         let signer_keys = self.key_log.list_signer_keys(&self.get_keys(height), height);
         let (ledger, group_keys) = (self.ledger.get_summary(), compute_list_root(&signer_keys));
         let history = self.history.get_root();
+        let roots = self.ledger.list_roots().into_iter().map(|entry| (entry.kind, entry.root));
+        let extension = (ProtocolVersion::from_number(self.version).has_summary_extension())
+            .then(|| SummaryExtension::new(timestamp_ms, roots));
         let summary = StateSummary {
+            extension,
             ledger,
             history,
             group_keys,

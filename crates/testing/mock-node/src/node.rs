@@ -118,6 +118,8 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
         .route("/v1/history/draws/{index}", get(get_finished_draw))
         .route("/v1/accounts", get(list_accounts))
         .route("/v1/accounts/{index}", get(get_account))
+        .route("/v1/accounts/{index}/key-history", get(get_key_history))
+        .route("/v1/accounts/{index}/channels", get(get_channels))
         .route("/v1/items/{index}", get(get_item))
         .route("/v1/collections/{index}", get(get_collection))
         .route("/v1/draws/{index}", get(get_draw))
@@ -436,6 +438,20 @@ async fn get_account(
         }
         Some(proof)
     })
+}
+
+async fn get_key_history(
+    State(node): State<Node>,
+    Path(id): Path<AccountId>,
+) -> NodeResult<RecordResponse<KeyHistory>> {
+    node.read_record(|chain| chain.ledger.prove_key_history(id))
+}
+
+async fn get_channels(
+    State(node): State<Node>,
+    Path(id): Path<AccountId>,
+) -> NodeResult<RecordResponse<AccountChannels>> {
+    node.read_record(|chain| chain.ledger.prove_channels(id))
 }
 
 async fn get_item(

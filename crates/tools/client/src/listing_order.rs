@@ -135,7 +135,7 @@ impl Client {
                 Err(ClientError::NotFound { .. }) => continue,
                 result => result?.value,
             };
-            if item.price.is_none() && get_signing_height(item.listing_sequence) > height {
+            if item.price.is_none() && get_signing_height(item.version.0) > height {
                 return Ok(true);
             }
         }

@@ -76,7 +76,7 @@ async fn fetch_accounts(
         }
         check_entry_count(ids.len(), proofs.len())?;
         for (id, proof) in ids.iter().zip(&proofs) {
-            accounts.push(verify_record(&summary.ledger, id.0.into(), proof)?);
+            accounts.push(verify_record(&summary, id.0.into(), proof)?);
         }
     }
     Ok(accounts)

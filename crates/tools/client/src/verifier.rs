@@ -35,6 +35,11 @@ impl VerifiedState {
         &self.0.certificate.statement
     }
 
+    /// Returns the preimage of the state root.
+    pub fn get_summary(&self) -> &StateSummary {
+        &self.0.summary
+    }
+
     /// Returns the ledger's roots and record counts.
     pub fn get_ledger(&self) -> &LedgerSummary {
         &self.0.summary.ledger
@@ -176,7 +181,7 @@ impl Verifier {
         record_index: impl Into<u64>,
         proof: &RecordProof<R>,
     ) -> Result<R, Error> {
-        verify_record(state.get_ledger(), record_index.into(), proof)
+        verify_record(&state.0.summary, record_index.into(), proof)
     }
 
     /// Returns the height of the block that included the transaction `id`, and its outcome.
@@ -257,15 +262,16 @@ pub(crate) fn check_height(expected: Height, actual: Height) -> Result<(), Error
 }
 
 pub(crate) fn verify_record<R: Record + Clone>(
-    ledger: &LedgerSummary,
+    summary: &StateSummary,
     record_index: u64,
     proof: &RecordProof<R>,
 ) -> Result<R, Error> {
-    verify_leaf("record", proof, R::get_table_root(ledger))?;
+    verify_leaf("record", proof, &R::get_table_root(&summary.ledger, summary.get_roots()))?;
     let (index, leaf_index) = (record_index as usize, proof.path.leaf_index);
     (proof.leaf.get(index % R::RECORDS_PER_LEAF).cloned())
-        .or(R::REMOVED
-            .filter(|_| proof.leaf.is_empty() && record_index < R::get_record_count(ledger)))
+        .or(R::REMOVED.filter(|_| {
+            proof.leaf.is_empty() && record_index < R::get_record_count(&summary.ledger)
+        }))
         .filter(|_| leaf_index == (index / R::RECORDS_PER_LEAF) as u64)
         .ok_or(Error::WrongLeaf { record_index, leaf_index })
 }

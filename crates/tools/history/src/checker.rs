@@ -361,7 +361,7 @@ impl Checker {
         summary: &LedgerSummary,
     ) {
         let height = sample.observation.get_height();
-        let (actual, expected) = (R::get_table_root(summary), table.compute_root_at(height));
+        let (actual, expected) = (&R::get_table_root(summary, &[]), table.compute_root_at(height));
         if *actual != expected {
             let detail = format!(
                 "{table_name} table at height {height} has {actual:?}; the replay has {expected:?}"

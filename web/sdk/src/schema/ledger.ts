@@ -8,6 +8,7 @@ import {
   defineWrapper,
   ED25519_PUBLIC_KEY,
   type Hex,
+  mapCodec,
   U32,
   U53,
   U64,
@@ -73,14 +74,20 @@ export interface Edition {
 
 export const ID = defineWrapper('id', U53);
 
-export const ITEM = defineRecord<Item>({
+const STORED_ITEM = defineRecord<Omit<Item, 'listingSequence'> & { version: bigint }>({
   owner: defineVariant<Owner>({ account: ID, draw: ID, burned: null }),
   issuer: U32,
   price: defineOptional(U64),
   name: NAME,
-  listingSequence: U53,
+  version: U64,
   edition: defineOptional(defineRecord<Edition>({ collection: U53, serial: U53 })),
 });
+
+export const ITEM = mapCodec(
+  STORED_ITEM,
+  ({ version, ...fields }): Item => ({ ...fields, listingSequence: Number(version) }),
+  ({ listingSequence, ...fields }) => ({ ...fields, version: BigInt(listingSequence) }),
+);
 
 export const BURNED_ITEM: Item = {
   owner: { type: 'burned' },

@@ -50,7 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     print_duration("snapshot write", || ledger.write_snapshot(&mut snapshot))?;
     println!("snapshot size: {} bytes", snapshot.len());
     let summary = ledger.get_summary();
-    print_duration("snapshot load", || Ledger::read_snapshot(snapshot.as_slice(), &summary))?;
+    print_duration("snapshot load", || Ledger::read_snapshot(snapshot.as_slice(), &summary, &[]))?;
     Ok(())
 }
 

@@ -1,17 +1,21 @@
-//! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts.
+//! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts, and 8 more once it
+//! has been listed or has changed its owner.
 
 mod packing;
 
 use std::ops::Range;
 
 use dervanta_types::encoding::{append_encoding, append_varint};
-use dervanta_types::{AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner};
+use dervanta_types::{
+    AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner, RecordVersion,
+};
 use serde::{Deserialize, Serialize};
 
 use self::packing::{BURNED_HEADER, PackedRow, PlainItem, iter_packed_rows, locate_row, pack_row};
 use crate::names::NameDictionary;
 use crate::table::{Layout, Table};
 use crate::tree::{ByteStrings, LeafArray};
+use crate::version_seed::VersionSeed;
 
 /// A name is inline only if the dictionary is full.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,13 +34,13 @@ pub(crate) struct ItemRow {
     pub owner: Owner,
     pub issuer: AccountId,
     pub price: Option<Amount>,
-    pub listing_sequence: u64,
+    pub version: RecordVersion,
     name: Name,
 }
 
 impl ItemRow {
     pub fn create_unlisted(owner: Owner, issuer: AccountId, name: Name) -> Self {
-        Self { owner, issuer, price: None, listing_sequence: 0, name }
+        Self { owner, issuer, price: None, version: RecordVersion(0), name }
     }
 
     /// Returns the fields of the item, if [`PlainItem`] has all that are set.
@@ -46,9 +50,9 @@ impl ItemRow {
                 owner: Owner::Account(owner),
                 issuer,
                 price: None,
-                listing_sequence: 0,
+                version,
                 name: Name::Interned(name_index),
-            } => Some(PlainItem { owner, issuer, name_index }),
+            } => Some(PlainItem { owner, issuer, name_index, version }),
             _ => None,
         }
     }
@@ -57,12 +61,20 @@ impl ItemRow {
         if let Name::Edition(edition) = self.name { Some(edition) } else { None }
     }
 
-    /// Gives the item to `owner` and clears its listing. Sequence numbers order the listings of one
-    /// account, so they start again unless `owner` is `previous_account`.
-    pub fn set_owner(&mut self, owner: AccountId, previous_account: AccountId) {
-        (self.owner, self.price) = (Owner::Account(owner), None);
-        if owner != previous_account {
-            self.listing_sequence = 0;
+    /// Gives the row's `item` to `owner` and clears its listing. Without a `seed`, the version is a
+    /// sequence number of `previous_account`, which starts again for any other account.
+    pub fn set_owner(
+        &mut self,
+        item: ItemId,
+        owner: Owner,
+        previous_account: AccountId,
+        seed: Option<VersionSeed>,
+    ) {
+        (self.owner, self.price) = (owner, None);
+        if let Some(seed) = seed {
+            self.version = seed.derive_item_version(item, self.version);
+        } else if owner.get_account().is_some_and(|account| account != previous_account) {
+            self.version = RecordVersion(0);
         }
     }
 }
@@ -99,17 +111,16 @@ impl Layout for ItemLayout {
     type Leaves = ByteStrings;
 
     fn create_row(&mut self, _: u64, item: Item) -> ItemRow {
-        let Item { owner, issuer, price, name, listing_sequence, edition } = item;
+        let Item { owner, issuer, price, name, version, edition } = item;
         let name = edition.map_or_else(|| self.intern_name(name), Name::Edition);
-        ItemRow { owner, issuer, price, listing_sequence, name }
+        ItemRow { owner, issuer, price, version, name }
     }
 
     /// The tuple has the fields of an [`Item`] in their order, and copies no name.
     fn encode_record(&self, _: u64, row: &ItemRow, buffer: &mut Vec<u8>) {
-        let (ItemRow { owner, issuer, price, listing_sequence, .. }, edition) =
-            (row, row.get_edition());
+        let (ItemRow { owner, issuer, price, version, .. }, edition) = (row, row.get_edition());
         self.read_name(row, |name| {
-            append_encoding(&(owner, issuer, price, name, listing_sequence, edition), buffer);
+            append_encoding(&(owner, issuer, price, name, version, edition), buffer);
         });
     }
 
@@ -152,14 +163,19 @@ impl Layout for ItemLayout {
                 self.encode_record(index, &row, buffer);
                 continue;
             };
-            let (name, listing_sequence) = (self.names.get_name(item.name_index), 0);
+            let name = self.names.get_name(item.name_index);
             buffer.push(ACCOUNT_VARIANT);
             append_varint(item.owner.0.into(), buffer);
             append_varint(item.issuer.0.into(), buffer);
             buffer.push(NONE);
             append_varint(name.len() as u64, buffer);
             buffer.extend_from_slice(name.as_bytes());
-            buffer.extend_from_slice(&[listing_sequence, NONE]);
+            if item.version == RecordVersion(0) {
+                buffer.extend_from_slice(&[0, NONE]);
+            } else {
+                append_varint(item.version.0, buffer);
+                buffer.push(NONE);
+            }
         }
     }
 }
@@ -170,8 +186,8 @@ impl ItemTable {
     pub fn get_item(&self, item: ItemId) -> Option<Item> {
         let row = self.get_row(item.0)?;
         let name = self.get_layout().read_name(&row, str::to_owned);
-        let ItemRow { owner, issuer, price, listing_sequence, .. } = row;
-        Some(Item { owner, issuer, price, name, listing_sequence, edition: row.get_edition() })
+        let ItemRow { owner, issuer, price, version, .. } = row;
+        Some(Item { owner, issuer, price, name, version, edition: row.get_edition() })
     }
 
     /// Applies `edit` to `item`, unless that is unknown or burned.

@@ -1,14 +1,15 @@
 //! The stored form of items. A leaf is its concatenated rows, each of which starts with a header byte.
 //!
-//! An item that has only an owning account, an issuer and an interned name is *plain*. Its row has
-//! those three integers, in the numbers of bytes that the header states. The owner takes none if it
-//! is the issuer. Any other row has the encoding of its [`ItemRow`] as a byte string. So a plain row
-//! is skipped or read without decoding a varint.
+//! An unlisted item that has an owning account and an interned name is *plain*. Its row has the
+//! issuer, the name's index and the owner, in the numbers of bytes that the header states, and then 8
+//! bytes of a version other than 0. The owner takes none if it is the issuer. Any other row has the
+//! encoding of its [`ItemRow`] as a byte string. So a plain row is skipped or read without decoding a
+//! varint.
 
 use std::ops::Range;
 
 use dervanta_types::encoding::{append_encoding, decode, encode};
-use dervanta_types::{AccountId, Owner};
+use dervanta_types::{AccountId, Owner, RecordVersion};
 
 use super::{ItemRow, Name};
 
@@ -16,12 +17,15 @@ use super::{ItemRow, Name};
 pub(crate) const BURNED_HEADER: u8 = 0xff;
 /// The header of a row with an encoded [`ItemRow`].
 const ENCODED_HEADER: u8 = 0xfe;
+/// Set in the header of a plain row that ends with a version.
+const VERSION_FLAG: usize = 0x80;
 
 /// The fields of a plain item.
 pub(crate) struct PlainItem {
     pub owner: AccountId,
     pub issuer: AccountId,
     pub name_index: u32,
+    pub version: RecordVersion,
 }
 
 /// A row of a leaf, followed by the later ones.
@@ -32,17 +36,22 @@ impl<'a> PackedRow<'a> {
     /// Returns the fields of the item, if it is plain.
     #[inline(always)]
     pub fn read_plain_item(self) -> Option<PlainItem> {
-        let [issuer_bytes, name_bytes, owner_bytes] = self.get_field_sizes()?;
+        let [issuer_bytes, name_bytes, owner_bytes, version_bytes] = self.get_field_sizes()?;
         let issuer = AccountId(self.read_integer(1, issuer_bytes));
         let name_index = self.read_integer(1 + issuer_bytes, name_bytes);
         let owner = AccountId(self.read_integer(1 + issuer_bytes + name_bytes, owner_bytes));
-        Some(PlainItem { owner: if owner_bytes == 0 { issuer } else { owner }, issuer, name_index })
+        let owner = if owner_bytes == 0 { issuer } else { owner };
+        let version =
+            self.0[1 + issuer_bytes + name_bytes + owner_bytes..][..version_bytes].try_into();
+        let version = RecordVersion(version.map_or(0, u64::from_le_bytes));
+        Some(PlainItem { owner, issuer, name_index, version })
     }
 
     pub fn unpack_row(self) -> ItemRow {
         match self.read_plain_item() {
-            Some(PlainItem { owner, issuer, name_index }) => {
-                ItemRow::create_unlisted(Owner::Account(owner), issuer, Name::Interned(name_index))
+            Some(PlainItem { owner, issuer, name_index, version }) => {
+                let (owner, name) = (Owner::Account(owner), Name::Interned(name_index));
+                ItemRow { owner, issuer, price: None, version, name }
             }
             None if self.is_burned() => ItemRow::default(),
             None => decode(self.split_encoding().0).expect("pack_row has encoded the row"),
@@ -58,11 +67,13 @@ impl<'a> PackedRow<'a> {
         postcard::take_from_bytes(&self.0[1..]).expect("pack_row has written a byte string")
     }
 
-    /// Returns the sizes of the issuer, the name index and the owner, if the item is plain.
+    /// Returns the sizes of the issuer, the name index, the owner and the version, if the item is plain.
     #[inline(always)]
-    fn get_field_sizes(self) -> Option<[usize; 3]> {
+    fn get_field_sizes(self) -> Option<[usize; 4]> {
         let header = usize::from(self.0[0]);
-        (self.0[0] < ENCODED_HEADER).then_some([1 + header % 4, 1 + header / 4 % 4, header / 16])
+        let sizes =
+            [1 + header % 4, 1 + header / 4 % 4, header / 16 % 8, header / VERSION_FLAG * 8];
+        (self.0[0] < ENCODED_HEADER).then_some(sizes)
     }
 
     #[inline(always)]
@@ -104,14 +115,16 @@ pub(crate) fn locate_row(leaf: &[u8], offset: usize) -> (Range<usize>, usize) {
 
 /// Appends the stored form of `row` to `buffer`.
 pub(crate) fn pack_row(row: &ItemRow, buffer: &mut Vec<u8>) {
-    if let Some(PlainItem { owner, issuer, name_index }) = row.get_plain_item() {
+    if let Some(PlainItem { owner, issuer, name_index, version }) = row.get_plain_item() {
         let count_bytes = |value: u32| (value | 1).ilog2() as usize / 8 + 1;
         let (issuer_bytes, name_bytes) = (count_bytes(issuer.0), count_bytes(name_index));
         let owner_bytes = if owner == issuer { 0 } else { count_bytes(owner.0) };
-        buffer.push((issuer_bytes - 1 + (name_bytes - 1) * 4 + owner_bytes * 16) as u8);
+        let (flag, version_bytes) = if version.0 == 0 { (0, 0) } else { (VERSION_FLAG, 8) };
+        buffer.push((issuer_bytes - 1 + (name_bytes - 1) * 4 + owner_bytes * 16 + flag) as u8);
         buffer.extend_from_slice(&issuer.0.to_le_bytes()[..issuer_bytes]);
         buffer.extend_from_slice(&name_index.to_le_bytes()[..name_bytes]);
         buffer.extend_from_slice(&owner.0.to_le_bytes()[..owner_bytes]);
+        buffer.extend_from_slice(&version.0.to_le_bytes()[..version_bytes]);
     } else if row.owner == Owner::Burned {
         buffer.push(BURNED_HEADER);
     } else {
@@ -133,12 +146,21 @@ mod tests {
         let name = Name::Inline("n".repeat(MAX_NAME_BYTES).into());
         let mut largest_row =
             ItemRow::create_unlisted(Owner::Draw(DrawId(u64::MAX)), AccountId(u32::MAX), name);
-        (largest_row.price, largest_row.listing_sequence) = (Some(Amount(u64::MAX)), u64::MAX);
+        (largest_row.price, largest_row.version) =
+            (Some(Amount(u64::MAX)), RecordVersion(u64::MAX));
         let mut rows = vec![largest_row, ItemRow::default()];
         for owner in values.map(AccountId).map(Owner::Account) {
             for issuer in values.map(AccountId) {
-                let names = values.map(Name::Interned);
-                rows.extend(names.map(|name| ItemRow::create_unlisted(owner, issuer, name)));
+                for version in [0, 1, u64::MAX].map(RecordVersion) {
+                    let names = values.map(Name::Interned);
+                    rows.extend(names.map(|name| ItemRow {
+                        owner,
+                        issuer,
+                        price: None,
+                        version,
+                        name,
+                    }));
+                }
             }
         }
         let mut leaf = Vec::new();

@@ -11,16 +11,18 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::encoding::{DecodeError, append_encoding, decode};
-use dervanta_types::{ACCOUNT_STATE_BYTES, AccountId, Draw, DrawId, LedgerSummary, Record};
+use dervanta_types::{
+    ACCOUNT_STATE_BYTES, AccountId, Draw, DrawId, ExtensionRoot, LedgerSummary, Record, RootKind,
+};
 
 use self::frames::{
     DRAW_FRAME_LEVEL, FRAME_LEVEL, MAX_FRAME_BYTES, read_array, read_tree, write_tree,
 };
 use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
-use crate::key_history::{HistoryLeaf, KeyHistories};
 use crate::ledger::ReplayRoots;
 use crate::replay_set::{MAX_BUCKET_LENGTH, ReplaySet, Run};
+use crate::sparse_table::{SPARSE_LEAF_COUNT, SparseLeaf, SparseRecord, SparseTable};
 use crate::table::{Layout, Table};
 use crate::ticket_list::TicketList;
 use crate::tree::{LeafUpdate, MAX_LEAF_COUNT};
@@ -70,10 +72,12 @@ impl Ledger {
         self.write_trees(writer)
     }
 
-    /// Reads the state with `summary`, and no byte beyond it, from an untrusted `reader`.
+    /// Reads the state with `summary` and `extension_roots`, and no byte beyond it, from an
+    /// untrusted `reader`.
     pub fn read_snapshot(
         mut reader: impl Read,
         summary: &LedgerSummary,
+        extension_roots: &[ExtensionRoot],
     ) -> Result<Self, LedgerSnapshotError> {
         let roots = match read_array(&mut reader)? {
             [SNAPSHOT_VERSION] => {
@@ -86,7 +90,7 @@ impl Ledger {
             [version] => return Err(LedgerSnapshotError::UnsupportedVersion(version)),
         };
         require_match(roots.compute_hash() == summary.replay_set_hash)?;
-        Self::read_trees(&mut reader, summary, roots)
+        Self::read_trees(&mut reader, summary, extension_roots, roots)
     }
 
     fn write_trees(&self, writer: &mut dyn Write) -> io::Result<()> {
@@ -105,14 +109,14 @@ impl Ledger {
         })?;
         let mut runs = buckets.iter_leaves(0).flat_map(|(_, bucket)| &bucket.runs);
         runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))?;
-        self.key_histories.get_tree().map_or(Ok(()), |tree| {
-            write_tree(writer, tree, FRAME_LEVEL, &|_, leaf, buffer| append_encoding(leaf, buffer))
-        })
+        write_sparse_table(writer, &self.key_histories)?;
+        write_sparse_table(writer, &self.channels)
     }
 
     fn read_trees(
         reader: &mut dyn Read,
         summary: &LedgerSummary,
+        extension_roots: &[ExtensionRoot],
         roots: ReplayRoots,
     ) -> Result<Self, LedgerSnapshotError> {
         let LedgerSummary { height, bonds, burned, congestion, prices, .. } = *summary;
@@ -124,7 +128,11 @@ impl Ledger {
         let collections = read_table(reader, summary, FRAME_LEVEL)?;
         let draws = read_draws(reader, summary)?;
         let replay_set = read_replay_set(reader, roots.replay_set)?;
-        let key_histories = read_key_histories(reader, roots.key_histories)?;
+        let history_root =
+            roots.key_histories.map(|hash| MerkleRoot { leaf_count: SPARSE_LEAF_COUNT, hash });
+        let key_histories = history_root.map(|root| read_sparse_table(reader, &root));
+        let key_histories = key_histories.transpose()?.unwrap_or_default();
+        let channels = read_sparse_table(reader, &RootKind::CHANNELS.find_root(extension_roots))?;
         let ledger = Self {
             height,
             accounts,
@@ -133,10 +141,12 @@ impl Ledger {
             draws,
             replay_set,
             key_histories,
+            channels,
             bonds,
             burned,
             congestion,
             prices,
+            version_seed: None,
             trace: None,
         };
         ledger.check_invariants()?;
@@ -162,7 +172,7 @@ fn read_table<L: Layout<Record: CheckedRecord>>(
     let row_count = L::Record::get_record_count(summary);
     require_match(row_count <= L::MAX_ROW_COUNT)?;
     let mut table = Table::<L>::with_row_count(row_count);
-    let root = L::Record::get_table_root(summary);
+    let root = &L::Record::get_table_root(summary, &[]);
     require_match(table.get_root().leaf_count == root.leaf_count)?;
     read_tree(reader, root, frame_level, &mut |leaves| {
         table.load_leaves(&leaves, |bytes, row_count| {
@@ -229,19 +239,28 @@ fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, Ledge
     Ok(replay_set)
 }
 
-fn read_key_histories(
+/// An empty table takes no bytes, so a state of an earlier version keeps its snapshot.
+fn write_sparse_table<R: SparseRecord>(
+    writer: &mut dyn Write,
+    table: &SparseTable<R>,
+) -> io::Result<()> {
+    write_tree(writer, table.get_tree(), FRAME_LEVEL, &|_, leaf, buffer| {
+        append_encoding(leaf, buffer);
+    })
+}
+
+fn read_sparse_table<R: SparseRecord>(
     reader: &mut dyn Read,
-    hash: Option<Hash>,
-) -> Result<KeyHistories, LedgerSnapshotError> {
-    let mut histories = KeyHistories::default();
-    let Some(root) = hash.map(KeyHistories::create_root) else { return Ok(histories) };
-    read_tree(reader, &root, FRAME_LEVEL, &mut |leaves| {
+    root: &MerkleRoot,
+) -> Result<SparseTable<R>, LedgerSnapshotError> {
+    let mut table = SparseTable::default();
+    read_tree(reader, root, FRAME_LEVEL, &mut |leaves| {
         for (index, _, bytes) in leaves {
-            let leaf = Arc::unwrap_or_clone(decode::<HistoryLeaf>(bytes)?.unwrap_or_default());
-            histories.edit_history(AccountId(index as u32), |history| *history = leaf);
+            let leaf = Arc::unwrap_or_clone(decode::<SparseLeaf<R>>(bytes)?.unwrap_or_default());
+            table.edit_record(AccountId(index as u32), |record| *record = leaf);
         }
-        histories.commit_changes();
+        table.commit_changes();
         Ok(())
     })?;
-    Ok(histories)
+    Ok(table)
 }

@@ -184,7 +184,10 @@ fn snapshot_with_histories_rejects_every_truncation_and_changed_byte() {
         let mut corrupted = snapshot.clone();
         corrupted[offset] ^= 1;
         for bytes in [&snapshot[..offset], &corrupted] {
-            assert!(dervanta_ledger::Ledger::read_snapshot(bytes, &summary).is_err(), "{offset}");
+            assert!(
+                dervanta_ledger::Ledger::read_snapshot(bytes, &summary, &[]).is_err(),
+                "{offset}"
+            );
         }
     }
 }

@@ -87,6 +87,45 @@ fn form_check_names_each_invalid_field() {
 }
 
 #[test]
+fn preconditions_match_their_specification() {
+    let recovery = Precondition::Recovery { account: AccountId(6), version: RecordVersion(8) };
+    let preconditions = [recovery, build_versions(4, &[0, 300]), build_number(3, 1, 2)];
+    let transaction = add_preconditions(build_purchase(Some(4), &[]), preconditions);
+    let extension = [3, 3, 0, 3, 1, 2, 1, 4, 2, 0, 0xac, 2, 2, 6, 8];
+    let bytes = [&[2, 3, 9, 5, 4, 8, 7, 2, 1][..], &extension, &[0; 64]].concat();
+    assert_eq!(encode(&transaction), bytes);
+    assert_eq!(transaction.body.check_form(), Ok(()));
+    assert_eq!(Transaction::from_bytes(&bytes), Ok(transaction));
+}
+
+#[test]
+fn form_check_names_each_invalid_precondition() {
+    let build_items = |count, version| {
+        Vec::from_iter((0..count).map(|item| build_versions(item, &[version, u64::MAX])))
+    };
+    for (preconditions, expected_message) in [
+        (vec![], "the number of preconditions must be at least 1"),
+        (build_items(257, 0), "the number of preconditions is 257"),
+        (build_items(200, 1 << 60), "the signed size in bytes is"),
+        (vec![build_versions(0, &[])], "the number of versions must be at least 1"),
+        (vec![build_versions(0, &[1, 2, 3, 4, 5])], "the number of versions is 5"),
+        (vec![build_versions(0, &[1, 1])], "versions must be distinct"),
+        (vec![build_versions(1 << 53, &[1])], "item must be below 2^53"),
+        (vec![build_versions(0, &[1]), build_versions(0, &[2])], "preconditions must be distinct"),
+        (vec![build_versions(0, &[1]), build_number(3, 0, 0)], "preconditions must be distinct"),
+        (vec![build_number(3, 0, 0), build_number(3, 0, 1)], "preconditions must be distinct"),
+        (vec![build_number(4, 0, 0)], "a precondition names a channel of account 4"),
+        (vec![build_number(3, 256, 0)], "channel is 256"),
+        (vec![build_number(3, 0, 1 << 53)], "number must be below 2^53"),
+    ] {
+        let body =
+            build_purchase(Some(1), &[TransactionExtension::Preconditions(preconditions)]).body;
+        let message = body.check_form().unwrap_err().to_string();
+        assert!(message.starts_with(expected_message), "{message}");
+    }
+}
+
+#[test]
 fn largest_trade_takes_one_unit_and_largest_draw_fits_the_limit() {
     let max_salt = (1 << SALT_BIT_COUNT) - 1;
     let build_body = |operation| {

@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public API.
 
+mod channels;
 mod closing;
 mod collections;
 mod delayed_keys;

@@ -110,7 +110,9 @@ fn verify_table<R: Record + PartialEq + Debug>(
             proof.leaf.get(index % R::RECORDS_PER_LEAF).or(R::REMOVED.as_ref()),
             record.as_ref()
         );
-        assert!(proof.path.verify_leaf(hash_leaf_value(&proof.leaf), R::get_table_root(summary)));
+        assert!(
+            proof.path.verify_leaf(hash_leaf_value(&proof.leaf), &R::get_table_root(summary, &[]))
+        );
     }
 }
 

@@ -26,7 +26,7 @@ fn reads_several_frames_and_no_trailing_byte() {
     let (summary, bytes) =
         (ledger.get_summary(), [encode_snapshot(&ledger), b"next".to_vec()].concat());
     let mut reader = bytes.as_slice();
-    let restored = Ledger::read_snapshot(&mut reader, &summary).unwrap();
+    let restored = Ledger::read_snapshot(&mut reader, &summary, &[]).unwrap();
     assert_eq!(restored.get_item(ItemId(ITEM_COUNT + 139_999)).unwrap().name, "139999");
     assert_eq!(reader, b"next");
 }
@@ -36,12 +36,12 @@ fn rejects_every_truncation_and_bit_flip() {
     let ledger = create_ledger(1, 2);
     let (snapshot, summary) = (encode_snapshot(&ledger), ledger.get_summary());
     for offset in 0..snapshot.len() {
-        let result = Ledger::read_snapshot(&snapshot[..offset], &summary);
+        let result = Ledger::read_snapshot(&snapshot[..offset], &summary, &[]);
         assert!(matches!(result, Err(LedgerSnapshotError::Io(_))), "truncated at offset {offset}");
         for bit_index in 0..8 {
             let mut corrupted = snapshot.clone();
             corrupted[offset] ^= 1 << bit_index;
-            let result = Ledger::read_snapshot(corrupted.as_slice(), &summary);
+            let result = Ledger::read_snapshot(corrupted.as_slice(), &summary, &[]);
             assert!(result.is_err(), "bit_index {bit_index} flipped at offset {offset}");
         }
     }
@@ -50,9 +50,10 @@ fn rejects_every_truncation_and_bit_flip() {
 #[test]
 fn rejects_unknown_version_and_oversized_frame() {
     let summary = Fixture::new().ledger.get_summary();
-    let result = Ledger::read_snapshot([9].as_slice(), &summary);
+    let result = Ledger::read_snapshot([9].as_slice(), &summary, &[]);
     assert!(matches!(result, Err(LedgerSnapshotError::UnsupportedVersion(9))));
-    let result = Ledger::read_snapshot([SNAPSHOT_VERSION, 255, 255, 255, 255].as_slice(), &summary);
+    let result =
+        Ledger::read_snapshot([SNAPSHOT_VERSION, 255, 255, 255, 255].as_slice(), &summary, &[]);
     assert!(matches!(result, Err(LedgerSnapshotError::FrameTooLarge(_))));
 }
 
@@ -66,7 +67,7 @@ fn stops_reading_at_the_first_frame_of_a_false_ticket_list() {
     snapshot[offset] = BUYER + 1;
 
     let mut reader = snapshot.as_slice();
-    let result = Ledger::read_snapshot(&mut reader, &ledger.get_summary());
+    let result = Ledger::read_snapshot(&mut reader, &ledger.get_summary(), &ledger.list_roots());
     assert!(matches!(result, Err(LedgerSnapshotError::SummaryMismatch)));
     let false_bytes = snapshot.len() - reader.len() - offset;
     assert!(false_bytes < 36_000, "{false_bytes} bytes were read after the false one");

@@ -12,7 +12,9 @@ use super::{
     SALT_BIT_COUNT, TransactionBody,
 };
 use crate::encoding::deserialize_bounded_list;
-use crate::{AccountId, Cosigner, GroupOperation, Height, MAX_GROUP_LENGTH, MAX_MEMO_BYTES};
+use crate::{
+    AccountId, Cosigner, GroupOperation, Height, MAX_GROUP_LENGTH, MAX_MEMO_BYTES, ProtocolVersion,
+};
 
 /// Number of sequence numbers for the listings that are signed at one final height.
 pub const SEQUENCES_PER_HEIGHT: u64 = 1 << 20;
@@ -73,6 +75,13 @@ impl TransactionExtension {
             Self::Memo(_) => 1,
             Self::Group(_) => 2,
             Self::Preconditions(_) => 3,
+        }
+    }
+
+    pub(super) fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::ListingSequence(_) | Self::Memo(_) | Self::Group(_) => ProtocolVersion::V2,
+            Self::Preconditions(_) => ProtocolVersion::V4,
         }
     }
 

@@ -22,7 +22,7 @@ pub use self::reference::RecordId;
 use crate::encoding::{get_encoded_size, hash_value};
 use crate::{
     AccountId, Amount, ChainId, Height, MAX_EXPIRY_DISTANCE, MAX_TRANSACTION_BYTES, Parameters,
-    TransactionId,
+    ProtocolVersion, TransactionId,
 };
 
 /// Width of a salt and of a listing's sequence number, which a JSON number holds exactly.
@@ -101,6 +101,14 @@ impl TransactionBody {
         }
         let size_bytes = self.get_signed_size() as u64;
         check_maximum("the signed size in bytes", size_bytes, MAX_TRANSACTION_BYTES as u64)
+    }
+
+    /// Returns the first version whose blocks may hold the transaction. It is malformed in others.
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        let format_version = self.max_fee.map_or(ProtocolVersion::V1, |_| ProtocolVersion::V2);
+        (self.iter_operations().map(Operation::get_min_version))
+            .chain(self.extensions.iter().map(TransactionExtension::get_min_version))
+            .fold(format_version, Ord::max)
     }
 
     /// Returns the sequence number of each listing or cancellation among the operations.

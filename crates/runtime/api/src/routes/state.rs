@@ -20,6 +20,8 @@ pub(super) fn build_state_router() -> ApiRouter {
         .routes(routes!(get_state))
         .routes(routes!(get_prices))
         .routes(routes!(get_account))
+        .routes(routes!(get_key_history))
+        .routes(routes!(get_channels))
         .routes(routes!(get_item))
         .routes(routes!(get_collection))
         .routes(routes!(get_draw))
@@ -92,6 +94,42 @@ async fn get_account(
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Account>> {
     let read = move |backend: &Backend, access| backend.records.read_account(id, proof, access);
+    read_record(&context, options, proof, read).await
+}
+
+/// Returns an account's recovery version and replaced keys.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{index}/key-history",
+    tag = "state",
+    params(("index" = AccountId, Path), FreshnessOptions, ProofOption),
+    responses((status = 200, body = RecordResponse<KeyHistory>), RecordErrors)
+)]
+async fn get_key_history(
+    State(context): ContextState,
+    PathValue(id): PathValue<AccountId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
+) -> JsonResult<RecordResponse<KeyHistory>> {
+    let read = move |backend: &Backend, access| backend.records.read_key_history(id, proof, access);
+    read_record(&context, options, proof, read).await
+}
+
+/// Returns the next number of each channel that an account has used.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{index}/channels",
+    tag = "state",
+    params(("index" = AccountId, Path), FreshnessOptions, ProofOption),
+    responses((status = 200, body = RecordResponse<AccountChannels>), RecordErrors)
+)]
+async fn get_channels(
+    State(context): ContextState,
+    PathValue(id): PathValue<AccountId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
+) -> JsonResult<RecordResponse<AccountChannels>> {
+    let read = move |backend: &Backend, access| backend.records.read_channels(id, proof, access);
     read_record(&context, options, proof, read).await
 }
 

@@ -31,6 +31,26 @@ impl RecordSource for ProofService {
         )
     }
 
+    fn read_key_history(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<KeyHistory>> {
+        let prove_record = with_proof.then_some(Ledger::prove_key_history);
+        self.read_record("account", id, Ledger::get_key_history, prove_record, access)
+    }
+
+    fn read_channels(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<AccountChannels>> {
+        let prove_record = with_proof.then_some(Ledger::prove_channels);
+        self.read_record("account", id, Ledger::get_channels, prove_record, access)
+    }
+
     fn read_item(
         &self,
         id: ItemId,

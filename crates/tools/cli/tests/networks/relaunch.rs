@@ -191,7 +191,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     }
     for id in (0..31).map(ItemId) {
         let expected =
-            previous.ledger.get_item(id).map(|item| Item { listing_sequence: 0, ..item });
+            previous.ledger.get_item(id).map(|item| Item { version: Default::default(), ..item });
         assert_eq!(state.ledger.get_item(id), expected);
     }
     let mut owners =

@@ -250,7 +250,7 @@ impl Client {
             .proof
             .ok_or(VerificationError::MissingField("proof"))?;
         let verified_state = self.accept_current_state(node, &state, options).await?;
-        if verify_record(verified_state.get_ledger(), draw_id.0, &record)?.is_finished() {
+        if verify_record(verified_state.get_summary(), draw_id.0, &record)?.is_finished() {
             return Ok(None);
         }
         let root = state.summary.history;

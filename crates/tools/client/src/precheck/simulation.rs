@@ -116,10 +116,7 @@ impl Simulation<'_> {
             CancelListing { item: id } => {
                 let item = records.get_owned_item(signer, id)?;
                 let is_superseded = item.price.take().is_some()
-                    && is_cancellation_superseded(
-                        self.body.get_listing_sequence(),
-                        item.listing_sequence,
-                    );
+                    && is_cancellation_superseded(self.body.get_listing_sequence(), item.version.0);
                 reject_unless!(
                     !self.version.has_strict_sequences() || !is_superseded,
                     StaleListing,

@@ -287,7 +287,7 @@ impl Model {
         item.owner = Owner::Account(recipient);
         item.price = None;
         if recipient != holder {
-            item.listing_sequence = 0;
+            item.version.0 = 0;
         }
     }
 

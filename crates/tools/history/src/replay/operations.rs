@@ -180,11 +180,11 @@ impl Model {
 
     /// Performs [`Self::move_item`] within a transaction.
     fn trade_item(&mut self, id: ItemId, owner: AccountId, recipient: AccountId) {
-        let sequence = self.items.get_records()[id.to_index()].listing_sequence;
+        let sequence = self.items.get_records()[id.to_index()].version.0;
         self.move_item(id, owner, recipient);
         if self.version >= 3 && recipient != owner {
             self.previous_sequences.insert((id, owner), sequence);
-            self.items.edit_record(id.to_index()).listing_sequence =
+            self.items.edit_record(id.to_index()).version.0 =
                 self.previous_sequences.get(&(id, recipient)).copied().unwrap_or(0);
         }
     }
@@ -202,23 +202,23 @@ impl Model {
         let max_sequence = (self.get_height().0 + 61) << 20;
         let item = &self.items.get_records()[id.to_index()];
         let is_repeated = self.version >= 3 && self.ordered_records.contains(&RecordId::Item(id));
-        require(is_repeated || sequence >= item.listing_sequence, StaleListing)?;
+        require(is_repeated || sequence >= item.version.0, StaleListing)?;
         if self.version >= 3 && price.is_some() {
-            let is_tie = is_explicit && item.price.is_some() && sequence == item.listing_sequence;
+            let is_tie = is_explicit && item.price.is_some() && sequence == item.version.0;
             require(sequence < max_sequence && (is_repeated || !is_tie), StaleListing)?;
             let previous_sequence = (item.owner.get_account())
                 .and_then(|owner| self.previous_sequences.get(&(id, owner)));
             require(previous_sequence.is_none_or(|&previous| sequence >= previous), StaleListing)?;
         } else if self.version >= 3 {
             if item.price.is_some() && sequence >= 1 << 52 {
-                require(sequence - (1 << 52) >= item.listing_sequence, StaleListing)?;
+                require(sequence - (1 << 52) >= item.version.0, StaleListing)?;
             }
             let is_shared = body.iter_operations().any(Operation::needs_signing_height);
             sequence = if is_shared { max_sequence } else { sequence + 1 };
         }
         self.ordered_records.push(RecordId::Item(id));
         let item = self.items.edit_record(id.to_index());
-        (item.price, item.listing_sequence) = (price, sequence.min(max_sequence));
+        (item.price, item.version.0) = (price, sequence.min(max_sequence));
         Ok(())
     }
 

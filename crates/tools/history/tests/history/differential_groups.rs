@@ -361,8 +361,12 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
             // Loading also checks the invariants. Odd seeds keep what execution has derived.
             let mut snapshot = Vec::new();
             chain.ledger.write_snapshot(&mut snapshot).unwrap();
-            let restored =
-                Ledger::read_snapshot(&snapshot[..], &chain.ledger.get_summary()).unwrap();
+            let restored = Ledger::read_snapshot(
+                &snapshot[..],
+                &chain.ledger.get_summary(),
+                &chain.ledger.list_roots(),
+            )
+            .unwrap();
             if seed % 2 == 0 {
                 chain.ledger = restored;
             }

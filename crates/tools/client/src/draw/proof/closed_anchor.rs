@@ -23,6 +23,6 @@ pub struct ClosedDrawAnchor {
 impl ClosedDrawAnchor {
     /// Returns the record of `draw_id` that `state` commits to.
     pub(super) fn verify_record(&self, draw_id: DrawId) -> Result<Draw, Error> {
-        verify_record(&self.state.summary.ledger, draw_id.0, &self.record)
+        verify_record(&self.state.summary, draw_id.0, &self.record)
     }
 }

@@ -1,13 +1,16 @@
-//! Listings and cancellations, in the order in which they were signed.
+//! The order of listings and recoveries by sequence number. Only blocks of versions 2 and 3 use it.
+//!
+//! An item stores its sequence number as its version, and an account its recovery height as its
+//! recovery version.
 
 use std::collections::BTreeMap;
 
 use dervanta_types::*;
 
-use crate::Ledger;
 use crate::execution::BlockScope;
+use crate::{BlockContext, Ledger};
 
-/// The `listing_sequence` that each item had when it last left an account in the current group. From
+/// The sequence number that each item had when it last left an account in the current group. From
 /// version 3, it regains that value if it returns, so that a group cannot undo a cancellation.
 #[derive(Default)]
 pub(crate) struct PreviousSequences(BTreeMap<(ItemId, AccountId), u64>);
@@ -23,7 +26,9 @@ impl PreviousSequences {
         operation: &Operation,
     ) -> Result<Created, Failure> {
         let item_move = match *operation {
-            _ if !scope.context.version.has_strict_sequences() => None,
+            _ if ledger.version_seed.is_some() || !scope.context.version.has_strict_sequences() => {
+                None
+            }
             Operation::TransferItem { item, recipient } => Some((item, recipient)),
             Operation::BuyItem { item, .. } => Some((item, signer)),
             _ => None,
@@ -38,9 +43,9 @@ impl PreviousSequences {
         if let Some(((item, recipient), previous_row)) = item_move.zip(previous_row)
             && let Some(owner) = previous_row.owner.get_account().filter(|&id| id != recipient)
         {
-            self.0.insert((item, owner), previous_row.listing_sequence);
+            self.0.insert((item, owner), previous_row.version.0);
             if let Some(&sequence) = self.0.get(&(item, recipient)) {
-                ledger.items.edit_row(item.0, |row| row.listing_sequence = sequence);
+                ledger.items.edit_row(item.0, |row| row.version.0 = sequence);
             }
         }
         Ok(created)
@@ -49,7 +54,7 @@ impl PreviousSequences {
 
 impl Ledger {
     /// Lists `item` at `price`, or cancels its listing for `None`.
-    pub(crate) fn set_listing(
+    pub(crate) fn set_listing_by_sequence(
         &mut self,
         scope: &mut BlockScope,
         body: &TransactionBody,
@@ -71,7 +76,7 @@ impl Ledger {
             // Listings that are ordered by their expiry tie throughout a round.
             let loses_tie =
                 is_strict_listing && row.price.is_some() && body.get_explicit_sequence().is_some();
-            let min_sequence = row.listing_sequence.saturating_add(loses_tie.into());
+            let min_sequence = row.version.0.saturating_add(loses_tie.into());
             if (is_compared && sequence < min_sequence) || (is_strict_listing && sequence >= limit)
             {
                 return Err(Failure::StaleListing);
@@ -79,12 +84,12 @@ impl Ledger {
             let is_strict_cancellation = is_strict && price.is_none();
             if is_strict_cancellation
                 && row.price.is_some()
-                && is_cancellation_superseded(sequence, row.listing_sequence)
+                && is_cancellation_superseded(sequence, row.version.0)
             {
                 return Err(Failure::StaleListing);
             }
             let is_shared = body.iter_operations().any(Operation::needs_signing_height);
-            row.listing_sequence = if is_strict_cancellation && is_shared {
+            row.version.0 = if is_strict_cancellation && is_shared {
                 // The number is that of another operation, and so cannot be a cancellation's.
                 limit
             } else {
@@ -94,5 +99,34 @@ impl Ledger {
             row.price = price;
             Ok(())
         })?
+    }
+
+    /// Fails if `body` was signed before the last recovery or change of the recovery key of
+    /// `account`. Returns the account's next recovery height, if that must be stored.
+    pub(crate) fn check_recovery_order(
+        &self,
+        scope: &mut BlockScope,
+        body: &TransactionBody,
+        account: AccountId,
+    ) -> Result<Option<Height>, Failure> {
+        let BlockContext { version, height, parameters, .. } = *scope.context;
+        if !version.has_key_history() || !scope.begin_order_check(RecordId::Account(account)) {
+            return Ok(None);
+        }
+        let (signing_height, next_height) = match body.get_explicit_sequence() {
+            Some(sequence) if get_signing_height(sequence) >= height => {
+                return Err(Failure::RecoveryKeyRequired);
+            }
+            Some(sequence) => (get_signing_height(sequence), height),
+            // A client of version 2 may sign its next operation from a state before this block.
+            None => {
+                let distance = parameters.get_default_expiry_distance();
+                let signing_height = Height(body.expiry.0.saturating_sub(distance));
+                (signing_height, signing_height.min(height))
+            }
+        };
+        let is_current =
+            signing_height.0 >= self.key_histories.get_record(account).recovery_version.0;
+        is_current.then_some(Some(next_height)).ok_or(Failure::RecoveryKeyRequired)
     }
 }
