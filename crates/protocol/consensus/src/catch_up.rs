@@ -71,9 +71,9 @@ impl CatchUp {
         Self { claims: BTreeMap::new(), fetcher, proven_height: Height(0) }
     }
 
-    /// Returns the highest height of a verified outline.
-    pub fn get_proven_height(&self) -> Height {
-        self.proven_height
+    /// Returns the highest height of an outline that was verified since the last call.
+    pub fn take_proven_height(&mut self) -> Height {
+        std::mem::take(&mut self.proven_height)
     }
 
     /// Records that `peer` is above `local_height`.

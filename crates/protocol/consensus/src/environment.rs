@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use dervanta_crypto::Sampler;
 use dervanta_lanes::LaneRequest;
-use dervanta_overlay::{BAN_DURATION, BanCause, Clock, RequestBudget, is_guest, list_line_peers};
+use dervanta_overlay::{
+    BAN_DURATION, BanCause, Clock, RequestBudget, TokenBucket, is_guest, list_line_peers,
+};
 use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
 use crate::response_budget::{PeerClass, ResponseBudget};
@@ -44,6 +46,8 @@ pub(crate) struct Environment {
     /// it last was the first to answer a request.
     pub batch_timeout_counts: BTreeMap<ValidatorId, u32>,
     request_budget: RequestBudget,
+    /// Limits the checks of height proofs from all registered peers, and from all guests.
+    proof_buckets: [TokenBucket; 2],
     response_budget: ResponseBudget,
 }
 
@@ -73,6 +77,7 @@ impl Environment {
             share_ban_expiry: Duration::ZERO,
             batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
+            proof_buckets: Default::default(),
             response_budget: ResponseBudget::default(),
         }
     }
@@ -264,6 +269,19 @@ impl Environment {
     pub fn charge_request(&mut self, peer: ValidatorId, rate: u32) -> bool {
         let cost = self.timing.network_delay / rate;
         self.request_budget.charge_peer(peer, cost, self.clock.get_time())
+    }
+
+    /// Like [`Self::charge_request`], but all peers of a class together get only four times `rate`,
+    /// so that invalid proofs cannot occupy a node that a restart needs.
+    pub fn charge_proof_check(&mut self, peer: ValidatorId, rate: u32) -> bool {
+        let (delay, now) = (self.timing.network_delay, self.clock.get_time());
+        let class = usize::from(is_guest(peer));
+        let is_allowed =
+            self.proof_buckets[class].has_tokens(delay, now) && self.charge_request(peer, rate);
+        if is_allowed {
+            self.proof_buckets[class].charge_cost(delay / (4 * rate), now);
+        }
+        is_allowed
     }
 
     /// Sends `peer` the longest prefix of `responses` that the budget of all peers allows.

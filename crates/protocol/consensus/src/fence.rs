@@ -24,8 +24,6 @@ pub(crate) struct Fence {
     /// Lowest and highest height of a vote or proposal since the start.
     voted_heights: Option<(Height, Height)>,
     last_progress_time: Duration,
-    /// The highest height that is proven to be final, although its block may be missing.
-    proven_height: Height,
     /// When a peer first claimed to be above the height in progress.
     claim_time: Option<Duration>,
 }
@@ -39,7 +37,6 @@ impl Fence {
             loaded_height: safety.get_signed_height(),
             voted_heights: None,
             last_progress_time: now,
-            proven_height: Height(0),
             claim_time: None,
         }
     }
@@ -77,7 +74,7 @@ impl Fence {
             // A proof for `height` itself must not stop the votes: a faulty peer may withhold its
             // block. A quorum that has voted at a later height will never vote at this one.
             self.is_falling_back = is_stalled
-                && self.proven_height <= height
+                && safety.get_proven_height() <= height
                 && claim_deadline.is_none_or(|deadline| clock.has_reached(deadline));
         }
         (self.is_final || self.is_falling_back)
@@ -101,11 +98,6 @@ impl Fence {
         if !(self.is_falling_back && self.voted_heights.is_some_and(|range| range.0 < height)) {
             self.claim_time.get_or_insert(now);
         }
-    }
-
-    /// Records that a block of `height` is proven to be final.
-    pub fn record_proven_height(&mut self, height: Height) {
-        self.proven_height = self.proven_height.max(height);
     }
 
     /// Returns whether the node's own vote or proposal at `height` proves that its log is old.

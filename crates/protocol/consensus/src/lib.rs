@@ -40,7 +40,7 @@ pub use context::{
 };
 pub use finality::{Finality, Justification};
 pub use interface::{Action, Input, ReplicaConfig};
-pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Subject};
+pub use message::{Artifact, HeightProof, Message, Notarization, Proposal, Route, Status, Subject};
 pub use overlay::Overlay;
 pub use replica::{HeldSignatures, Replica, RoundProgress, StepRoles};
 pub use roles::{EpochSeed, GroupRoles, RANK_COUNT, Recipients, VoteRoles, rank_proposers};

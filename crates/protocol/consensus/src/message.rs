@@ -6,7 +6,8 @@ use dervanta_crypto::{BlsSignature, Ed25519Signature};
 use dervanta_transfer::{BlockPiece, BlockRequest};
 use dervanta_types::encoding::Versioned;
 use dervanta_types::{
-    Batch, BatchReference, Bitmap, BlockId, Certificate, Header, Height, ValidatorId, View, Vote,
+    Batch, BatchReference, Bitmap, BlockId, Certificate, Header, Height, StateCertificate,
+    ValidatorId, View, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -155,8 +156,21 @@ pub enum Message {
     BlockResponse(BlockPiece),
     /// Asks for new artifacts and batch announcements, for one stall timeout.
     Subscribe,
+    /// Asks a peer that claims to be ahead for proof.
+    HeightProofRequest,
+    /// Answers [`Message::HeightProofRequest`].
+    HeightProof(Box<HeightProof>),
+}
+
+/// The certificates of a node's newest block. Either proves its height to a node that knows the signers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeightProof {
+    /// The block's commit certificate.
+    pub commit_certificate: Option<Certificate>,
+    /// The certificate of the state after it.
+    pub state_certificate: Option<StateCertificate>,
 }
 
 impl Versioned for Message {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 4;
 }

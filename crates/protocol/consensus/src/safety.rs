@@ -33,6 +33,9 @@ pub enum SafetyRecord {
     NotarizedCertificate(Certificate, BlsSignature),
     /// An operator has accepted that the log may lack something, until the next mark.
     Recovered,
+    /// A block of this height is final. That prevents a fallback below it, until the next fence or
+    /// recovery.
+    HeightProven(Height),
 }
 
 impl SafetyRecord {
@@ -165,6 +168,7 @@ pub struct SafetyState {
     is_recovered: bool,
     signed_height: Height,
     final_height: Height,
+    proven_height: Height,
     heights: BTreeMap<Height, HeightSafety>,
     empty_height: HeightSafety,
 }
@@ -182,6 +186,8 @@ impl SafetyState {
         let mut records = vec![SafetyRecord::Signed(self.signed_height)];
         records.extend(self.is_incomplete.then_some(SafetyRecord::MarkedIncomplete));
         records.extend(self.is_recovered.then_some(SafetyRecord::Recovered));
+        let has_proof = self.proven_height > Height(0);
+        records.extend(has_proof.then_some(SafetyRecord::HeightProven(self.proven_height)));
         // Descending order keeps a commit certificate from pruning the heights below it.
         for (&height, safety) in self.heights.iter().rev() {
             safety.append_records(height, &mut records);
@@ -217,6 +223,11 @@ impl SafetyState {
         self.signed_height
     }
 
+    /// Returns the highest height that is proven to be final, although its block may be missing.
+    pub(crate) fn get_proven_height(&self) -> Height {
+        self.proven_height
+    }
+
     /// Returns whether the log still holds everything that the validator signed at `height`.
     pub(crate) fn covers_height(&self, height: Height) -> bool {
         height >= self.signed_height && height > self.final_height
@@ -231,10 +242,13 @@ impl SafetyState {
             SafetyRecord::MarkedIncomplete => {
                 (self.is_incomplete, self.is_recovered) = (true, false)
             }
-            SafetyRecord::MarkedComplete => {
-                (self.is_incomplete, self.is_recovered) = (false, false)
+            SafetyRecord::MarkedComplete | SafetyRecord::Recovered => {
+                self.is_recovered = record == SafetyRecord::Recovered;
+                (self.is_incomplete, self.proven_height) = (false, Height(0));
             }
-            SafetyRecord::Recovered => (self.is_incomplete, self.is_recovered) = (false, true),
+            SafetyRecord::HeightProven(height) => {
+                self.proven_height = self.proven_height.max(height)
+            }
             SafetyRecord::Signed(height) => self.record_signature(height),
             SafetyRecord::Vote(vote) => {
                 self.record_signature(vote.height);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use dervanta_crypto::serde_array;
 use dervanta_membership::Identity;
 use dervanta_storage::{
-    DirectoryLock, OpenedSafetyLog, SafetyLog, StorageError, create_directory_with_mode,
+    DirectoryLock, LogOrigin, OpenedSafetyLog, SafetyLog, StorageError, create_directory_with_mode,
     read_file_within, write_file_atomically,
 };
 use dervanta_types::ChainId;
@@ -19,7 +19,8 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 const IDENTITY_FILE_NAME: &str = "identity.key";
 const SAFETY_LOG_FILE_NAME: &str = "safety.log";
 const CHAIN_FILE_NAME: &str = "chain.json";
-const RELAUNCH_FILE_NAME: &str = "relaunch-registered";
+/// An empty file in a directory whose identity has been copied for a relaunch.
+const SUCCESSOR_FILE_NAME: &str = "has-successor";
 const IDENTITY_FILE_VERSION: u32 = 1;
 const CHAIN_FILE_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 4096;
@@ -67,8 +68,6 @@ struct ChainFile {
 pub enum SigningHistory {
     /// It has signed nothing, so an empty safety log is complete.
     Unused,
-    /// It is that of an earlier chain, so an empty log is complete only if it precedes the genesis.
-    Relaunched,
     /// It gets no safety log, so its node waits for a restart fence before it votes.
     Unknown,
 }
@@ -104,28 +103,39 @@ impl KeyDirectory {
         // A crash between the two writes leaves a key with no log, which a node treats as
         // incomplete.
         write_file_atomically(identity_path, &bytes, 0o600)?;
-        if history == SigningHistory::Relaunched {
-            write_file_atomically(directory.join(RELAUNCH_FILE_NAME), &[], 0o600)?;
-        }
-        if history != SigningHistory::Unknown {
-            // A backup of an unbound log would pass for current after the original has been used.
-            SafetyLog::create_bound(safety_log_path)?;
+        if history == SigningHistory::Unused {
+            SafetyLog::create(safety_log_path, &[])?;
         }
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
     }
 
-    /// Creates the identity of `source_directory` in `directory`, for a chain on which it has signed
-    /// nothing. An earlier copy with an empty safety log is kept.
+    /// Creates the identity of `source_directory` in `directory`, for a relaunched chain. An earlier
+    /// copy that no node has used is kept.
+    ///
+    /// Only the first copy from an original directory gets a safety log. Any other may replace one
+    /// that has voted on the new chain.
     pub fn copy_identity(source_directory: &Path, directory: &Path) -> Result<Self, KeyError> {
         let source = read_identity_file(source_directory)?;
         if read_identity_file(directory).is_ok_and(|file| file.seed == source.seed) {
             let _lock = DirectoryLock::acquire(directory)?;
             let log = SafetyLog::open(directory.join(SAFETY_LOG_FILE_NAME))?;
-            if matches!(log, OpenedSafetyLog::Intact { records, .. } if records.is_empty()) {
+            if matches!(log, OpenedSafetyLog::Missing)
+                || matches!(log, OpenedSafetyLog::Intact { records, .. } if records.is_empty())
+            {
                 return Self::open(directory);
             }
         }
-        Self::create_from_seed(directory, &source.seed, SigningHistory::Relaunched)
+        let keys = Self::create_from_seed(directory, &source.seed, SigningHistory::Unknown)?;
+        let marker_path = source_directory.join(SUCCESSOR_FILE_NAME);
+        let origin = SafetyLog::read_origin(source_directory.join(SAFETY_LOG_FILE_NAME))?;
+        // A read-only source cannot record its successor.
+        if origin == Some(LogOrigin::Original)
+            && !marker_path.exists()
+            && write_file_atomically(marker_path, &[], 0o600).is_ok()
+        {
+            SafetyLog::create(keys.get_safety_log_path(), &[])?;
+        }
+        Ok(keys)
     }
 
     /// Returns whether `directory` holds an identity file.
@@ -187,11 +197,6 @@ impl KeyDirectory {
     /// Returns the validator's secret keys.
     pub fn get_identity(&self) -> &Identity {
         &self.identity
-    }
-
-    /// Returns the path of the empty file whose times are those of [`Self::copy_identity`].
-    pub(crate) fn get_relaunch_marker_path(&self) -> PathBuf {
-        self.directory.join(RELAUNCH_FILE_NAME)
     }
 
     /// Returns the path of the safety log.

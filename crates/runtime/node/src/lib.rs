@@ -36,6 +36,6 @@ pub use logging::{LogFormat, LogQueue, log_node_failure, start_logging, start_no
 pub use options::NodeOptions;
 pub use registry::{describe_peer, list_peers};
 pub use run::{run_node, run_node_with};
-pub use safety_log::{is_safety_log_copy, recover_safety_log};
+pub use safety_log::{bind_safety_log, is_safety_log_copy, open_safety_log, recover_safety_log};
 pub use sync::{PAUSE_REPORT_FRAGMENT, confirm_checkpoint};
 pub use wire::{PeerMessage, WIRE_VERSIONS};

@@ -67,8 +67,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     let keys = KeyDirectory::open(&options.key_directory)?;
     let identity = Arc::new(keys.get_identity().clone());
-    let (journal, safety) =
-        SafetyJournal::open_for_chain(&options.key_directory, Some(genesis.header.timestamp_ms))?;
+    let (journal, safety) = SafetyJournal::open(&options.key_directory)?;
     keys.bind_chain(genesis.chain_id)?;
     let (mailbox, lanes) = (Arc::new(Mailbox::new()), Arc::new(LaneMailbox::new()));
 

@@ -3,11 +3,10 @@
 use std::path::Path;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow};
 use dervanta_consensus::{SafetyRecord, SafetyState};
-use dervanta_storage::{DirectoryLock, OpenedSafetyLog, SafetyLog};
+use dervanta_storage::{DirectoryLock, LogOrigin, OpenedSafetyLog, SafetyLog, StoragePath};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{Height, View};
 use tracing::warn;
@@ -43,56 +42,54 @@ pub(crate) struct SafetyJournal {
     _lock: DirectoryLock,
 }
 
-impl SafetyJournal {
-    /// Opens the log. A missing or corrupt one is replaced, and then it or a copy is marked
-    /// incomplete.
-    pub fn open(key_directory: &Path) -> Result<(Self, SafetyState)> {
-        Self::open_for_chain(key_directory, None)
+/// Opens the log at `path`, and binds it to a new file. A missing or corrupt log is replaced. It is
+/// marked incomplete unless it was intact and in the file to which it was written.
+pub fn open_safety_log(path: &StoragePath) -> Result<(SafetyLog, SafetyState)> {
+    let displayed_path = path.get_path().display();
+    let report_loss = |cause: &str| {
+        warn!(event = "safety_log_lost", path = %displayed_path, cause, "the safety log is lost");
+        (Vec::new(), None)
+    };
+    let (mut records, origin) = match SafetyLog::open(path.clone())? {
+        OpenedSafetyLog::Intact { log, records } => (records, Some(log.get_origin())),
+        OpenedSafetyLog::Missing => report_loss("the file does not exist"),
+        OpenedSafetyLog::Corrupt { cause } => report_loss(&cause),
+    };
+    if matches!(origin, Some(LogOrigin::Copy | LogOrigin::Unknown)) {
+        warn!(
+            event = "safety_log_copied",
+            path = %displayed_path,
+            "the safety log lacks the identity of its file, as a copy does, so it may lack votes"
+        );
     }
+    if origin != Some(LogOrigin::Original) {
+        records.push(encode_versioned(&SafetyRecord::MarkedIncomplete));
+    }
+    let decoded_records: Vec<SafetyRecord> =
+        (records.iter().map(|bytes| decode_versioned(bytes)).collect::<Result<_, _>>())
+            .with_context(|| format!("cannot decode a record of {displayed_path}"))?;
+    // With a new file for each run, a backup of an earlier run is a copy even if it is written
+    // over this file.
+    Ok((SafetyLog::create(path.clone(), &records)?, SafetyState::from_records(decoded_records)))
+}
 
-    /// Opens the log like [`open`](Self::open). An empty log of an earlier release also counts as
-    /// a copy if its file is newer than `genesis_timestamp_ms`: a genesis validator creates the
-    /// original before that time, and a later validator waits for its restart fence. So does the
-    /// empty log of a relaunch registration after that time, which repeats an earlier one.
-    pub fn open_for_chain(
-        key_directory: &Path,
-        genesis_timestamp_ms: Option<u64>,
-    ) -> Result<(Self, SafetyState)> {
-        let keys = KeyDirectory::open(key_directory)?;
-        let (path, marker_path) = (keys.get_safety_log_path(), keys.get_relaunch_marker_path());
-        let lock = DirectoryLock::acquire(key_directory)?;
-        let replace_log = |cause: &str| {
-            warn!(event = "safety_log_lost", path = %path.display(), cause, "the safety log is lost");
-            let records = vec![encode_versioned(&SafetyRecord::MarkedIncomplete)];
-            SafetyLog::create(&path, &records).map(|log| (log, records))
-        };
-        let (mut log, mut records) = match SafetyLog::open(&path)? {
-            OpenedSafetyLog::Intact { log, records } => (log, records),
-            OpenedSafetyLog::Missing => replace_log("the file does not exist")?,
-            OpenedSafetyLog::Corrupt { cause } => replace_log(&cause)?,
-        };
-        let mut is_copy = log.is_copy();
-        if let Some(timestamp_ms) = genesis_timestamp_ms
-            && records.is_empty()
-        {
-            is_copy |= !log.is_bound()? && is_file_newer(&path, timestamp_ms)?;
-            is_copy |= marker_path.try_exists()? && is_file_newer(&marker_path, timestamp_ms)?;
-        }
-        if is_copy {
-            warn!(
-                event = "safety_log_copied",
-                path = %path.display(),
-                "the safety log is a restored or moved copy, so it may lack votes"
-            );
-            records.push(encode_versioned(&SafetyRecord::MarkedIncomplete));
-        }
-        let decoded_records: Vec<SafetyRecord> =
-            (records.iter().map(|bytes| decode_versioned(bytes)).collect::<Result<_, _>>())
-                .with_context(|| format!("cannot decode a record of {}", path.display()))?;
-        let state = SafetyState::from_records(decoded_records);
-        // With a new file for each run, a backup of an earlier run is a copy even if it is written
-        // over this file.
+/// Binds an intact log that stores no file identity to its file, because its operator has confirmed
+/// that it is current. Any other log stays unchanged.
+pub fn bind_safety_log(path: &StoragePath) -> Result<()> {
+    if SafetyLog::read_origin(path.clone())? == Some(LogOrigin::Unknown)
+        && let OpenedSafetyLog::Intact { mut log, records } = SafetyLog::open(path.clone())?
+    {
         log.rewrite(&records)?;
+    }
+    Ok(())
+}
+
+impl SafetyJournal {
+    /// Locks `key_directory`, and opens its log with [`open_safety_log`].
+    pub fn open(key_directory: &Path) -> Result<(Self, SafetyState)> {
+        let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
+        let lock = DirectoryLock::acquire(key_directory)?;
+        let (log, state) = open_safety_log(&path.into())?;
         let (commands, receiver) = sync_channel(MAX_QUEUED_COMMAND_COUNT);
         let builder = thread::Builder::new().name("safety-log".into());
         let thread = Some(builder.spawn(move || run_commands(log, receiver))?);
@@ -149,15 +146,6 @@ impl Drop for SafetyJournal {
     }
 }
 
-/// Returns whether the file at `path` was created or modified after `timestamp_ms`.
-fn is_file_newer(path: &Path, timestamp_ms: u64) -> Result<bool> {
-    let metadata = path.metadata().with_context(|| format!("cannot stat {}", path.display()))?;
-    Ok([metadata.created(), metadata.modified()]
-        .into_iter()
-        .filter_map(|time| time.ok()?.duration_since(UNIX_EPOCH).ok())
-        .any(|time| time.as_millis() > timestamp_ms.into()))
-}
-
 fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
     let (mut max_size_bytes, mut compacted_height) = (MIN_COMPACTION_BYTES, Height(0));
     for command in commands {
@@ -196,11 +184,10 @@ pub fn recover_safety_log(key_directory: &Path) -> Result<bool> {
     Ok(state.is_incomplete())
 }
 
-/// Returns whether a stopped node's safety log has been copied since it was created or last opened.
+/// Returns whether a node's safety log has been copied since it was created or last opened.
 pub fn is_safety_log_copy(key_directory: &Path) -> Result<bool> {
     let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
-    let _lock = DirectoryLock::acquire(key_directory)?;
-    Ok(matches!(SafetyLog::open(path)?, OpenedSafetyLog::Intact { log, .. } if log.is_copy()))
+    Ok(SafetyLog::read_origin(path)? == Some(LogOrigin::Copy))
 }
 
 #[cfg(test)]
@@ -209,7 +196,6 @@ mod tests {
     use std::os::unix::fs::MetadataExt;
     use std::path::PathBuf;
     use std::sync::Arc;
-    use std::time::Duration;
 
     use dervanta_membership::MAX_BLOCK_BYTES;
     use dervanta_types::*;
@@ -301,35 +287,55 @@ mod tests {
         assert!(is_safety_log_copy(&key_directory).unwrap());
     }
 
-    /// Returns whether a restored log of the previous release, which stores no identity, is recognized.
-    fn is_unbound_backup_recognized(records: &[SafetyRecord], is_time_preserved: bool) -> bool {
+    /// Erases the file identity, which the releases before protocol version 3 did not store.
+    fn remove_file_identity(log_path: &Path) {
+        let mut bytes = fs::read(log_path).unwrap();
+        bytes[512..1024].fill(0);
+        fs::write(log_path, bytes).unwrap();
+    }
+
+    #[test]
+    fn log_of_an_earlier_release_keeps_its_records_but_is_incomplete() {
+        for has_torn_tail in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let (key_directory, log_path, _) = create_used_log(directory.path());
+            remove_file_identity(&log_path);
+            let tail = vec![1; usize::from(has_torn_tail)];
+            fs::write(&log_path, [fs::read(&log_path).unwrap(), tail].concat()).unwrap();
+            // Removing the tail must not bind the log, even if the node stops right afterwards.
+            SafetyLog::open(&log_path).unwrap();
+            for _ in 0..2 {
+                let state = load_state(&key_directory);
+                assert!(state.is_incomplete());
+                assert_eq!(state.get_signed_height(), Height(3));
+            }
+        }
+    }
+
+    #[test]
+    fn confirmed_log_of_an_earlier_release_is_complete_even_if_unused() {
+        let directory = tempfile::tempdir().unwrap();
+        let (used_directory, ..) = create_used_log(directory.path());
+        let unused_directory = directory.path().join("unused");
+        KeyDirectory::create(&unused_directory).unwrap();
+        for (key_directory, height) in [(used_directory, 3), (unused_directory, 0)] {
+            let log_path = key_directory.join("safety.log");
+            remove_file_identity(&log_path);
+            bind_safety_log(&log_path.into()).unwrap();
+            let state = load_state(&key_directory);
+            assert!(!state.is_incomplete());
+            assert_eq!(state.get_signed_height(), Height(height));
+        }
+    }
+
+    #[test]
+    fn confirmation_does_not_bind_a_known_copy() {
         let directory = tempfile::tempdir().unwrap();
         let (key_directory, log_path, backup_path) = create_used_log(directory.path());
-        SafetyLog::create(&log_path, &records.iter().map(encode_versioned).collect::<Vec<_>>())
-            .unwrap();
-        assert!(!is_safety_log_copy(&key_directory).unwrap());
-        let write_time = log_path.metadata().unwrap().modified().unwrap() - Duration::from_secs(60);
         fs::copy(&log_path, &backup_path).unwrap();
         fs::rename(&backup_path, &log_path).unwrap();
-        if is_time_preserved {
-            fs::File::open(&log_path).unwrap().set_modified(write_time).unwrap();
-        }
-        load_state(&key_directory).is_incomplete()
-    }
-
-    #[test]
-    fn recognizes_a_used_log_of_the_previous_release_that_is_older_than_its_file() {
-        let has_creation_time = std::env::temp_dir().metadata().unwrap().created().is_ok();
-        let records = [SafetyRecord::Signed(Height(3))];
-        assert_eq!(is_unbound_backup_recognized(&records, true), has_creation_time);
-        assert_eq!(is_unbound_backup_recognized(&[], true), has_creation_time);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a copy of the previous release's log has new times")]
-    fn known_issue_log_of_the_previous_release_with_new_times_passes_for_current() {
-        let is_recognized = is_unbound_backup_recognized(&[SafetyRecord::Signed(Height(3))], false);
-        assert!(is_recognized, "known issue: a copy of the previous release's log has new times");
+        bind_safety_log(&log_path.into()).unwrap();
+        assert!(load_state(&key_directory).is_incomplete());
     }
 
     #[test]
@@ -343,8 +349,7 @@ mod tests {
         KeyDirectory::create(&key_directory).unwrap();
         let unused_directory = directory.path().join("unused");
         fs::rename(&key_directory, &unused_directory).unwrap();
-        let (_, state) = SafetyJournal::open_for_chain(&unused_directory, Some(0)).unwrap();
-        assert!(!state.is_incomplete());
+        assert!(!load_state(&unused_directory).is_incomplete());
     }
 
     #[test]
@@ -368,54 +373,36 @@ mod tests {
     }
 
     #[test]
-    fn marks_an_empty_log_of_the_previous_release_that_is_newer_than_the_genesis() {
-        let used_records = [encode_versioned(&SafetyRecord::Signed(Height(3)))];
-        for (records, genesis_timestamp_ms, is_mark_expected) in
-            [(&[][..], 0, true), (&[], u64::MAX, false), (&used_records, 0, false)]
-        {
-            let directory = tempfile::tempdir().unwrap();
-            let log_path = KeyDirectory::create(directory.path()).unwrap().get_safety_log_path();
-            SafetyLog::create(log_path, records).unwrap();
-            SafetyJournal::open_for_chain(directory.path(), Some(genesis_timestamp_ms)).unwrap();
-            assert_eq!(load_state(directory.path()).is_incomplete(), is_mark_expected);
-        }
-    }
-
-    #[test]
-    fn marks_the_log_of_a_relaunch_registration_that_is_newer_than_the_genesis() {
-        for (genesis_timestamp_ms, is_mark_expected) in [(0, true), (u64::MAX, false)] {
-            let directory = tempfile::tempdir().unwrap();
-            let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
-            KeyDirectory::create(&source).unwrap();
-            KeyDirectory::copy_identity(&source, &target).unwrap();
-            let is_marked = || {
-                let result = SafetyJournal::open_for_chain(&target, Some(genesis_timestamp_ms));
-                result.unwrap().1.is_incomplete()
-            };
-            assert_eq!([is_marked(), is_marked()], [is_mark_expected; 2]);
-            recover_safety_log(&target).unwrap();
-            assert!(!is_marked());
-        }
-    }
-
-    #[test]
-    #[should_panic(
-        expected = "known issue: an unused log of the previous release counts as a copy"
-    )]
-    fn known_issue_unused_log_of_the_previous_release_counts_as_a_copy() {
+    fn only_the_first_relaunch_registration_from_the_original_keys_has_a_complete_log() {
         let directory = tempfile::tempdir().unwrap();
-        let log_path = KeyDirectory::create(directory.path()).unwrap().get_safety_log_path();
-        SafetyLog::create(log_path, &[]).unwrap();
-        let (_, state) = SafetyJournal::open_for_chain(directory.path(), Some(0)).unwrap();
-        assert!(
-            !state.is_incomplete(),
-            "known issue: an unused log of the previous release counts as a copy"
-        );
+        let get_path = |name: &str| directory.path().join(name);
+        KeyDirectory::create(&get_path("source")).unwrap();
+        for (backup, names) in [
+            ("key-backup", &["identity.key"][..]),
+            ("full-backup", &["identity.key", "safety.log"]),
+        ] {
+            fs::create_dir(get_path(backup)).unwrap();
+            for name in names {
+                fs::copy(get_path("source").join(name), get_path(backup).join(name)).unwrap();
+            }
+        }
+        for (source, is_mark_expected) in
+            [("source", false), ("source", true), ("key-backup", true), ("full-backup", true)]
+        {
+            let target = get_path("target");
+            for _ in 0..2 {
+                KeyDirectory::copy_identity(&get_path(source), &target).unwrap();
+            }
+            assert_eq!(load_state(&target).is_incomplete(), is_mark_expected, "{source}");
+            recover_safety_log(&target).unwrap();
+            assert!(!load_state(&target).is_incomplete());
+            fs::remove_dir_all(target).unwrap();
+        }
     }
 
+    /// The fault model counts this validator as faulty, since the use of a copy changes no original.
     #[test]
-    #[should_panic(expected = "known issue: the original of a used copy passes for current")]
-    fn known_issue_original_of_a_used_copy_passes_for_current() {
+    fn assumes_that_no_copy_of_an_original_has_been_used() {
         let (original_directory, copy_directory) =
             (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         KeyDirectory::create(original_directory.path()).unwrap();
@@ -425,8 +412,7 @@ mod tests {
         }
         recover_safety_log(copy_directory.path()).unwrap();
         sign_at_height(copy_directory.path(), Height(3));
-        let is_incomplete = load_state(original_directory.path()).is_incomplete();
-        assert!(is_incomplete, "known issue: the original of a used copy passes for current");
+        assert!(!load_state(original_directory.path()).is_incomplete());
     }
 
     /// Only root can give the directory to another user, so any other user's stays its own.
@@ -442,16 +428,15 @@ mod tests {
     }
 
     /// A hard link keeps the inode of the first run, as a snapshot of the same volume does.
+    /// The fault model counts this validator as faulty, since its disk equals that after a crash.
     #[test]
-    #[should_panic(expected = "known issue: a volume is rolled back in place")]
-    fn known_issue_volume_that_is_rolled_back_in_place_passes_for_current() {
+    fn assumes_that_a_volume_is_not_rolled_back_in_place() {
         let directory = tempfile::tempdir().unwrap();
         let (key_directory, log_path, backup_path) = create_used_log(directory.path());
         fs::hard_link(&log_path, &backup_path).unwrap();
         sign_at_height(&key_directory, Height(9));
         fs::rename(&backup_path, &log_path).unwrap();
-        let is_incomplete = load_state(&key_directory).is_incomplete();
-        assert!(is_incomplete, "known issue: a volume is rolled back in place");
+        assert!(!load_state(&key_directory).is_incomplete());
     }
 
     #[test]

@@ -103,6 +103,8 @@ impl PeerMessage {
             Message::Vote(..) => "vote",
             Message::RowAggregate { .. } => "row_aggregate",
             Message::Status(_) => "status",
+            Message::HeightProofRequest => "height_proof_request",
+            Message::HeightProof(_) => "height_proof",
             Message::Subscribe => "subscribe",
             Message::HeaderRequest(_) => "header_request",
             Message::Header(_) => "header",

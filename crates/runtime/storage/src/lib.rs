@@ -29,7 +29,7 @@ pub use file_system::{
 pub use height_log::{HeightLog, HeightSet, MAX_HEIGHT_RECORD_BYTES};
 pub use lock::DirectoryLock;
 pub use record::{Payload, RecordReader};
-pub use safety_log::{MAX_SAFETY_RECORD_BYTES, OpenedSafetyLog, SafetyLog};
+pub use safety_log::{LogOrigin, MAX_SAFETY_RECORD_BYTES, OpenedSafetyLog, SafetyLog};
 pub use snapshot::{
     MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotDownload, SnapshotManifest, SnapshotReader,
     SnapshotStore, SnapshotWriter,

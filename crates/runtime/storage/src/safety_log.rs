@@ -4,7 +4,7 @@
 //! exceeds what is durable. An invalid record below that size is corruption; an invalid record
 //! at or above it starts a torn tail.
 //!
-//! A bound log also holds the identity of its own file, by which a restored copy is recognized.
+//! A log also holds the identity of its own file, by which a restored copy is recognized.
 
 mod file_identity;
 
@@ -42,6 +42,17 @@ pub enum OpenedSafetyLog {
     },
 }
 
+/// The result of comparing a log's stored file identity with that of its file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LogOrigin {
+    /// The records were written to this file.
+    Original,
+    /// They were written to another file, which may have had later records.
+    Copy,
+    /// The log stores no identity, like those of the releases before protocol version 3.
+    Unknown,
+}
+
 /// An append-only sequence of records in one file.
 #[derive(Debug)]
 pub struct SafetyLog {
@@ -51,14 +62,16 @@ pub struct SafetyLog {
 
 impl SafetyLog {
     /// Atomically and durably replaces the file at `path` with a log of `records`, with mode 0600.
-    /// Like a log of an earlier release, it is unbound until its first [`rewrite`](Self::rewrite).
     pub fn create(path: impl Into<StoragePath>, records: &[Vec<u8>]) -> Result<Self> {
-        LogFile::create(&path.into(), records, Binding::None).map(Self::new)
+        LogFile::create(&path.into(), records, Binding::OwnFile).map(Self::new)
     }
 
-    /// Creates an empty log like [`create`](Self::create), and binds it to its file.
-    pub fn create_bound(path: impl Into<StoragePath>) -> Result<Self> {
-        LogFile::create(&path.into(), &[], Binding::OwnFile).map(Self::new)
+    /// Returns the origin of the log at `path`, or `None` if it does not exist. It writes nothing.
+    pub fn read_origin(path: impl Into<StoragePath>) -> Result<Option<LogOrigin>> {
+        match DataFile::open_read_only(&path.into()) {
+            Err(error) if error.is_file_missing() => Ok(None),
+            file => Ok(Some(Binding::read_stored(&file?)?.get_origin())),
+        }
     }
 
     /// Loads the log at `path` and discards a torn tail.
@@ -104,14 +117,9 @@ impl SafetyLog {
         Ok(())
     }
 
-    /// Returns whether the log is bound to another file, which may have had later records.
-    pub fn is_copy(&self) -> bool {
-        self.log_file.is_copy
-    }
-
-    /// Returns whether the log stores the identity of a file.
-    pub fn is_bound(&self) -> Result<bool> {
-        Ok(FileIdentity::read_stored(&self.log_file.file)?.is_some())
+    /// Returns what the stored identity says about the log's file.
+    pub fn get_origin(&self) -> LogOrigin {
+        self.log_file.origin
     }
 
     /// Returns the size of the file, including the 4 KiB header and unsynced records.
@@ -120,11 +128,31 @@ impl SafetyLog {
     }
 }
 
-/// The identity that a new file stores.
+/// The identity that a file stores.
+#[derive(Clone, Copy)]
 enum Binding {
     None,
     OwnFile,
     OtherFile(FileIdentity),
+}
+
+impl Binding {
+    fn read_stored(file: &DataFile) -> Result<Self> {
+        let identity = FileIdentity::inspect_file(file)?;
+        Ok(match FileIdentity::read_stored(file)? {
+            None => Self::None,
+            Some(stored) if stored.contradicts(&identity) => Self::OtherFile(stored),
+            Some(_) => Self::OwnFile,
+        })
+    }
+
+    fn get_origin(self) -> LogOrigin {
+        match self {
+            Self::None => LogOrigin::Unknown,
+            Self::OwnFile => LogOrigin::Original,
+            Self::OtherFile(_) => LogOrigin::Copy,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -133,12 +161,13 @@ struct LogFile {
     record_count: u64,
     size_bytes: u64,
     is_synced: bool,
-    is_copy: bool,
+    origin: LogOrigin,
 }
 
 impl LogFile {
-    fn new_empty(file: DataFile) -> Self {
-        Self { file, record_count: 0, size_bytes: DATA_OFFSET, is_synced: true, is_copy: false }
+    fn new_empty(file: DataFile, binding: Binding) -> Self {
+        let origin = binding.get_origin();
+        Self { file, record_count: 0, size_bytes: DATA_OFFSET, is_synced: true, origin }
     }
 
     fn create(path: &StoragePath, records: &[Vec<u8>], binding: Binding) -> Result<Self> {
@@ -146,7 +175,7 @@ impl LogFile {
         // If root repairs a service's log, the service must still be able to open it. No other
         // user can give a file away, or needs to.
         _ = path.get_file_system().inherit_owner(staged.file.get_path());
-        let mut log_file = Self::new_empty(staged.file.clone());
+        let mut log_file = Self::new_empty(staged.file.clone(), binding);
         records.iter().try_for_each(|record| log_file.append(record))?;
         HEADER_FORMAT.initialize_header(&staged.file, [log_file.size_bytes])?;
         match binding {
@@ -154,23 +183,15 @@ impl LogFile {
             Binding::OwnFile => {
                 FileIdentity::inspect_file(&staged.file)?.write_stored(&staged.file)?
             }
-            Binding::OtherFile(identity) => {
-                identity.write_stored(&staged.file)?;
-                log_file.is_copy = true;
-            }
+            Binding::OtherFile(identity) => identity.write_stored(&staged.file)?,
         }
         Ok(Self { file: staged.publish(path)?, is_synced: true, ..log_file })
     }
 
     fn recover(file: DataFile) -> Result<(Self, Vec<Vec<u8>>)> {
         let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
-        let identity = FileIdentity::inspect_file(&file)?;
-        let other_identity = match FileIdentity::read_stored(&file)? {
-            // Earlier releases store none.
-            None => FileIdentity::infer_original(file.get_path()),
-            stored => stored.filter(|stored| stored.contradicts(&identity)),
-        };
-        let mut log_file = Self { is_copy: other_identity.is_some(), ..Self::new_empty(file) };
+        let binding = Binding::read_stored(&file)?;
+        let mut log_file = Self::new_empty(file, binding);
         let mut records = Vec::new();
         loop {
             match log_file.read_next_record() {
@@ -183,7 +204,6 @@ impl LogFile {
         if log_file.file.read_size_bytes()? != synced_bytes {
             // An fsync is not sufficient for the tail: if the previous process stopped on a failed
             // fsync, the page cache can hold records that are marked clean but are not on disk.
-            let binding = other_identity.map_or(Binding::OwnFile, Binding::OtherFile);
             return Ok((Self::create(path, &records, binding)?, records));
         }
         log_file.file.sync_data()?;

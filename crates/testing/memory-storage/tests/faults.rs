@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use dervanta_memory_storage::MemoryFileSystem;
 use dervanta_storage::{
-    DataFile, DirectoryLock, HeightLog, OpenedSafetyLog, Result, SafetyLog, StorageError,
-    StoragePath, write_file_atomically,
+    DataFile, DirectoryLock, HeightLog, LogOrigin, OpenedSafetyLog, Result, SafetyLog,
+    StorageError, StoragePath, write_file_atomically,
 };
 
 const SEED_COUNT: u64 = 16;
@@ -146,7 +146,7 @@ fn height_log_keeps_every_synced_record() {
 #[test]
 fn safety_log_keeps_every_synced_record() {
     let write = |path: &StoragePath, synced_count: &mut u64| {
-        let mut log = SafetyLog::create_bound(path)?;
+        let mut log = SafetyLog::create(path, &[])?;
         for record_count in 1..=6 {
             log.append(&create_record(record_count))?;
             match record_count % 3 {
@@ -159,7 +159,9 @@ fn safety_log_keeps_every_synced_record() {
     };
     interrupt_each_write(write, |path, synced_count| match SafetyLog::open(path).unwrap() {
         OpenedSafetyLog::Intact { log, records } => {
-            assert!(!log.is_copy() && records.len() as u64 >= synced_count);
+            assert!(
+                log.get_origin() == LogOrigin::Original && records.len() as u64 >= synced_count
+            );
             assert_eq!(records, Vec::from_iter((1..=records.len() as u64).map(create_record)));
         }
         OpenedSafetyLog::Missing => assert_eq!(synced_count, 0),

@@ -125,6 +125,8 @@ impl MessageClass {
             | Message::Batch(_) => Self::Body,
             Message::Status(_)
             | Message::Subscribe
+            | Message::HeightProofRequest
+            | Message::HeightProof(_)
             | Message::BlockRequest(_)
             | Message::BlockResponse(_) => Self::Repair,
         }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_node::{is_safety_log_copy, recover_safety_log};
+use dervanta_node::{bind_safety_log, is_safety_log_copy, recover_safety_log};
 use dervanta_storage::DirectoryLock;
 
 use super::command::{
@@ -117,6 +117,9 @@ impl DevnetDirectory {
 /// on this chain that its log lacks.
 fn recover_copied_logs(layout: &Layout, node_count: usize) -> Result<()> {
     let mut key_directories = (0..node_count).map(|index| layout.get_key_directory(index));
+    key_directories
+        .clone()
+        .try_for_each(|directory| bind_safety_log(&directory.join("safety.log").into()))?;
     for key_directory in key_directories.clone() {
         if !is_safety_log_copy(&key_directory)? {
             return Ok(());

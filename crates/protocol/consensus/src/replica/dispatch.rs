@@ -53,6 +53,8 @@ fn get_stage(message: &Message) -> Stage {
         Message::Header(header) => Stage::View(header.height, View(0)),
         Message::Status(_)
         | Message::Subscribe
+        | Message::HeightProofRequest
+        | Message::HeightProof(_)
         | Message::HeaderRequest(_)
         | Message::BatchRequest(_)
         | Message::Batch(_)
@@ -95,6 +97,8 @@ impl Replica {
             }
             Message::Status(status) => self.handle_status(peer, &status),
             Message::Subscribe => self.handle_subscribe(peer),
+            Message::HeightProofRequest => self.handle_proof_request(peer),
+            Message::HeightProof(proof) => self.handle_height_proof(peer, &proof),
             Message::HeaderRequest(block_id) => self.handle_header_request(peer, &block_id),
             Message::Header(header) => self.handle_header(peer, header),
             Message::BatchAnnouncement(_, reference) => {

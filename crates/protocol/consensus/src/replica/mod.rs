@@ -7,6 +7,7 @@
 mod blocks;
 mod diagnosis;
 mod dispatch;
+mod height_proofs;
 mod links;
 mod observing;
 mod proposing;
@@ -109,7 +110,7 @@ impl Replica {
             }
             Input::OverlayChanged(overlay) => self.set_overlay(overlay),
             Input::Lane(event) => self.handle_lane_event(event),
-            Input::HeightProven(height) => self.fence.record_proven_height(height),
+            Input::HeightProven(height) => self.record_proven_height(height),
             Input::HeartbeatRequested => self.submit_heartbeat(),
             Input::BatchVerified { height, reference, is_valid } => {
                 if height == self.round.height {

@@ -93,18 +93,20 @@ impl Replica {
         }
     }
 
-    /// Returns whether `message` is handled. A guest can make requests, but its claims of a
-    /// height or of a batch are ignored. It leaves no state behind once it has disconnected.
+    /// Returns whether `message` is handled. A guest can make requests and prove a height, but its
+    /// claims of a batch are ignored. It leaves no state behind once it has disconnected.
     pub(super) fn is_allowed(&self, peer: ValidatorId, message: &Message) -> bool {
-        let is_request = || match message {
-            Message::Status(status) => status.height <= self.round.height,
-            Message::Subscribe
-            | Message::HeaderRequest(_)
-            | Message::BatchRequest(_)
-            | Message::BlockRequest(_) => true,
-            _ => false,
-        };
+        let is_open_to_guests = matches!(
+            message,
+            Message::Status(_)
+                | Message::Subscribe
+                | Message::HeightProofRequest
+                | Message::HeightProof(_)
+                | Message::HeaderRequest(_)
+                | Message::BatchRequest(_)
+                | Message::BlockRequest(_)
+        );
         !self.env.is_banned(peer)
-            && (!is_guest(peer) || (self.env.is_connected(peer) && is_request()))
+            && (!is_guest(peer) || (self.env.is_connected(peer) && is_open_to_guests))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Broadcasts make the protocol fast. This makes it live, whatever a broadcast has missed.
 
+use dervanta_overlay::is_guest;
 use dervanta_types::{BatchReference, BlockId, ValidatorId, View, VoteKind};
 
 use super::Replica;
@@ -71,8 +72,12 @@ impl Replica {
     pub(super) fn handle_status(&mut self, peer: ValidatorId, status: &Status) {
         let height = self.round.height;
         if status.height > height {
-            self.fence.record_claim(height, self.env.clock.get_time());
-            return self.catch_up.record_claim(&self.env, peer, status, height);
+            // Anybody can connect as a guest, so a guest's claim has no effect until it is proven.
+            if !is_guest(peer) {
+                self.fence.record_claim(height, self.env.clock.get_time());
+                self.catch_up.record_claim(&self.env, peer, status, height);
+            }
+            return self.request_height_proof(peer, status.height);
         }
         if !self.env.charge_request(peer, STATUS_RATE) {
             return;

@@ -14,7 +14,8 @@ impl Replica {
     /// Returns whether the node may sign votes and proposals now.
     pub(super) fn poll_signing_permission(&mut self) -> bool {
         let stall_timeout = self.get_stall_timeout();
-        self.fence.record_proven_height(self.catch_up.get_proven_height());
+        let proven_height = self.catch_up.take_proven_height();
+        self.record_proven_height(proven_height);
         self.is_member()
             && self.fence.poll_permission(
                 self.round.height,

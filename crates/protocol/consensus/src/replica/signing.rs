@@ -2,9 +2,7 @@
 
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_overlay::{BanCause, Retry};
-use dervanta_types::{
-    Height, StateCertificate, ValidatorId, compute_beacon_message, compute_notarization_message,
-};
+use dervanta_types::{Height, ValidatorId, compute_beacon_message, compute_notarization_message};
 
 use super::Replica;
 use super::dispatch::Verdict;
@@ -176,11 +174,9 @@ impl Replica {
             }
             Subject::State(height) => {
                 self.round.state_signature = Some(signature);
-                self.env.actions.push(Action::PublishStateCertificate(StateCertificate {
-                    statement: self.round.context.parent.statement,
-                    group_id: self.round.parent_roles.group.id,
-                    signature,
-                }));
+                self.env
+                    .actions
+                    .extend(self.get_state_certificate().map(Action::PublishStateCertificate));
                 Artifact::State(height, signature)
             }
             Subject::Notarization(height, view, block_id) => {

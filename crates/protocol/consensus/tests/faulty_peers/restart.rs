@@ -75,6 +75,61 @@ fn only_a_proof_above_the_height_in_progress_prevents_the_fallback() {
     }
 }
 
+/// Returns a proof of `height` by its commit certificate, and one by its state certificate.
+fn create_height_proofs(height: Height) -> [HeightProof; 2] {
+    let block_id = BlockId([1; 32]);
+    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(block_id) };
+    let statement = StateStatement { height, ..create_context(ValidatorId(0)).parent.statement };
+    let signature = create_group_secret().compute_signature(&statement.compute_message(&CHAIN_ID));
+    let state_certificate = Some(StateCertificate { statement, group_id: GroupId(0), signature });
+    [
+        HeightProof { commit_certificate: Some(certify_vote(vote)), state_certificate: None },
+        HeightProof { commit_certificate: None, state_certificate },
+    ]
+}
+
+/// Lets a guest claim height 50, and answer each request with `proof`.
+fn offer_guest_proof(host: &mut Host, proof: &HeightProof) {
+    let peer = ValidatorId(u32::MAX - 1);
+    assert!(dervanta_overlay::is_guest(peer));
+    host.deliver_input(Input::LinkChanged { peer, is_connected: true });
+    deliver_status(host, peer, Height(50));
+    for _ in host.poll_messages(Duration::ZERO, |sent| *sent == Message::HeightProofRequest) {
+        host.deliver_message(peer, Message::HeightProof(proof.clone().into()));
+    }
+}
+
+#[test]
+fn proof_of_a_guest_prevents_the_fallback_also_after_a_restart() {
+    for proof in create_height_proofs(Height(49)) {
+        let mut host = start_in_confirmed_stall();
+        offer_guest_proof(&mut host, &proof);
+        assert_eq!(measure_fallback_delay(&mut host, |_| {}), None);
+        let safety = host.replica.get_safety_state();
+        assert!(safety.get_signed_height() <= PARENT_HEIGHT.get_next());
+
+        for recovery in [None, Some(SafetyRecord::Recovered)] {
+            let records = safety.to_records().into_iter().chain(recovery.clone());
+            let mut host = Host::start_with_log(find_plain_voter(), records, |context| {
+                context.parent.statement.height = PARENT_HEIGHT
+            });
+            assert_eq!(measure_fallback_delay(&mut host, |_| {}).is_some(), recovery.is_some());
+        }
+    }
+}
+
+#[test]
+fn guest_without_a_valid_proof_of_a_later_height_delays_nothing() {
+    let [mut forged_commit, mut forged_state] = create_height_proofs(Height(6));
+    forged_commit.commit_certificate.as_mut().unwrap().vote.height = Height(49);
+    forged_state.state_certificate.as_mut().unwrap().statement.height = Height(49);
+    for proof in create_height_proofs(Height(6)).into_iter().chain([forged_commit, forged_state]) {
+        let mut host = start_in_confirmed_stall();
+        let delay = measure_fallback_delay(&mut host, |host| offer_guest_proof(host, &proof));
+        assert_eq!(delay, Some(2), "{proof:?}");
+    }
+}
+
 fn count_proposals(host: &mut Host) -> usize {
     let is_proposal =
         |action: &Action| matches!(action, Action::AppendSafetyRecord(SafetyRecord::Proposal(..)));

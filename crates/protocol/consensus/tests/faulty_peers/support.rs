@@ -37,7 +37,11 @@ pub fn sign_vote(voter: ValidatorId, kind: VoteKind) -> BlsSignature {
 }
 
 pub fn create_certificate(kind: VoteKind) -> Certificate {
-    let (vote, positions) = (create_vote(kind), 400..VALIDATOR_COUNT as usize);
+    certify_vote(create_vote(kind))
+}
+
+pub fn certify_vote(vote: Vote) -> Certificate {
+    let positions = 400..VALIDATOR_COUNT as usize;
     let signature =
         create_set_keys().sign_votes(positions.clone(), &vote.compute_message(&CHAIN_ID));
     Certificate { vote, signers: positions.collect(), signature }
@@ -304,7 +308,7 @@ pub fn create_batches(lane: u8, batch_count: u32, payload_bytes: u32) -> Vec<Arc
 }
 
 /// Returns a context in which every lane has started. The first four validators are the group.
-fn create_context(local_id: ValidatorId) -> HeightContext {
+pub fn create_context(local_id: ValidatorId) -> HeightContext {
     let validators = ValidatorSet::new(list_validators().into(), Box::new(create_set_keys()));
     let member_index = (local_id.to_index() < GROUP_SIZE).then_some(local_id.0 as u16);
     let keys = Box::new(MemberKeys { secret: Arc::new(create_group_secret()), member_index });

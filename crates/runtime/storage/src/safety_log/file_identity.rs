@@ -1,9 +1,5 @@
 //! The properties of a file that no copy of it has.
 
-use std::fs;
-use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use crate::error::{IoContext, Result};
 use crate::file_system::DataFile;
 use crate::header::{append_checksum, strip_checksum};
@@ -25,15 +21,6 @@ impl FileIdentity {
         file_system.read_file_identity(path).add_context("stat", path).map(Self)
     }
 
-    /// Returns an identity for the original of the file at `path`, if that file was created after
-    /// its last write. Only a copy that preserves the modification time has that order.
-    pub fn infer_original(path: &Path) -> Option<Self> {
-        let metadata = fs::metadata(path).ok()?;
-        let write_time_ns = convert_time_ns(metadata.modified()).max(1);
-        let is_copy = write_time_ns < convert_time_ns(metadata.created());
-        is_copy.then_some(Self([0, write_time_ns, 0]))
-    }
-
     /// Returns the identity that is stored in `file`, if there is one.
     pub fn read_stored(file: &DataFile) -> Result<Option<Self>> {
         let bytes = file.read_at(IDENTITY_OFFSET, ENCODED_BYTES)?;
@@ -50,11 +37,6 @@ impl FileIdentity {
     pub fn contradicts(&self, other: &Self) -> bool {
         self.0.iter().zip(other.0).any(|(&own, other)| own != other && own != 0 && other != 0)
     }
-}
-
-fn convert_time_ns(time: std::io::Result<SystemTime>) -> u64 {
-    let age = time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    age.map_or(0, |age| age.as_nanos() as u64)
 }
 
 #[cfg(test)]

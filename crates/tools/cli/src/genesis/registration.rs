@@ -70,6 +70,14 @@ pub fn write_registration(options: &RegisterOptions) -> Result<Value> {
         Some(source) => KeyDirectory::copy_identity(source, &options.key_directory)?,
         None => KeyDirectory::open_or_create(&options.key_directory)?,
     };
+    if !keys.get_safety_log_path().exists() {
+        eprintln!(
+            "warning: {} has no safety log, because its identity was restored or has been registered \
+             for a relaunch before. If it has never voted on the new chain, run `dervanta recover` \
+             on that directory, so that it can vote for the first block",
+            options.key_directory.display()
+        );
+    }
     let identity = keys.get_identity();
     let registration = identity.create_registration(options.address.clone(), AccountId(0));
     let application = Application { registration, owner_key: options.owner_key };
