@@ -2,7 +2,7 @@
 
 import { BeaconSampler } from './beacon-sampler.js';
 import { getBalances, getStatements } from './calls/accounting.js';
-import { getBeacon, waitForBeacon } from './calls/beacons.js';
+import { createBeaconCaches } from './calls/beacons.js';
 import {
   exportPlayerProof,
   verifyAccountTickets,
@@ -103,12 +103,14 @@ export class Client {
   readonly #endpoints: Endpoints;
   readonly #reader: Reader;
   readonly #sender: Sender;
+  readonly #beacons: ReturnType<typeof createBeaconCaches>;
 
   private constructor(view: ChainView, endpoints: Endpoints, { checkpointStore }: TrustOptions) {
     this.unverified = new UnverifiedReader(view, endpoints);
     this.#view = view;
     this.#endpoints = endpoints;
     this.#reader = new Reader(view, endpoints);
+    this.#beacons = createBeaconCaches(this.#reader);
     this.#sender = new Sender(this.#reader, checkpointStore !== null);
   }
 
@@ -264,14 +266,14 @@ export class Client {
   async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkOptions(options, {});
     checkArgument('height', U53, height);
-    return getBeacon(this.#reader, height, options);
+    return this.#beacons.reads.getValue(height, options.signal);
   }
 
   /** Returns the beacon of `height` as soon as it exists. Only `options.signal` limits the wait. */
   async waitForBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkOptions(options, {});
     checkArgument('height', BLOCK_HEIGHT, height);
-    return waitForBeacon(this.#reader, height, options);
+    return this.#beacons.waits.getValue(height, options.signal);
   }
 
   /**

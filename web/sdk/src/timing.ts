@@ -70,6 +70,17 @@ export async function waitUntil(timeMs: number, signal?: AbortSignal): Promise<v
   signal?.throwIfAborted();
 }
 
+/** Returns `result`, or throws the reason of `signal` if that aborts first. */
+export async function waitForResult<T>(result: Promise<T>, signal?: AbortSignal): Promise<T> {
+  let endWait = () => {};
+  const abort = new Promise<void>((resolve) => (endWait = resolve));
+  if (signal?.aborted) endWait();
+  signal?.addEventListener('abort', endWait);
+  await Promise.race([result, abort]).finally(() => signal?.removeEventListener('abort', endWait));
+  signal?.throwIfAborted();
+  return result;
+}
+
 /** Lets pending tasks run. It posts a message, since browsers throttle timers to 4 ms or 1 s. */
 export async function yieldToEventLoop(signal?: AbortSignal): Promise<void> {
   const { port1, port2 } = new MessageChannel();

@@ -53,11 +53,22 @@ test('runs the draw example', async () => {
   );
 });
 
-test('opens a loot box with the beacon after its payment', async () => {
+test('delivers the prize of each loot box, and sells none beyond the supply', async () => {
+  const countPayments = async () => {
+    const [statement] = await client.getStatements([seller.account]);
+    return statement?.rows.filter(({ cause }) => cause === 'transfer').length;
+  };
   const output = await runPackedExample('open-loot-box.js');
-  const [, height, rarity = ''] =
-    /at height (\d+), and gets: (common|rare|legendary)/.exec(output) ?? [];
-  expect(output).toContain(`Beacon ${Number(height) + 1} gives: ${rarity}`);
+  const boxes = [
+    ...output.matchAll(/Account (\d) paid at height (\d+), and gets: (\w+), item (\d+)/g),
+  ];
+  for (const [, account, height, rarity, item] of boxes) {
+    expect(output).toContain(`Beacon ${Number(height) + 1} gives account ${account}: ${rarity}`);
+    const { value } = await vi.waitFor(() => client.getItem(Number(item)), 60_000);
+    expect(value.owner).toEqual({ type: 'account', id: Number(account) });
+  }
+  expect(output).toContain('no box is for sale');
+  expect([boxes.length, await countPayments()]).toEqual([2, 2]);
 });
 
 /**

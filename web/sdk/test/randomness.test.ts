@@ -3,8 +3,9 @@
 import { assert, expect, test, vi } from 'vitest';
 import { BeaconSampler } from '../src/index.js';
 import { startFixture, TRANSFER } from './support/fixture.js';
+import { startProxy } from './support/proxy.js';
 
-const { client, seller, connectClient } = await startFixture();
+const { client, nodeUrl, seller, connectClient } = await startFixture();
 const BEACON = { randomness: '5a'.repeat(32) };
 
 test.concurrent.for([-1, 1, 20])(
@@ -32,6 +33,26 @@ test('samples for a transaction from the beacon after its block', async () => {
   const beacon = await client.getBeacon(result.height + 1);
   expect(new BeaconSampler(beacon, result.id).sampleBelow(2 ** 50)).toBe(sample);
   expect(new BeaconSampler(beacon, 'other').sampleBelow(2 ** 50)).not.toBe(sample);
+});
+
+test('samplers of one beacon share one download, which outlasts an aborted caller', async () => {
+  let requestCount = 0;
+  const proxy = await startProxy(nodeUrl, /beacon/, ({ forward }) => (requestCount++, forward()));
+  const other = await connectClient({ endpoints: [proxy] });
+  const [{ height }, controller] = [await other.getState(), new AbortController()];
+  const sampleValue = async (index: number, signal?: AbortSignal) => {
+    const id = index.toString(16).padStart(64, '0');
+    return (await other.waitForSampler({ id, height: height + 2 }, { signal })).sampleBelow(
+      2 ** 50,
+    );
+  };
+  const abortedSample = sampleValue(0, controller.signal);
+  const samples = Promise.all(Array.from({ length: 200 }, (_, index) => sampleValue(index)));
+  controller.abort();
+  await expect(abortedSample).rejects.toMatchObject({ name: 'AbortError' });
+  expect(new Set(await samples).size).toBe(200);
+  expect(await sampleValue(0)).toBe((await samples)[0]);
+  expect(requestCount).toBe(1);
 });
 
 test('samples each index in proportion to its weight', () => {

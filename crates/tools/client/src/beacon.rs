@@ -180,8 +180,14 @@ fn get_verified_parent_id(block_id: BlockId, header: &Header) -> Result<BlockId,
 }
 
 impl Client {
-    /// Returns the beacon of `height`.
+    /// Returns the beacon of `height`. Repeated and concurrent calls share one verification.
     pub async fn get_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
+        let client = self.clone();
+        let read = async move { client.fetch_beacon(height).await };
+        self.beacon_reads.get_value(height, Box::pin(read)).await
+    }
+
+    async fn fetch_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
         self.read_history(|node| async move {
             let beacon = node.get_beacon(height).await?;
             node.record_height(Height(height.0.saturating_sub(1)));
@@ -196,6 +202,14 @@ impl Client {
         height: Height,
         wait_timeout: Duration,
     ) -> Result<VerifiedBeacon, ClientError> {
+        let client = self.clone();
+        let arrival = async move { client.receive_beacon(height).await };
+        timeout(wait_timeout, self.beacon_waits.get_value(height, Box::pin(arrival)))
+            .await
+            .map_err(|_| ClientError::BeaconTimeout { height, wait_timeout })?
+    }
+
+    async fn receive_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
         let previous_height = height.get_previous().ok_or(ClientError::NotFound {
             kind: "beacon",
             index: 0,
@@ -212,15 +226,11 @@ impl Client {
             sleep(Duration::from_millis(self.get_genesis().parameters.round_interval_ms)).await;
         };
         // The event ends the wait at once. Polling bounds the delay that a silent stream causes.
-        let arrival = async {
-            tokio::select! {
-                beacon = poll_beacon() => beacon,
-                beacon = async { _ = events.receive_event().await; poll_beacon().await } => beacon,
-            }
-        };
-        timeout(wait_timeout, arrival)
-            .await
-            .map_err(|_| ClientError::BeaconTimeout { height, wait_timeout })
+        Ok(tokio::select! {
+            biased;
+            beacon = poll_beacon() => beacon,
+            beacon = async { _ = events.receive_event().await; poll_beacon().await } => beacon,
+        })
     }
 
     /// Verifies a `beacon` from any source, with a proof from a node.

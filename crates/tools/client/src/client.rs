@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::endpoints::Endpoints;
+use crate::height_cache::HeightCache;
 use crate::height_store::HeightStore;
 use crate::pacing::Pacing;
 use crate::pending_listings::PendingListings;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
-    TransactionBuilder, VerificationError, VerifiedState, Verifier, is_listing,
+    TransactionBuilder, VerificationError, VerifiedBeacon, VerifiedState, Verifier, is_listing,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -51,6 +52,8 @@ pub struct Client {
     /// The timestamps that listings have read from the history.
     pub(crate) block_timestamps: Arc<Mutex<BTreeMap<Height, u64>>>,
     height_store: Option<Arc<HeightStore>>,
+    pub(crate) beacon_reads: Arc<HeightCache<VerifiedBeacon>>,
+    pub(crate) beacon_waits: Arc<HeightCache<VerifiedBeacon>>,
     /// The height that earlier clients had verified when this one connected.
     stored_height: Height,
 }
@@ -89,6 +92,8 @@ impl Client {
                 pending_listings: Arc::default(),
                 block_timestamps: Arc::default(),
                 height_store,
+                beacon_reads: Arc::default(),
+                beacon_waits: Arc::default(),
                 stored_height: Height(0),
             }),
             version => Err(ClientError::UnsupportedVersion(version)),

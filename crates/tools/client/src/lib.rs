@@ -32,6 +32,7 @@ mod error;
 mod events;
 mod execution;
 mod files;
+mod height_cache;
 mod height_store;
 mod history;
 mod keys;

@@ -1,6 +1,7 @@
 /** Beacons of past and of future heights. */
 
 import { EventStream } from '../events.js';
+import { HeightCache } from '../height-cache.js';
 import { fetchBeacon } from '../reads/history.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import type { VerifiedBeacon } from '../verify/beacon.js';
@@ -11,6 +12,13 @@ const MAX_SLEEP_MS = 5000;
 /** A stream leaves a node that sends no beacon for three rounds, so it starts only this close. */
 const MAX_STREAM_DISTANCE = 2;
 
+/** Repeated and concurrent calls for one height share one verification. */
+export function createBeaconCaches(reader: Reader) {
+  const reads = new HeightCache((height, signal) => getBeacon(reader, height, { signal }));
+  const waits = new HeightCache((height, signal) => waitForBeacon(reader, height, { signal }));
+  return { reads, waits };
+}
+
 export function getBeacon(
   reader: Reader,
   height: number,
@@ -19,7 +27,7 @@ export function getBeacon(
   return reader.readHistory((attempt) => fetchBeacon(attempt, height), options);
 }
 
-export async function waitForBeacon(
+async function waitForBeacon(
   reader: Reader,
   height: number,
   { signal }: CallOptions,

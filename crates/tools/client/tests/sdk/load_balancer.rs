@@ -172,3 +172,18 @@ async fn stream_outlasts_a_long_archive_outage() {
     let error = get_node_error(events.receive_event().await.unwrap_err());
     assert_eq!((error.get_code(), receiver.try_iter().count()), (Some(ErrorCode::Pruned), 4));
 }
+
+#[tokio::test]
+async fn calls_for_one_beacon_share_one_request() {
+    let (chain, (sender, receiver)) = (create_chain(60_000), mpsc::channel());
+    chain.lock().produce_block(&[]);
+    let proxy = start_proxy(&chain, move |path| {
+        sender.send(path.starts_with("/v1/beacons")).ok().and(None)
+    });
+    let client = connect_endpoints(&chain, vec![proxy.await]).await;
+    let wait_timeout = std::time::Duration::from_secs(60);
+    let waits = (0..200).map(|_| client.wait_for_beacon(Height(1), wait_timeout));
+    let beacons = futures::future::try_join_all(waits).await.unwrap();
+    assert_eq!(beacons, vec![client.get_beacon(Height(1)).await.unwrap(); 200]);
+    assert_eq!(receiver.try_iter().filter(|&is_beacon| is_beacon).count(), 1);
+}
