@@ -35,33 +35,22 @@ def group_by_process(exchanges: list[Exchange]) -> dict[int, list[Exchange]]:
 
 
 def find_regressions(
-    bounds: Iterable[tuple[Exchange, int]], reads: list[Exchange]
+    bounds: Iterable[tuple[Exchange, int]], reads: Iterable[tuple[Exchange, int]]
 ) -> Iterator[str]:
     """Yields each read whose height is below a bound that was received before its request."""
     pending_bounds = sorted(bounds, key=lambda bound: -bound[0].end_ms)
     min_height, source = 0, None
-    for read in sorted(reads, key=lambda read: read.start_ms):
+    for read, read_height in sorted(reads, key=lambda read: read[0].start_ms):
         while pending_bounds and pending_bounds[-1][0].end_ms < read.start_ms:
             exchange, height = pending_bounds.pop()
             if height > min_height:
                 min_height, source = height, exchange
-        if (height := read.response["height"]) < min_height:
-            yield f"{read}: height {height} is below {min_height}, implied by {source}"
-
-
-def is_proven_read(read: Exchange) -> bool:
-    return read.route == "state" or "proof" in read.response
-
-
-def is_bounded_stale_proof(read: Exchange) -> bool:
-    return is_proven_read(read) and not is_current_read(read) and "min_height" in read.query
+        if read_height < min_height:
+            yield f"{read}: height {read_height} is below {min_height}, implied by {source}"
 
 
 def check_read_order(record: Record, _: Chain) -> Iterator[str]:
-    """No height decreases while a node keeps its data, and no current read's ever does.
-
-    A proof with allow_stale and min_height has the client's own bound, and that of earlier proofs.
-    """
+    """No height decreases while a node keeps its data, and no current read's ever does."""
     reads_by_process = group_by_process(select_answers(record, "status", *STATE_ROUTES))
     for node in range(record.node_count):
         sequences: list[list[Exchange]] = [[]]
@@ -73,11 +62,7 @@ def check_read_order(record: Record, _: Chain) -> Iterator[str]:
         current_reads = [read for reads in sequences for read in reads if is_current_read(read)]
         for reads in (*sequences, current_reads):
             bounds = [(read, read.response["height"]) for read in reads]
-            proof_bounds = [bound for bound in bounds if is_proven_read(bound[0])]
-            stale_proofs = [read for read in reads if is_bounded_stale_proof(read)]
-            tip_reads = [read for read in reads if not is_bounded_stale_proof(read)]
-            yield from find_regressions(bounds, tip_reads)
-            yield from find_regressions(proof_bounds, stale_proofs)
+            yield from find_regressions(bounds, bounds)
 
 
 def check_outcome_stability(record: Record, _: Chain) -> Iterator[str]:
@@ -104,7 +89,8 @@ def check_beacon_release(record: Record, chain: Chain) -> Iterator[str]:
     statuses = group_by_process(select_answers(record, "status"))
     for process_index, exchanges in group_by_process(beacons).items():
         bounds = ((exchange, exchange.index - 1) for exchange in exchanges)
-        yield from find_regressions(bounds, statuses[process_index])
+        tips = ((each, each.response["executed_tip"]["height"]) for each in statuses[process_index])
+        yield from find_regressions(bounds, tips)
 
 
 def check_pauses(record: Record, chain: Chain) -> Iterator[str]:
@@ -120,7 +106,8 @@ def check_pauses(record: Record, chain: Chain) -> Iterator[str]:
         reports = [status.response for status in statuses if status.end_ms < outage.end_ms]
         quorum = 2 * min(report["validator_count"] for report in reports) // 3 + 1
         components = [set(nodes) for nodes in outage.components if len(nodes) >= quorum]
-        for block in chain.blocks[1 : max(report["height"] for report in reports) + 1]:
+        tip_height = max(report["executed_tip"]["height"] for report in reports)
+        for block in chain.blocks[1 : tip_height + 1]:
             if block.timestamp_ms < outage.start_ms + FAULT_ONSET_MS:
                 continue
             height = block.response["height"]

@@ -70,6 +70,7 @@ RESPONSE_CORRUPTIONS = [
     ("beacons", "beacons/N", "group_id", "group_id of"),
     ("blocks", "status", "block_id", "block_id of"),
     ("blocks", "status", "state_root", "state_root of"),
+    ("blocks", "status", "executed_tip.block_id", "block_id of"),
     ("blocks", "blocks/N", "header.proposer", "header of"),
     ("certified history", "state", "state.certificate.statement.block_id", "did not sign"),
     ("certified history", "state", "state.summary.ledger.burned", "does not hash"),
@@ -176,7 +177,7 @@ def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     beacon = find_answer(record, "beacons/N")
     changed = delay_exchange(beacon, -3_600_000)
     yield create_mutation("beacon before the proposal", "beacon release", "served before", changed)
-    changed = replace(status, target=f"beacons/{status.response['height'] + 2}")
+    changed = replace(status, target=f"beacons/{status.response['executed_tip']['height'] + 2}")
     later = delay_exchange(status, 60_000)
     yield create_mutation("beacon before finality", "beacon release", "is below", changed, later)
 

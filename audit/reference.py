@@ -32,6 +32,9 @@ async def download_genesis(client: Client) -> None:
 
 async def download_chain(client: Client) -> None:
     reference = client.record.reference
+    # The reference must include every executed tip that a status has reported.
+    height = (await fetch_from_archive(client, "status"))["executed_tip"]["height"]
+    await fetch_from_archive(client, f"state?min_height={height + 1}")
     reference["state"] = (await fetch_from_archive(client, "history/blocks/1"))["state"]
     certificate = reference["state"]["certificate"]
     tip_height = certificate["statement"]["height"]

@@ -60,6 +60,8 @@ class ResponseChecks:
 
     def check_block(self, exchange: Exchange) -> None:
         if exchange.route == "status":
+            tip = exchange.response["executed_tip"]
+            require_fields("executed_tip", tip, self._chain.get_block(tip["height"]).statement)
             expected = self._chain.get_block(exchange.response["height"]).statement
         else:
             expected = self._chain.get_block(exchange.index).response

@@ -58,7 +58,7 @@ pub enum ErrorCode {
     NotSynced,
     /// 503: the node has not reached `min_height`, or its index lags.
     HeightNotReached,
-    /// 503: the node has no state certificate for its height yet, or is repairing the data.
+    /// 503: the node holds no certified state yet, or is repairing the data.
     Unavailable,
 }
 
@@ -70,7 +70,7 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// Description that names the cause.
     pub message: String,
-    /// Final height of the node.
+    /// Certified height of the node.
     pub height: Height,
     /// If an index answers `pruned`: the first height that it covers.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -93,7 +93,7 @@ pub struct ReadOptions {
     pub min_height: Height,
     /// Answers even if the node is not synced.
     pub allow_stale: bool,
-    /// Adds a proof, and waits briefly for the state certificate that it needs.
+    /// Adds a proof.
     pub proof: bool,
 }
 
@@ -102,7 +102,7 @@ pub struct ReadOptions {
 pub struct StatusResponse {
     /// The chain.
     pub chain_id: ChainId,
-    /// Newest final block.
+    /// Newest block that has a state certificate. Reads, receipts and events end there.
     pub height: Height,
     /// ID of that block.
     pub block_id: BlockId,
@@ -110,6 +110,8 @@ pub struct StatusResponse {
     pub timestamp_ms: u64,
     /// State root after that block.
     pub state_root: Hash,
+    /// The newest final block, for monitoring. It has no proof while it is above `height`.
+    pub executed_tip: StateStatement,
     /// The node's own time, by which it judges whether that block is recent.
     #[serde(default)]
     pub clock_ms: u64,
@@ -194,7 +196,7 @@ impl CheckpointResponse {
 /// `GET /v1/history/blocks/{height}` and `GET /v1/history/draws/{index}`
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryResponse<T> {
-    /// Final height of the node.
+    /// Certified height of the node.
     pub height: Height,
     /// The newest certified state; `None` if the request named a `root_height`.
     pub state: Option<CertifiedState>,
@@ -250,7 +252,7 @@ pub struct RecordResponse<R> {
 /// `GET /v1/draws/{index}/tickets?cursor=N&limit=N`
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TicketPage {
-    /// Final height of the node.
+    /// Certified height of the node.
     pub height: Height,
     /// Entries of the ticket list, from index `cursor`.
     pub purchases: Vec<Purchase>,
@@ -272,7 +274,7 @@ pub struct TicketProof {
 /// `GET /v1/draws/{index}/winners`: available as soon as the deciding beacon is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WinnersResponse {
-    /// Final height of the node.
+    /// Certified height of the node.
     pub height: Height,
     /// Height of the deciding beacon.
     pub beacon_height: Height,
@@ -339,7 +341,7 @@ pub struct SubmitResult {
 /// first one's error, with its HTTP status.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SubmitResponse {
-    /// Final height of the node.
+    /// Certified height of the node.
     pub height: Height,
     /// One result for each transaction, in order.
     pub results: Vec<SubmitResult>,
@@ -368,11 +370,11 @@ pub struct ReceiptsRequest {
     pub wait_ms: u64,
 }
 
-/// The reason that a receipt search has found no provable outcome and no uncertified receipt.
+/// The reason that a receipt search has found no provable outcome.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum UnknownCause {
-    /// No block up to the response's height includes the transaction.
+    /// No block up to the response's height includes the transaction. A later one may.
     NotIncluded,
     /// The query has no `expiry`, and the last 128 blocks do not include the transaction.
     NoExpiry,
@@ -399,29 +401,16 @@ pub struct ReceiptResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expiry_proof: Option<ExpiryProof>,
-    /// Present if the status is `unknown`, or `pending` without an `uncertified_receipt`.
+    /// Present if the status is `unknown` or `pending`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub cause: Option<UnknownCause>,
-    /// Present if the status is `pending` and a final block includes the transaction.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub uncertified_receipt: Option<UncertifiedReceipt>,
-}
-
-/// A receipt in a final block without a state certificate. It has no proof, so a faulty node can forge it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct UncertifiedReceipt {
-    /// Height of the block.
-    pub height: Height,
-    /// The node's own result of the transaction.
-    pub receipt: Receipt,
 }
 
 /// Response to [`ReceiptsRequest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptsResponse {
-    /// Final height of the node.
+    /// Certified height of the node.
     pub height: Height,
     /// The state that the proofs refer to; present if any result has a proof.
     pub state: Option<CertifiedState>,

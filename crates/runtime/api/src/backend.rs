@@ -11,17 +11,14 @@ use utoipa::IntoParams;
 /// The values that a request can wait for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// Height of the newest final, durable block.
+    /// Height of the newest certified state, up to which clients see the chain.
     pub height: Height,
-    /// Height of the newest state that has a certificate, from its signers or from a header.
-    pub certified_height: Option<Height>,
-}
-
-impl Progress {
-    /// Returns whether the state at `height` has its certificate.
-    pub fn is_certified(&self) -> bool {
-        self.certified_height == Some(self.height)
-    }
+    /// Height of the newest final, durable block.
+    pub executed_height: Height,
+    /// Whether the node holds the state of `height`. A peer's snapshot replaces it.
+    pub has_state: bool,
+    /// Whether any state certificate has arrived. The genesis has none.
+    pub has_certificate: bool,
 }
 
 /// What a read may wait for. The server tries the variants in order, so that most record reads need
@@ -119,7 +116,7 @@ pub trait StatusSource: Send + Sync {
     /// Returns a receiver of every change of [`Progress`].
     fn subscribe_progress(&self) -> watch::Receiver<Progress>;
 
-    /// Returns a receiver of the position up to which events can be read: the end of the final
+    /// Returns a receiver of the position up to which events can be read: the end of the certified
     /// height, or the next height's beacon.
     fn subscribe_newest_event(&self) -> watch::Receiver<EventId>;
 }
@@ -129,7 +126,7 @@ pub trait KeySource: Send + Sync {
     /// Reads the path from the group keys of the final `start_height` towards `group_id`.
     fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath>;
 
-    /// Reads the checkpoint of the current state.
+    /// Reads the checkpoint of the executed tip.
     fn read_checkpoint(&self) -> ReadResult<CheckpointResponse>;
 }
 

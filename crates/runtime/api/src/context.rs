@@ -51,7 +51,7 @@ impl Context {
     }
 
     pub fn create_error(&self, code: ErrorCode, message: impl Into<String>) -> HttpError {
-        let (height, mut message) = (self.backend.status.get_status().height, message.into());
+        let (height, mut message) = (self.get_progress().height, message.into());
         if message.len() > MAX_ERROR_MESSAGE_BYTES {
             // A parser states what it expected, and where, after the quotation.
             let head_end = message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES / 2);

@@ -12,23 +12,6 @@ use crate::error::HttpResult;
 use crate::quota::Resource;
 use crate::{Access, Backend, Progress, ReadResult};
 
-/// A response that describes the state of one height.
-pub(crate) trait StateAnswer {
-    fn get_height(&self) -> Height;
-}
-
-impl StateAnswer for StateResponse {
-    fn get_height(&self) -> Height {
-        self.height
-    }
-}
-
-impl<R> StateAnswer for RecordResponse<R> {
-    fn get_height(&self) -> Height {
-        self.height
-    }
-}
-
 impl Context {
     /// Fails unless the node is synced.
     pub fn check_synced(&self) -> HttpResult<()> {
@@ -65,39 +48,12 @@ impl Context {
     }
 
     /// Like [`Self::read_current_state`], for a `read` that is cheaper than a thread switch.
-    ///
-    /// The backend proves from its newest certified state. The tip's certificate may never arrive
-    /// during a pause, but the client may have seen the tip. An earlier state therefore needs
-    /// `allow_stale`, and the client's own `min_height`.
-    pub async fn read_current_record<T: StateAnswer + Send + 'static>(
+    pub async fn read_current_record<T: Send + 'static>(
         &self,
         options: ReadOptions,
-        has_min_height: bool,
         read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        let min_height = match options.allow_stale && has_min_height {
-            true => options.min_height,
-            false => options.min_height.max(self.get_progress().height),
-        };
-        let run_read = || async {
-            let answer = self.run_short_read(read.clone()).await?;
-            if answer.get_height() >= min_height {
-                return Ok(answer);
-            }
-            let message = format!(
-                "the state certificate of height {min_height} has not arrived; allow_stale=true \
-                 with a lower min_height reads the newest certified state"
-            );
-            Err(self.create_error(ErrorCode::Unavailable, message))
-        };
-        if options.proof
-            && options.allow_stale
-            && self.check_synced().is_err()
-            && let Ok(answer) = run_read().await
-        {
-            return Ok(answer);
-        }
-        self.read_when_ready(options, run_read).await
+        self.read_when_ready(options, || self.run_short_read(read.clone())).await
     }
 
     /// Like [`Self::read_current_state`], for a `read` that rebuilds a Merkle tree.
@@ -139,19 +95,19 @@ impl Context {
         let deadline = Instant::now() + self.limits.read_wait_timeout;
         check_staleness()?;
         self.wait_for_height(options.min_height, deadline).await?;
-        loop {
-            let is_ready = |progress: &Progress| progress.is_certified() || !options.proof;
-            let is_ready = self.wait_for_progress(deadline, is_ready).await?;
-            check_staleness()?;
-            let awaited_progress = self.get_progress();
-            let result = run_read().await;
-            // A block that arrives between the wait and the read has no certificate yet.
-            let is_superseded =
-                !awaited_progress.is_certified() || self.get_progress() != awaited_progress;
-            if !(options.proof && is_ready && is_unavailable(&result) && is_superseded) {
-                return result;
-            }
-        }
+        let is_ready = |progress: &Progress| progress.has_certificate || !options.proof;
+        self.wait_for_progress(deadline, is_ready).await?;
+        check_staleness()?;
+        run_read().await
+    }
+
+    /// Waits for the state certificate of `height` if its block is executed, since a client can learn
+    /// of that height from a checkpoint or from the next beacon.
+    pub async fn wait_for_certificate(&self, height: Height) -> HttpResult<()> {
+        let deadline = Instant::now() + self.limits.read_wait_timeout;
+        let is_ready =
+            |progress: &Progress| height <= progress.height || height > progress.executed_height;
+        self.wait_for_progress(deadline, is_ready).await.map(drop)
     }
 
     /// Returns as soon as any query has a proof, or after `wait_ms`.
@@ -174,8 +130,7 @@ impl Context {
             // A response takes ten times the memory of its queries.
             drop(response);
             // Only a new certificate can make an outcome provable.
-            let is_ready =
-                |progress: &Progress| progress.certified_height > read_progress.certified_height;
+            let is_ready = |progress: &Progress| progress.height > read_progress.height;
             self.wait_for_progress(deadline, is_ready).await?;
         }
     }

@@ -22,7 +22,8 @@ use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
 use dervanta_types::{
-    AccountId, Amount, ChainId, GENESIS_VERSION, GenesisHeader, GenesisState, GroupId, History,
+    AccountId, Amount, BlockId, ChainId, GENESIS_VERSION, GenesisHeader, GenesisState, GroupId,
+    Height, History, StateStatement,
 };
 use serde::de::DeserializeOwned;
 
@@ -156,6 +157,16 @@ impl Genesis {
             .collect();
         let chain_id = header.compute_chain_id();
         Ok(Self { header, chain_id, directory: directory.to_owned(), polynomial_hashes })
+    }
+
+    /// Returns the statement of height 0.
+    pub(crate) fn create_statement(&self) -> StateStatement {
+        StateStatement {
+            height: Height(0),
+            block_id: BlockId(self.chain_id.0),
+            timestamp_ms: self.header.timestamp_ms,
+            state_root: self.header.state.compute_root(),
+        }
     }
 
     /// Loads the membership state at height 0.

@@ -19,7 +19,7 @@ impl ChainSource for Chain {
     }
 
     fn get_height(&self) -> Height {
-        self.head.get_height()
+        self.head.get_visible_height()
     }
 
     fn get_max_expiry_distance(&self) -> u64 {
@@ -27,11 +27,15 @@ impl ChainSource for Chain {
     }
 
     fn is_pending(&self, id: &TransactionId) -> bool {
-        self.mempool.is_pending(id)
+        let is_in_mempool = self.mempool.is_pending(id);
+        let visible_height = self.head.get_visible_height();
+        is_in_mempool || self.head.read_state().recent.has_receipt_above(visible_height, id)
     }
 
     fn read_ledger(&self) -> Arc<Ledger> {
-        self.head.read_state().ledger.load_shared().clone()
+        // Without a visible state the API answers no query, and the index prepares for the next one.
+        let state = self.head.read_visible_state().map(|visible| visible.state);
+        state.unwrap_or_else(|_| self.head.read_state()).ledger.load_shared().clone()
     }
 
     fn find_replay_height(&self, height: Height) -> Option<Height> {

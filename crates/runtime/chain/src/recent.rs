@@ -232,6 +232,13 @@ impl RecentBlocks {
         }
     }
 
+    /// Returns whether the cached results of a block above `height` hold a receipt of `id`.
+    pub fn has_receipt_above(&self, height: Height, id: &TransactionId) -> bool {
+        self.results
+            .range(height.get_next()..)
+            .any(|(_, results)| results.prove_receipt(id).is_some())
+    }
+
     /// Returns whether the block may hold a receipt of `id`, or `None` if it is not indexed.
     pub fn may_contain_receipt(&self, height: Height, id: &TransactionId) -> Option<bool> {
         let prefix = get_prefix(id).into();

@@ -7,9 +7,7 @@ use dervanta_api::Access;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_state::State;
 use dervanta_sync::LocalChain;
-use dervanta_types::{
-    BlockId, Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest, StateStatement,
-};
+use dervanta_types::{Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
 
 use super::{Chain, StoredChain};
 
@@ -23,7 +21,7 @@ impl StoredChain {
             let mut statements =
                 [tip].into_iter().chain(expired_tip.map(|(_, statement)| statement));
             let statement = statements.find(|statement| statement.height <= height);
-            (height, statement.unwrap_or_else(|| self.create_genesis_statement()))
+            (height, statement.unwrap_or_else(|| self.genesis.create_statement()))
         });
     }
 
@@ -35,15 +33,6 @@ impl StoredChain {
     /// Returns the highest height that has any record. It is above the tip after a damaged block.
     pub fn get_stored_height(&self) -> Height {
         self.store.get_last_height().unwrap_or_default().max(self.head.get_height())
-    }
-
-    fn create_genesis_statement(&self) -> StateStatement {
-        StateStatement {
-            height: Height(0),
-            block_id: BlockId(self.genesis.chain_id.0),
-            timestamp_ms: self.genesis.header.timestamp_ms,
-            state_root: self.genesis.header.state.compute_root(),
-        }
     }
 }
 

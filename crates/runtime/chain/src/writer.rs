@@ -68,6 +68,10 @@ impl ChainWriter {
             Some(execution) if execution.block_id == header.compute_id() => execution,
             _ => self.start_execution(block.block.clone())?,
         };
+        // A restart finds the visible state only in the last header and in the certificate file.
+        if header.parent_state_signature.is_none() {
+            chain.head.store_certified_states()?;
+        }
         // Nobody sees the result before the block is durable, so the two steps overlap.
         chain.stored.store.write_block(block)?;
         chain.stored.store.blocks.sync()?;
@@ -88,6 +92,7 @@ impl ChainWriter {
     /// earlier snapshot. Call it after each block.
     pub fn run_maintenance(&mut self) -> Result<(), ChainError> {
         self.write_results()?;
+        self.chain.head.publish_deferred_certificate()?;
         self.chain.head.release_unused_states();
         if self.snapshot_thread.as_ref().is_some_and(JoinHandle::is_finished) {
             self.wait_for_snapshot()?;
@@ -115,6 +120,7 @@ impl ChainWriter {
         self.write_results()?;
         (self.speculation, self.parent_state) = (None, None);
         replace_state(&self.chain, snapshot)?;
+        self.chain.head.publish_deferred_certificate()?;
         self.chain.head.release_unused_states();
         Ok(true)
     }

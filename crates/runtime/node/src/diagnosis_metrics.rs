@@ -18,10 +18,10 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     let sync = diagnosis.sync.unwrap_or_default();
     let snapshot = sync.snapshot.unwrap_or_default();
     let is_member = diagnosis.participation != Participation::Observer;
-    let target_height = sync.target_height.unwrap_or(status.height);
+    let target_height = sync.target_height.unwrap_or(status.executed_tip.height);
     let mut registry = Registry::with_prefix("dervanta");
     for (name, help, value) in [
-        ("final_height", "Newest final block", status.height.0),
+        ("final_height", "Newest final block", status.executed_tip.height.0),
         ("block_age_seconds", "Age of the newest final block", diagnosis.block_age_ms / 1000),
         ("synced", "Whether the newest block is recent", status.synced.into()),
         ("paused", "Whether the chain is paused", (diagnosis.state == NodeState::Paused).into()),

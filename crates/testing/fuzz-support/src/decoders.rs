@@ -206,7 +206,6 @@ fn create_json_seeds() -> Vec<Vec<u8>> {
         receipt_proof: Some(FIXTURE.prove_receipt(0)),
         expiry_proof: Some(expiry_proof),
         cause: None,
-        uncertified_receipt: None,
     };
     let transactions = FIXTURE.transactions[..2].iter().map(EncodedTransaction::from).collect();
     let queries = vec![ReceiptQuery { id, expiry: Some(height) }];

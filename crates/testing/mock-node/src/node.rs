@@ -239,14 +239,7 @@ impl Node {
             }
             _ => TransactionStatus::Pending,
         };
-        ReceiptResult {
-            id,
-            status,
-            receipt_proof,
-            expiry_proof,
-            cause: None,
-            uncertified_receipt: None,
-        }
+        ReceiptResult { id, status, receipt_proof, expiry_proof, cause: None }
     }
 
     fn read_receipts(&self, queries: &[ReceiptQuery]) -> ReceiptsResponse {
@@ -331,6 +324,7 @@ async fn get_status(State(node): State<Node>) -> Json<StatusResponse> {
         block_id,
         timestamp_ms,
         state_root,
+        executed_tip: StateStatement { height, block_id, timestamp_ms, state_root },
         clock_ms: timestamp_ms,
         synced: true,
         voting: true,

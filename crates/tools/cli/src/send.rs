@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::{Client, ClientError, NodeError, SendOptions, SendOutcome};
 use dervanta_crypto::ed25519::verify_signature;
-use dervanta_types::api::{ErrorCode, UncertifiedReceipt};
+use dervanta_types::api::ErrorCode;
 use dervanta_types::encoding::encode;
 use dervanta_types::{
     ChainId, Created, GroupOutcome, Height, Outcome, Receipt, TRANSACTION_NAMESPACE, Transaction,
@@ -179,18 +179,8 @@ impl ReceiptOptions {
         if cause.get_code() != Some(ErrorCode::NotFinal) {
             return Err(error.into());
         }
-        let (mut fields, mut message) = (json!({ "status": "unknown" }), error.to_string());
-        if let Ok(UncertifiedReceipt { height, receipt }) =
-            client.get_unverified_receipt(self.id, self.expiry).await
-        {
-            let (description, _) = describe_receipt(height, receipt);
-            message = format!(
-                "a node reports the status {} in final block {height}, which has no state certificate",
-                description["status"]
-            );
-            fields["unverified_receipt"] = description;
-        }
-        print_outcome(options, key, (fields, Some(Failure::Unproven))).context(message)
+        let outcome = (json!({ "status": "unknown" }), Some(Failure::Unproven));
+        print_outcome(options, key, outcome).context(error.to_string())
     }
 }
 

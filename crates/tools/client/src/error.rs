@@ -102,7 +102,9 @@ pub enum NodeError {
         retry_after: Option<Duration>,
     },
     /// The node has no receipt for the transaction. A block above the height that it states may have one.
-    #[error("the node has no receipt for transaction {0} up to height {1}")]
+    #[error(
+        "the node has no receipt for transaction {0} up to height {1}; a later block may include it"
+    )]
     NoReceipt(TransactionId, Height),
     /// The node answered a submission, but cannot forward transactions until it has caught up.
     #[error("the node has height {height}, but height {verified_height} is final")]

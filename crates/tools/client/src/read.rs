@@ -165,24 +165,6 @@ impl Client {
             .await
     }
 
-    /// Returns one node's receipt of `id` from a final block without a state certificate. It is not
-    /// verified, and no proof of it exists unless the chain resumes.
-    pub async fn get_unverified_receipt(
-        &self,
-        id: TransactionId,
-        expiry: Option<Height>,
-    ) -> Result<UncertifiedReceipt, ClientError> {
-        let request = &ReceiptsRequest { queries: vec![ReceiptQuery { id, expiry }], wait_ms: 0 };
-        self.endpoints
-            .read_with_failover(|node| async move {
-                let ReceiptsResponse { height, results, .. } = node.get_receipts(request).await?;
-                (results.into_iter().next())
-                    .and_then(|result| result.uncertified_receipt)
-                    .ok_or(NodeError::NoReceipt(id, height))
-            })
-            .await
-    }
-
     /// Returns one node's description of the block at `height`, which is not verified.
     pub async fn get_unverified_block(&self, height: Height) -> Result<BlockResponse, ClientError> {
         self.endpoints.read_with_failover(|node| node.get_block(height)).await
@@ -334,16 +316,11 @@ async fn fetch_receipt(
         // A proxy passes this route to its archives.
         response = node.get_receipt(query).await?;
     }
-    if let Some(&ReceiptResult { status: TransactionStatus::Pending, cause, .. }) =
-        response.results.first()
-    {
+    if response.results.first().is_some_and(|result| result.status == TransactionStatus::Pending) {
         let long_poll = ReceiptsRequest { wait_ms: CERTIFICATE_WAIT_MS, ..request };
-        let result = node.get_receipts(&long_poll).await;
-        // Without a `cause`, a final block may include the transaction. Only a proof replaces that
-        // response, because a proxy can route `long_poll` to a node that lacks the block.
-        if cause.is_some() || result.as_ref().ok().and_then(get_proof).is_some() {
-            response = result?;
-        }
+        // Only a proof replaces `pending`, because a proxy can route `long_poll` to another node.
+        let later_response = node.get_receipts(&long_poll).await.ok();
+        response = later_response.filter(|later| get_proof(later).is_some()).unwrap_or(response);
     }
     let proof = get_proof(&response).ok_or_else(|| explain_missing_receipt(query, &response))?;
     Ok((response.state.ok_or(MissingField("state"))?, proof))
@@ -351,7 +328,7 @@ async fn fetch_receipt(
 
 /// Only a search of every block that may include the transaction yields [`NodeError::NoReceipt`].
 /// One that may have missed a block counts as `pruned`, so that the read looks for an archive among
-/// all endpoints. A node of an earlier release states no cause.
+/// all endpoints.
 fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> NodeError {
     use ErrorCode::{NotFinal, Pruned};
 
@@ -364,7 +341,7 @@ fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> 
         Some((TransactionStatus::Unknown, None)) if query.expiry.is_some() => {
             (Pruned, "may have pruned")
         }
-        Some((TransactionStatus::Pending, None)) => (NotFinal, "has no state certificate for"),
+        Some((TransactionStatus::Pending, _)) => (NotFinal, "awaits the state certificate of"),
         _ => return NodeError::NoReceipt(query.id, response.height),
     };
     let message = format!(

@@ -55,6 +55,12 @@ async fn serve_mock_statuses(manifest: &DevnetManifest, voting_count: usize) {
             indexed_height: None,
             protocol: Default::default(),
             clock_ms: 0,
+            executed_tip: dervanta_types::StateStatement {
+                height: Height(1),
+                block_id: BlockId([0; 32]),
+                timestamp_ms: 0,
+                state_root: Hash::ZERO,
+            },
         };
         let router = Router::new().route("/v1/status", get(|| async { Json(status) }));
         let address = node.api_url.trim_start_matches("http://");

@@ -181,7 +181,7 @@ impl Cluster {
     /// Returns the highest final height among the serving nodes, all of which must answer.
     pub async fn read_height(&self) -> Result<Height> {
         let statuses = self.read_statuses(&self.list_serving_nodes()).await?;
-        Ok(statuses.iter().map(|(_, status)| status.height).max().unwrap_or_default())
+        Ok(statuses.iter().map(|(_, status)| status.executed_tip.height).max().unwrap_or_default())
     }
 
     /// Runs `query` concurrently against each of `nodes`, and returns the results in order.

@@ -112,7 +112,7 @@ impl Runner {
         let chain_height = self.read_height().await?;
         let check = async |cluster: &Cluster| {
             for (index, status) in cluster.read_statuses(nodes).await? {
-                let (height, synced) = (status.height, status.synced);
+                let (height, synced) = (status.executed_tip.height, status.synced);
                 ensure!(
                     height.get_next() < chain_height && !synced,
                     "node {index} has height {height} and synced {synced} at height {chain_height}"

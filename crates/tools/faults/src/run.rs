@@ -241,6 +241,9 @@ impl Run<'_> {
 async fn compare_states(runner: &mut Runner) -> Result<()> {
     let read_states = async |cluster: &Cluster| {
         let statuses = cluster.read_statuses(&cluster.list_present_nodes()).await?;
+        let statuses = Vec::from_iter(
+            statuses.into_iter().map(|(index, status)| (index, status.executed_tip)),
+        );
         let are_heights_equal =
             statuses.windows(2).all(|pair| pair[0].1.height == pair[1].1.height);
         ensure!(are_heights_equal, "the nodes are at different heights");

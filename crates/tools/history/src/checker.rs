@@ -173,6 +173,11 @@ impl Checker {
                 self.check_value(source, height, Field::BlockId, status.block_id);
                 self.check_value(source, height, Field::Timestamp, status.timestamp_ms);
                 self.check_value(source, height, Field::StateRoot, status.state_root);
+                let tip = status.executed_tip;
+                self.check_value(source, tip.height, Field::BlockId, tip.block_id);
+                self.check_value(source, tip.height, Field::Timestamp, tip.timestamp_ms);
+                self.check_value(source, tip.height, Field::StateRoot, tip.state_root);
+                self.claim_height(source, tip.height, sample.end_ms);
             }
             Observation::State(statement, _) => {
                 self.check_value(source, height, Field::BlockId, statement.block_id);

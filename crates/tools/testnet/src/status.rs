@@ -120,14 +120,21 @@ async fn fetch_references(
     urls: &[String],
     statuses: &BTreeMap<usize, StatusResponse>,
 ) -> BTreeMap<Height, (BlockId, Hash)> {
-    let heights: BTreeSet<_> = statuses.values().map(|status| status.height).collect();
+    let heights: BTreeSet<_> = statuses.values().map(|status| status.executed_tip.height).collect();
     let max_height = heights.last().copied();
     stream::iter(heights)
         .map(|height| async move {
             let (&index, status) = (statuses.iter())
                 .filter(|(_, status)| status.oldest_height <= height.get_next())
-                .max_by_key(|(_, status)| status.height)?;
+                .max_by_key(|(_, status)| status.executed_tip.height)?;
             if Some(height) == max_height {
+                return Some((
+                    height,
+                    (status.executed_tip.block_id, status.executed_tip.state_root),
+                ));
+            }
+            // The node serves no block above its certified height.
+            if height == status.height {
                 return Some((height, (status.block_id, status.state_root)));
             }
             let child =
@@ -146,12 +153,13 @@ fn summarize_statuses(
     statuses: &BTreeMap<usize, StatusResponse>,
     references: &BTreeMap<Height, (BlockId, Hash)>,
 ) -> TestnetStatus {
-    let mut heights: Vec<_> = statuses.values().map(|status| status.height).collect();
+    let mut heights: Vec<_> = statuses.values().map(|status| status.executed_tip.height).collect();
     heights.sort_unstable();
     let is_ready = |status: &StatusResponse| status.synced && status.voting;
     let has_conflict = |status: &StatusResponse| {
-        (references.get(&status.height))
-            .is_some_and(|reference| *reference != (status.block_id, status.state_root))
+        (references.get(&status.executed_tip.height)).is_some_and(|reference| {
+            *reference != (status.executed_tip.block_id, status.executed_tip.state_root)
+        })
     };
     let count_nodes = |predicate: &dyn Fn(&StatusResponse) -> bool| {
         statuses.values().filter(|status| predicate(status)).count()
@@ -171,7 +179,7 @@ fn summarize_statuses(
         min_height: heights.first().copied(),
         median_height: heights.get(heights.len() / 2).copied(),
         max_height: heights.last().copied(),
-        compared_count: count_nodes(&|status| references.contains_key(&status.height)),
+        compared_count: count_nodes(&|status| references.contains_key(&status.executed_tip.height)),
         is_consistent: count_nodes(&has_conflict) == 0,
         conflicting_nodes: list_nodes(&|status| status.is_some_and(has_conflict)),
         unready_nodes: list_nodes(&|status| !status.is_some_and(is_ready)),

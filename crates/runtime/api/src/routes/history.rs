@@ -2,9 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::{
-    ErrorCode, HistoryResponse, MAX_TICKET_LEAF_COUNT, ReadOptions, TicketProof,
-};
+use dervanta_types::api::{HistoryResponse, MAX_TICKET_LEAF_COUNT, TicketProof};
 use dervanta_types::{DrawId, FinishedDrawProof, Height, HistoryEntry, LeafProof};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -12,13 +10,8 @@ use utoipa_axum::routes;
 
 use super::openapi::errors::HeightErrors;
 use super::{ApiRouter, ContextState, JsonResult, check_count};
-use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
-use crate::{Access, Backend, ReadResult, TicketProofQuery};
-
-/// The options of a read that waits for the certificate of the newest block.
-const CERTIFIED_READ: ReadOptions =
-    ReadOptions { min_height: Height(0), allow_stale: true, proof: true };
+use crate::{Backend, TicketProofQuery};
 
 pub(super) fn build_history_router() -> ApiRouter {
     ApiRouter::new()
@@ -47,10 +40,15 @@ async fn get_history_entry(
     PathValue(height): PathValue<Height>,
     QueryValue(RootOption { root_height }): QueryValue<RootOption>,
 ) -> JsonResult<HistoryResponse<LeafProof<HistoryEntry>>> {
-    read_proof(&context, move |backend, access| {
-        backend.history.read_history_entry(height, root_height, access)
-    })
-    .await
+    if root_height.is_none() {
+        context.wait_for_certificate(height).await?;
+    }
+    context
+        .run_read(move |backend, access| {
+            backend.history.read_history_entry(height, root_height, access)
+        })
+        .await
+        .map(Json)
 }
 
 /// Proves the record of a settled or cancelled draw.
@@ -66,10 +64,12 @@ async fn get_finished_draw(
     PathValue(id): PathValue<DrawId>,
     QueryValue(RootOption { root_height }): QueryValue<RootOption>,
 ) -> JsonResult<HistoryResponse<FinishedDrawProof>> {
-    read_proof(&context, move |backend, access| {
-        backend.history.read_finished_draw(id, root_height, access)
-    })
-    .await
+    context
+        .run_read(move |backend, access| {
+            backend.history.read_finished_draw(id, root_height, access)
+        })
+        .await
+        .map(Json)
 }
 
 /// Proves an account's tickets in a finished draw, and the draw's result.
@@ -88,23 +88,5 @@ async fn get_ticket_proof(
 ) -> JsonResult<HistoryResponse<TicketProof>> {
     check_count(&context, "limit", query.get_limit(), MAX_TICKET_LEAF_COUNT)?;
     let read = move |backend: &Backend| backend.history.read_ticket_proof(id, root_height, query);
-    match context.run_long_proof(read).await {
-        Err(error) if error.0.code == ErrorCode::Unavailable => {
-            context.read_long_proof(CERTIFIED_READ, read).await.map(Json)
-        }
-        result => result.map(Json),
-    }
-}
-
-/// Runs `read`. Only if it needs the certificate of the newest block does it wait for that.
-async fn read_proof<T: Send + 'static>(
-    context: &Context,
-    read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
-) -> JsonResult<T> {
-    match context.run_read(read.clone()).await {
-        Err(error) if error.0.code == ErrorCode::Unavailable => {
-            context.read_current_state(CERTIFIED_READ, read).await.map(Json)
-        }
-        result => result.map(Json),
-    }
+    context.run_long_proof(read).await.map(Json)
 }

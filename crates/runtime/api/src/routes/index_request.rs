@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::extract::QueryValue;
 use crate::quota::Resource;
-use crate::{Access, IndexBackend, IndexResult, PageRequest};
+use crate::{Access, IndexBackend, IndexResult, PageRequest, Progress};
 
 /// The parameters that all marketplace routes share. Extraction fails on a node with no index.
 #[derive(Clone)]
@@ -69,7 +69,10 @@ impl IndexRequest {
     ) -> HttpResult<T> {
         let Self { context, options, list, range, .. } = self;
         let deadline = Instant::now() + context.limits.read_wait_timeout;
-        let node_height = context.backend.status.get_status().height;
+        let Progress { height: node_height, has_state, .. } = context.get_progress();
+        if !has_state {
+            context.check_synced()?;
+        }
         let min_height = if options.allow_stale {
             options.min_height
         } else {

@@ -78,8 +78,7 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
 #[into_params(parameter_in = Query)]
 pub(crate) struct FreshnessOptions {
     /// Waits briefly for this height, then fails. Pass the highest height seen, so that a change of
-    /// node never goes backwards. With `allow_stale`, it also admits a proof of an earlier state than
-    /// the node's newest, if that has no certificate.
+    /// node never goes backwards.
     #[param(nullable = false)]
     pub min_height: Option<Height>,
     /// Answers even if the node is not synced.

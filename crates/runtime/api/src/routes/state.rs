@@ -12,7 +12,6 @@ use super::openapi::errors::{DrawErrors, RecordErrors, StateErrors, WinnerErrors
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
-use crate::wait::StateAnswer;
 use crate::{Access, Backend, ReadResult};
 
 pub(super) fn build_state_router() -> ApiRouter {
@@ -44,14 +43,14 @@ async fn get_state(
     read_record(&context, options, true, |backend, _| backend.records.read_certified_state()).await
 }
 
-async fn read_record<T: StateAnswer + Send + 'static>(
+async fn read_record<T: Send + 'static>(
     context: &Context,
     options: FreshnessOptions,
     proof: bool,
     read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
 ) -> JsonResult<T> {
     let read_options = ReadOptions { proof, ..options.into() };
-    context.read_current_record(read_options, options.min_height.is_some(), read).await.map(Json)
+    context.read_current_record(read_options, read).await.map(Json)
 }
 
 /// Returns the prices of the next block. The summary of `/v1/state` proves them.
@@ -74,7 +73,7 @@ async fn get_prices(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct ProofOption {
-    /// Adds a Merkle proof, and waits briefly for the state certificate that it needs.
+    /// Adds a Merkle proof.
     #[serde(default)]
     proof: bool,
 }

@@ -19,7 +19,7 @@ pub(super) fn build_status_router() -> ApiRouter {
         .routes(routes!(get_readiness))
 }
 
-/// Returns the node's newest block, and whether the node is synced.
+/// Returns the node's newest certified block, and whether the node is synced.
 #[utoipa::path(
     get,
     path = "/v1/status",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dervanta_types::Height;
 use dervanta_types::api::{ApiError, ErrorCode};
 
-use super::ChainHead;
+use super::{ChainHead, VisibleState};
 use crate::ChainState;
 
 /// What a refusal that depends on the state must say about that state. Blocks may arrive between the
@@ -29,6 +29,23 @@ impl AnswerBasis {
 }
 
 impl ChainHead {
+    /// Returns the state that clients read, with its description.
+    pub(crate) fn read_visible_state_with_basis(
+        &self,
+    ) -> Result<(VisibleState, AnswerBasis), ApiError> {
+        let tracker = self.tracker.lock();
+        let basis = AnswerBasis {
+            height: tracker.get_visible_height(),
+            is_synced: tracker.is_visible_state_current(),
+        };
+        let state = tracker.get_visible_state().ok_or_else(|| {
+            let message =
+                "the node holds no certified state until the next state certificate arrives";
+            ApiError::new(ErrorCode::Unavailable, message.into(), basis.height)
+        })?;
+        Ok((state, basis))
+    }
+
     /// Returns the state after the newest final block, with its description.
     pub(crate) fn read_state_with_basis(&self) -> (Arc<ChainState>, AnswerBasis) {
         let head = self.tracker.lock();

@@ -8,6 +8,7 @@ use dervanta_types::{CertifiedState, ChainId, Header, Height, StateCertificate};
 use super::ChainHead;
 use super::certificate_file::CertificateFile;
 use super::tip_tracker::TipTracker;
+use super::visible_state::is_initial_state;
 use crate::{ChainError, ChainState};
 
 /// What a start recovers of the certified states.
@@ -32,7 +33,8 @@ impl CertificateRecovery {
     /// clone makes the next block copy what it changes, so only two states are candidates.
     pub fn inspect_parent(&mut self, parent: &ChainState, header: &Header, last_height: Height) {
         if self.get_stored_height() == Some(parent.tip.height)
-            || (header.height == last_height && header.parent_state_signature.is_some())
+            || (header.height == last_height
+                && (header.parent_state_signature.is_some() || is_initial_state(parent)))
         {
             self.certified_parent = Some(Arc::new(parent.clone()));
         }
@@ -52,14 +54,26 @@ impl ChainHead {
         certificate: StateCertificate,
     ) -> Result<(), ChainError> {
         let mut file = self.certificate_file.lock();
-        let states = self.tracker.lock().preview_certificate(&certificate);
+        let mut tracker = self.tracker.lock();
+        if certificate.statement.height > tracker.get_height() {
+            tracker.defer_certificate(certificate);
+            return Ok(());
+        }
+        let states = tracker.preview_certificate(&certificate);
+        drop(tracker);
         file.write_states(states).map_err(ChainError::Certificates)?;
         self.tracker.lock().insert_certificate(certificate);
         self.release_unused_states();
         Ok(())
     }
 
-    /// Stores the certificates that came from headers or preceded their blocks.
+    /// Publishes the tip's certificate, if that arrived before its block.
+    pub(crate) fn publish_deferred_certificate(&self) -> Result<(), ChainError> {
+        let certificate = self.tracker.lock().take_deferred_certificate();
+        certificate.map_or(Ok(()), |certificate| self.publish_state_certificate(certificate))
+    }
+
+    /// Stores the certificates that came from headers.
     pub fn store_certified_states(&self) -> Result<(), ChainError> {
         let mut file = self.certificate_file.lock();
         let states = self.tracker.lock().get_certified_states();

@@ -7,6 +7,7 @@ mod certification;
 mod key_paths;
 mod tip_tracker;
 mod versions;
+mod visible_state;
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use dervanta_state::Rules;
 use dervanta_sync::TipTrust;
 use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
 use dervanta_types::clock::ClockReading;
-use dervanta_types::{Certificate, CertifiedState, EventId, Height};
+use dervanta_types::{Certificate, EventId, Height};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::watch;
 
@@ -26,6 +27,7 @@ pub use self::beacon_file::load_next_beacon;
 use self::certificate_file::CertificateFile;
 pub(crate) use self::certification::CertificateRecovery;
 use self::tip_tracker::TipTracker;
+pub(crate) use self::visible_state::VisibleState;
 use crate::clock::NodeClock;
 use crate::genesis::Genesis;
 use crate::{ChainError, ChainOptions, ChainState};
@@ -127,9 +129,14 @@ impl ChainHead {
         self.tracker.lock().get_beacon_after(height)
     }
 
-    /// Returns the newest certified state that can prove records, with its ledger.
-    pub(crate) fn get_provable_state(&self) -> Option<(CertifiedState, Arc<ChainState>)> {
-        self.tracker.lock().get_provable_state()
+    /// Returns the height up to which clients see the chain.
+    pub fn get_visible_height(&self) -> Height {
+        self.tracker.lock().get_visible_height()
+    }
+
+    /// Returns the state that clients read.
+    pub(crate) fn read_visible_state(&self) -> Result<VisibleState, ApiError> {
+        self.read_visible_state_with_basis().map(|(state, _)| state)
     }
 
     /// Keeps any state certificate from arriving until the guard is dropped.
@@ -183,7 +190,7 @@ impl ChainHead {
 
     /// Creates an error that does not depend on a state which the caller has read.
     pub(crate) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
-        ApiError::new(code, message, self.get_height())
+        ApiError::new(code, message, self.get_visible_height())
     }
 }
 

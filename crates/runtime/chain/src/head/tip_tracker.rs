@@ -12,6 +12,7 @@ use dervanta_types::clock::ClockReading;
 use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
+use super::visible_state::{VisibleState, is_initial_state};
 use crate::ChainState;
 use crate::certified_states::CertifiedStates;
 use crate::clock::NodeClock;
@@ -29,12 +30,12 @@ const MIN_CLOCK_TOLERANCE_MS: u64 = 1000;
 pub(super) struct TipTracker {
     tip_state: Arc<ChainState>,
     certified_states: CertifiedStates,
-    /// The newest certified state whose ledger is in memory, with that ledger.
-    provable_state: Option<(CertifiedState, Arc<ChainState>)>,
+    /// `None` from a snapshot's installation until the next certificate.
+    visible_state: Option<VisibleState>,
+    /// The statement of `visible_state`, or else of the last state that was certified.
+    visible_statement: StateStatement,
     /// Freeing a state is too slow to happen under the lock.
     unused_states: Vec<Arc<ChainState>>,
-    validator_count: u32,
-    active_group_count: u32,
     is_voting: bool,
     trust: TipTrust,
     max_key_age_ms: u64,
@@ -48,8 +49,8 @@ pub(super) struct TipTracker {
     max_tip_age_ms: u64,
     /// Monotonic time at which the tip was applied or loaded.
     tip_arrival_time: Duration,
-    /// Whether the tip's timestamp is `start_margin_ms` after `start_time`.
-    is_caught_up: bool,
+    /// The height from which the timestamps are `start_margin_ms` after `start_time`.
+    caught_up_height: Option<Height>,
     beacons: BTreeMap<Height, BlsSignature>,
     early_certificates: BTreeMap<Height, StateCertificate>,
     progress: watch::Sender<Progress>,
@@ -64,10 +65,9 @@ impl TipTracker {
         let mut head = Self {
             tip_state: state.clone(),
             certified_states: CertifiedStates::default(),
-            provable_state: None,
+            visible_state: None,
+            visible_statement: genesis.create_statement(),
             unused_states: Vec::new(),
-            validator_count: 0,
-            active_group_count: 0,
             is_voting: false,
             trust: TipTrust::default(),
             max_key_age_ms: genesis.header.get_max_key_age_ms(),
@@ -77,7 +77,7 @@ impl TipTracker {
             start_margin_ms: clock_tolerance_ms.saturating_sub(parameters.round_interval_ms),
             max_tip_age_ms: parameters.get_max_tip_age_ms(),
             tip_arrival_time: start_time,
-            is_caught_up: false,
+            caught_up_height: None,
             beacons: BTreeMap::new(),
             early_certificates: BTreeMap::new(),
             progress: watch::Sender::default(),
@@ -94,8 +94,9 @@ impl TipTracker {
         let now_ms = self.clock.get_unix_time_ms();
         let age_ms =
             now_ms.saturating_add(self.start_margin_ms).saturating_sub(state.tip.timestamp_ms);
-        self.is_caught_up =
-            Duration::from_millis(age_ms) <= self.tip_arrival_time - self.start_time;
+        let is_caught_up = Duration::from_millis(age_ms) <= self.tip_arrival_time - self.start_time;
+        self.caught_up_height =
+            is_caught_up.then(|| self.caught_up_height.unwrap_or(state.tip.height));
     }
 
     pub fn set_voting(&mut self, is_voting: bool) {
@@ -131,14 +132,18 @@ impl TipTracker {
         replayed_state: Option<Arc<ChainState>>,
     ) {
         self.certified_states.merge_states(stored, &self.tip_state.membership);
+        if let Some(state) = self.certified_states.newest {
+            self.visible_statement = state.certificate.statement;
+        }
         replayed_state.inspect(|state| self.retain_if_certified(state));
         stored.iter_states().for_each(|state| self.insert_certificate(state.certificate));
+        self.publish_progress();
     }
 
     /// Removes the certified states and the beacons of a chain that may be forged.
     pub fn clear_signatures(&mut self) {
         self.certified_states = CertifiedStates::default();
-        self.replace_provable_state(None);
+        self.replace_visible_state(None);
         self.beacons.clear();
     }
 
@@ -153,13 +158,19 @@ impl TipTracker {
         states
     }
 
-    pub fn insert_certificate(&mut self, certificate: StateCertificate) {
-        if certificate.statement.height > self.get_height() {
-            self.early_certificates.insert(certificate.statement.height, certificate);
-            if self.early_certificates.len() > MAX_EARLY_CERTIFICATE_COUNT {
-                self.early_certificates.pop_first();
-            }
+    /// Keeps a `certificate` above the tip until its block has been applied.
+    pub fn defer_certificate(&mut self, certificate: StateCertificate) {
+        self.early_certificates.insert(certificate.statement.height, certificate);
+        if self.early_certificates.len() > MAX_EARLY_CERTIFICATE_COUNT {
+            self.early_certificates.pop_first();
         }
+    }
+
+    pub fn take_deferred_certificate(&mut self) -> Option<StateCertificate> {
+        self.early_certificates.remove(&self.get_height())
+    }
+
+    pub fn insert_certificate(&mut self, certificate: StateCertificate) {
         self.certified_states = self.preview_certificate(&certificate);
         self.retain_if_certified(&self.tip_state.clone());
         self.publish_progress();
@@ -170,16 +181,21 @@ impl TipTracker {
     }
 
     pub fn get_beacon_after(&self, height: Height) -> Option<BlsSignature> {
-        self.beacons.get(&height.get_next()).copied()
+        let description = self.tip_state.recent.get_description(height.get_next());
+        let executed_beacon = description.map(|(_, beacon)| beacon.signature);
+        executed_beacon.or_else(|| self.beacons.get(&height.get_next()).copied())
     }
 
     pub fn get_certified_states(&self) -> CertifiedStates {
         self.certified_states
     }
 
-    /// Returns the newest certified state that can prove records, with its ledger.
-    pub fn get_provable_state(&self) -> Option<(CertifiedState, Arc<ChainState>)> {
-        self.provable_state.clone()
+    pub fn get_visible_state(&self) -> Option<VisibleState> {
+        self.visible_state.clone()
+    }
+
+    pub fn get_visible_height(&self) -> Height {
+        self.visible_statement.height
     }
 
     pub fn take_unused_states(&mut self) -> Vec<Arc<ChainState>> {
@@ -205,15 +221,24 @@ impl TipTracker {
         ClockReading { arrival_age_ms, is_behind: -arrival_age_ms > self.clock_tolerance_ms as i64 }
     }
 
-    /// Returns whether clients may take the tip for current. Its timestamp exposes an old block
+    /// Returns whether the tip is current. Its timestamp exposes an old block
     /// that has just arrived, and a pause of the machine. Its arrival time exposes a stall.
     pub fn is_synced(&self) -> bool {
         let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
-        self.is_caught_up
+        self.caught_up_height.is_some()
             && !self.trust.is_unverified
             && !self.read_clock().is_behind
             && age_ms <= self.max_tip_age_ms
             && self.get_time_since_arrival() <= Duration::from_millis(self.max_tip_age_ms)
+    }
+
+    /// Performs [`Self::is_synced`] for the visible state.
+    pub fn is_visible_state_current(&self) -> bool {
+        let StateStatement { height, timestamp_ms, .. } = self.visible_statement;
+        self.is_synced()
+            && self.visible_state.is_some()
+            && Some(height) >= self.caught_up_height
+            && self.clock.get_unix_time_ms().saturating_sub(timestamp_ms) <= self.max_tip_age_ms
     }
 
     fn get_time_since_arrival(&self) -> Duration {
@@ -226,19 +251,21 @@ impl TipTracker {
         oldest_height: Height,
         protocol: ProtocolStatus,
     ) -> StatusResponse {
-        let StateStatement { height, block_id, timestamp_ms, state_root } =
-            self.tip_state.get_statement();
+        let StateStatement { height, block_id, timestamp_ms, state_root } = self.visible_statement;
+        let state = self.visible_state.as_deref().unwrap_or(&self.tip_state);
+        let validators = state.membership.get_validator_set(state.tip.height.get_next());
         StatusResponse {
             chain_id: genesis.chain_id,
             height,
             block_id,
             timestamp_ms,
             state_root,
+            executed_tip: self.tip_state.get_statement(),
             clock_ms: self.clock.get_unix_time_ms(),
-            synced: self.is_synced(),
+            synced: self.is_visible_state_current(),
             voting: self.is_voting && self.may_follow_chain(),
-            validator_count: self.validator_count,
-            active_group_count: self.active_group_count,
+            validator_count: validators.len() as u32,
+            active_group_count: state.membership.get_active_groups().len() as u32,
             genesis_dealer_count: genesis.header.genesis_dealer_count,
             oldest_height,
             indexed: false,
@@ -255,32 +282,34 @@ impl TipTracker {
             self.retain_if_certified(&parent);
         } else {
             // An installed snapshot shares no memory with the old ledger.
-            self.replace_provable_state(None);
+            self.replace_visible_state(None);
         }
         self.tip_arrival_time = self.clock.get_monotonic_time();
-        self.validator_count = state.membership.get_validator_set(height.get_next()).len() as u32;
-        self.active_group_count = state.membership.get_active_groups().len() as u32;
+        if is_initial_state(state) {
+            self.set_visible_state(state, None);
+        }
         self.beacons = self.beacons.split_off(&height);
         self.early_certificates = self.early_certificates.split_off(&height);
-        if let Some(certificate) = self.early_certificates.remove(&height) {
-            self.insert_certificate(certificate);
-        }
         self.publish_progress();
-        self.publish_newest_event();
     }
 
-    /// Proves records from `state`, if it is the newest certified one.
+    /// Makes `state` visible, if it is the newest certified one.
     fn retain_if_certified(&mut self, state: &Arc<ChainState>) {
         if let Some(certified_state) = self.certified_states.newest
             && certified_state.certificate.statement == state.get_statement()
         {
-            self.replace_provable_state(Some((certified_state, state.clone())));
+            self.set_visible_state(state, Some(certified_state));
         }
     }
 
-    fn replace_provable_state(&mut self, state: Option<(CertifiedState, Arc<ChainState>)>) {
-        let previous_state = std::mem::replace(&mut self.provable_state, state);
-        self.unused_states.extend(previous_state.map(|(_, state)| state));
+    fn set_visible_state(&mut self, state: &Arc<ChainState>, certificate: Option<CertifiedState>) {
+        self.visible_statement = state.get_statement();
+        self.replace_visible_state(Some(VisibleState { state: state.clone(), certificate }));
+    }
+
+    fn replace_visible_state(&mut self, state: Option<VisibleState>) {
+        let previous_state = std::mem::replace(&mut self.visible_state, state);
+        self.unused_states.extend(previous_state.map(|visible| visible.state));
     }
 
     pub fn is_within_lookahead(&self, height: Height) -> bool {
@@ -288,20 +317,21 @@ impl TipTracker {
     }
 
     fn publish_newest_event(&self) {
-        let tip_end = EventId::create_end(self.get_height());
-        let id = if self.get_beacon_after(self.get_height()).is_some() {
-            tip_end.get_next()
-        } else {
-            tip_end
-        };
-        self.newest_event.send_if_modified(|current| std::mem::replace(current, id) != id);
+        let height = self.get_visible_height();
+        let end = EventId::create_end(height);
+        let id = if self.get_beacon_after(height).is_some() { end.get_next() } else { end };
+        self.newest_event
+            .send_if_modified(|current| std::mem::replace(current, id.max(*current)) < id);
     }
 
     fn publish_progress(&self) {
         let progress = Progress {
-            height: self.get_height(),
-            certified_height: self.certified_states.newest.map(|state| state.get_height()),
+            height: self.get_visible_height(),
+            executed_height: self.get_height(),
+            has_state: self.visible_state.is_some(),
+            has_certificate: self.certified_states.newest.is_some(),
         };
         self.progress.send_if_modified(|current| std::mem::replace(current, progress) != progress);
+        self.publish_newest_event();
     }
 }

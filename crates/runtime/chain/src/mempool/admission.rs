@@ -30,7 +30,7 @@ impl Mempool {
         encoded_transactions: &[EncodedTransaction],
         access: Access,
         find_statuses: impl Fn(&[ReceiptQuery]) -> ReadResult<Vec<TransactionStatus>>,
-    ) -> ReadResult<SubmitResponse> {
+    ) -> ReadResult<Vec<SubmitResult>> {
         let mut results = Vec::new();
         let (mut result_indices, mut entries) = (Vec::new(), Vec::new());
         let (mut verification_count, mut limit) = (0, self.admission_limit.lock().clone());
@@ -65,7 +65,6 @@ impl Mempool {
         // No block can include a transaction between its check against `state` and its insertion.
         let mut pending = self.pending.lock();
         let (state, basis) = self.head.read_state_with_basis();
-        let height = state.tip.height;
         for (entry_index, entry) in entries.iter().enumerate() {
             let Entry::Account(transaction) = entry else { continue };
             let result_index = result_indices[entry_index];
@@ -110,7 +109,7 @@ impl Mempool {
             results[result_index].status =
                 statuses.get(query_index).copied().unwrap_or(TransactionStatus::Unknown);
         }
-        Ok(SubmitResponse { height, results })
+        Ok(results)
     }
 
     /// Returns a query for each of `entries` whose status is in the history.

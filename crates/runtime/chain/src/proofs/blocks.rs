@@ -7,6 +7,7 @@ use dervanta_types::*;
 
 use super::ProofService;
 use crate::HistoryReader;
+use crate::head::check_finality;
 
 impl HistorySource for ProofService {
     fn read_history_entry(
@@ -41,10 +42,12 @@ impl HistorySource for ProofService {
     }
 
     fn read_block(&self, height: Height, access: Access) -> ReadResult<BlockResponse> {
+        check_finality(height, self.head.get_visible_height())?;
         self.load_block_response(height, access)
     }
 
     fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
+        check_finality(height, self.head.get_visible_height())?;
         self.stored.load_block_record(height, access, || self.stored.read_final_block(height))
     }
 
@@ -131,6 +134,9 @@ impl ProofService {
         root_height: Option<Height>,
         access: Access,
     ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+        if root_height.is_none() {
+            check_finality(height, self.head.get_visible_height())?;
+        }
         let state = self
             .head
             .get_newest_certified_state()
@@ -144,7 +150,7 @@ impl ProofService {
             })?;
         let (root, proof) =
             (reader.load_root(root_height)?, reader.prove_entry(height, root_height)?);
-        Ok(HistoryResponse { height: self.head.get_height(), state, root, proof })
+        Ok(HistoryResponse { height: self.head.get_visible_height(), state, root, proof })
     }
 
     fn load_block(&self, height: Height, access: Access) -> ReadResult<FinalBlock> {

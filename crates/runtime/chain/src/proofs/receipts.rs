@@ -61,9 +61,9 @@ impl TransactionService for ProofService {
         queries: &[ReceiptQuery],
         access: Access,
     ) -> ReadResult<ReceiptsResponse> {
-        // It is read first, so that it is not newer than the response's height.
+        // It is read first, so that the search covers its height.
         let certified_state = self.head.get_newest_certified_state();
-        let (height, findings) = self.find_outcomes(queries, access)?;
+        let findings = self.find_outcomes(queries, access)?;
         let root_height = certified_state.map_or(Height(0), |state| state.get_height());
         let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
         let (reader, mut proofs) = (self.stored.open_history(access), BTreeMap::new());
@@ -84,7 +84,7 @@ impl TransactionService for ProofService {
         let has_proof = (results.iter())
             .any(|result| result.receipt_proof.is_some() || result.expiry_proof.is_some());
         let certified_state = certified_state.filter(|_| has_proof);
-        Ok(ReceiptsResponse { height, state: certified_state, results })
+        Ok(ReceiptsResponse { height: root_height, state: certified_state, results })
     }
 
     fn submit_transactions(
@@ -92,20 +92,21 @@ impl TransactionService for ProofService {
         transactions: &[EncodedTransaction],
         access: Access,
     ) -> ReadResult<SubmitResponse> {
-        self.mempool.admit_transactions(transactions, access, |queries| {
-            let (_, findings) = self.find_outcomes(queries, access)?;
-            Ok(findings.iter().map(Finding::get_status).collect())
-        })
+        let height = self.head.get_visible_height();
+        let get_status = |finding: &Finding| match finding.get_height() > Some(height) {
+            true => TransactionStatus::Pending,
+            false => finding.get_status(),
+        };
+        let results = self.mempool.admit_transactions(transactions, access, |queries| {
+            Ok(self.find_outcomes(queries, access)?.iter().map(get_status).collect())
+        })?;
+        Ok(SubmitResponse { height, results })
     }
 }
 
 impl ProofService {
-    /// Returns the height of the state that was searched, and one finding for each query.
-    fn find_outcomes(
-        &self,
-        queries: &[ReceiptQuery],
-        access: Access,
-    ) -> ReadResult<(Height, Vec<Finding>)> {
+    /// Searches the blocks up to the executed tip, and returns one finding for each query.
+    fn find_outcomes(&self, queries: &[ReceiptQuery], access: Access) -> ReadResult<Vec<Finding>> {
         let (state, pending) = self.mempool.lock_pending();
         let tip_height = state.tip.height;
         let findings = queries.iter().map(|ReceiptQuery { id, expiry }| match *expiry {
@@ -128,7 +129,7 @@ impl ProofService {
         search.find_expired_transactions()?;
         search.find_stored_receipts()?;
         search.record_unindexed_blocks()?;
-        Ok((tip_height, search.into_findings()))
+        Ok(search.into_findings())
     }
 }
 
@@ -139,14 +140,7 @@ fn build_result(
     proofs: &BTreeMap<Height, Result<LeafProof<HistoryEntry>, UnknownCause>>,
 ) -> ReceiptResult {
     let status = finding.get_status();
-    let result = ReceiptResult {
-        id,
-        status,
-        receipt_proof: None,
-        expiry_proof: None,
-        cause: None,
-        uncertified_receipt: None,
-    };
+    let result = ReceiptResult { id, status, receipt_proof: None, expiry_proof: None, cause: None };
     let history = finding.get_height().and_then(|height| proofs.get(&height).cloned());
     let cause = match (finding, history) {
         (Finding::Included(_, receipt), Some(Ok(history))) => {
@@ -160,15 +154,8 @@ fn build_result(
             return ReceiptResult { expiry_proof, ..result };
         }
         (Finding::Incomplete(cause), _) | (_, Some(Err(cause))) => cause,
-        (Finding::Included(height, proof), None) => {
-            let uncertified_receipt = Some(UncertifiedReceipt { height, receipt: proof.leaf });
-            return ReceiptResult {
-                status: TransactionStatus::Pending,
-                uncertified_receipt,
-                ..result
-            };
-        }
-        (Finding::Pending | Finding::Expired(..), _) => {
+        // An outcome above the certified height is pending, so that its sender keeps waiting.
+        (Finding::Pending | Finding::Included(..) | Finding::Expired(..), _) => {
             let cause = Some(UnknownCause::NotIncluded);
             return ReceiptResult { status: TransactionStatus::Pending, cause, ..result };
         }

@@ -95,7 +95,7 @@ impl RecordSource for ProofService {
         let prove_draw = with_proof.then_some(Ledger::prove_draw);
         match self.read_record("draw", id, Ledger::get_draw, prove_draw, access) {
             Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {
-                let state = self.head.read_state();
+                let state = self.head.read_visible_state()?;
                 let record = self.load_draw(&state, id, access)?;
                 if state.ledger.get_draw(id).is_some() {
                     // A block has created the draw since the first read.
@@ -108,7 +108,7 @@ impl RecordSource for ProofService {
     }
 
     fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
-        let state = self.head.read_state();
+        let state = self.head.read_visible_state()?;
         let draw = self.load_draw(&state, id, access)?;
         let next_beacon = self.head.get_beacon_after(state.tip.height);
         let reject =
@@ -116,7 +116,7 @@ impl RecordSource for ProofService {
         let prize_count = draw.count_prizes();
         let (closing_height, winners) = match (draw.status.clone(), next_beacon) {
             (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
-            // The next block settles a closed draw, so its `closing_height` is the tip's.
+            // The next block settles a closed draw, so its `closing_height` is the state's.
             (DrawStatus::Closed { closing_height }, Some(beacon)) => {
                 let randomness = compute_randomness(&self.genesis.chain_id, Some(&beacon));
                 let randomness = draw.select_randomness(&randomness);
@@ -143,12 +143,11 @@ impl RecordSource for ProofService {
 
 impl ProofService {
     fn create_uncertified_error(&self) -> ApiError {
-        let message =
-            format!("the state certificate of height {} has not arrived", self.head.get_height());
-        self.head.create_error(ErrorCode::Unavailable, message)
+        let message = "the first state certificate has not arrived";
+        self.head.create_error(ErrorCode::Unavailable, message.into())
     }
 
-    /// Reads a record of the tip, or proves it in the newest certified state.
+    /// Reads a record of the visible state, with its proof if `prove_record` is given.
     fn read_record<Id: Copy + Display, R>(
         &self,
         record_name: &str,
@@ -157,27 +156,21 @@ impl ProofService {
         prove_record: Option<impl Fn(&Ledger, Id) -> Option<RecordProof<R>>>,
         access: Access,
     ) -> ReadResult<RecordResponse<R>> {
-        let state = self.head.read_state();
+        let state = self.head.read_visible_state()?;
         // The first access to a ledger of version 1 converts all of it.
         if access == Access::NonBlocking && state.tip.version == 1 {
             return Err(ReadError::WouldBlock);
-        }
-        let provable_state = prove_record.as_ref().and_then(|_| self.head.get_provable_state());
-        if let Some((prove_record, (certified_state, state))) =
-            prove_record.as_ref().zip(provable_state)
-            && let Some(record) = get_record(&state.ledger, id)
-        {
-            let proof = prove_record(&state.ledger, id)
-                .map(|record| ProvenRecord { state: certified_state, record });
-            return Ok(RecordResponse { height: state.tip.height, record, proof });
         }
         let record = get_record(&state.ledger, id);
         let record = record.ok_or_else(|| {
             state.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist"))
         })?;
-        if prove_record.is_some() {
-            return Err(self.create_uncertified_error().into());
-        }
-        Ok(RecordResponse { height: state.tip.height, record, proof: None })
+        let proof = match (prove_record, state.certificate) {
+            (Some(prove_record), Some(certificate)) => prove_record(&state.ledger, id)
+                .map(|record| ProvenRecord { state: certificate, record }),
+            (Some(_), None) => return Err(self.create_uncertified_error().into()),
+            (None, _) => None,
+        };
+        Ok(RecordResponse { height: state.tip.height, record, proof })
     }
 }

@@ -14,7 +14,7 @@ impl ProofService {
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        let state = self.head.read_state();
+        let state = self.head.read_visible_state()?;
         let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);

@@ -8,7 +8,7 @@ use super::ProofService;
 
 impl MembershipSource for ProofService {
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
-        Ok(list_validators(&self.head.read_state().membership, cursor, limit))
+        Ok(list_validators(&self.head.read_visible_state()?.membership, cursor, limit))
     }
 
     fn read_groups(
@@ -17,11 +17,11 @@ impl MembershipSource for ProofService {
         cursor: u32,
         limit: usize,
     ) -> ReadResult<ViewPage<GroupView>> {
-        Ok(list_groups(&self.head.read_state().membership, stage, cursor, limit))
+        Ok(list_groups(&self.head.read_visible_state()?.membership, stage, cursor, limit))
     }
 
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
-        Ok(list_dkgs(&self.head.read_state().membership, cursor, limit))
+        Ok(list_dkgs(&self.head.read_visible_state()?.membership, cursor, limit))
     }
 }
 

@@ -11,7 +11,7 @@ use dervanta_types::*;
 
 use crate::support::*;
 
-const STALE_ACCOUNT_PATH: &str = "/v1/accounts/1?proof=true&allow_stale=true&min_height=0";
+const STALE_ACCOUNT_PATH: &str = "/v1/accounts/1?proof=true&allow_stale=true";
 
 fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new();
@@ -53,42 +53,53 @@ async fn proves_the_tip_and_a_snapshot_after_a_restart_at_a_snapshot_height() {
 }
 
 #[tokio::test]
-async fn proves_stale_reads_from_the_parent_of_an_uncertified_tip() {
+async fn every_visible_height_has_a_proof_in_a_pause_and_after_a_restart() {
     let fixture = create_fixture();
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(3);
     let expected: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
+    let certified = node.get_statement();
     apply_uncertified_block(&mut node, &[fixture.sign_transfer(0, 6, 5)]);
-    for path in ["/v1/accounts/1?proof=true", "/v1/state"] {
-        assert_eq!(node.api.get_refusal(path).await, (503, ErrorCode::Unavailable), "{path}");
-    }
+    assert_eq!(node.api.get_json::<RecordResponse<_>>("/v1/accounts/1?proof=true").await, expected);
     for _ in 0..2 {
+        let status: StatusResponse = node.api.get_json("/v1/status").await;
+        assert_eq!((status.height, status.state_root), (Height(3), certified.state_root));
+        assert_eq!(status.executed_tip, node.get_statement());
         assert_eq!(node.api.get_json::<RecordResponse<_>>(STALE_ACCOUNT_PATH).await, expected);
-        // A client without a bound of its own may have read height 4.
-        let unbounded_path = STALE_ACCOUNT_PATH.replace("&min_height=0", "");
-        assert_eq!(node.api.get_refusal(&unbounded_path).await, (503, ErrorCode::Unavailable));
-        let state: StateResponse =
-            node.api.get_json("/v1/state?allow_stale=true&min_height=3").await;
-        assert_eq!((state.height, state.state.get_height()), (Height(3), Height(3)));
-        let refusal = node.api.get_refusal(&format!("{unbounded_path}&min_height=4")).await;
-        assert_eq!(refusal, (503, ErrorCode::Unavailable));
+        for path in ["accounts/1", "state", "prices", "validators", "groups"] {
+            let response: serde_json::Value =
+                node.api.get_json(&format!("/v1/{path}?allow_stale=true")).await;
+            assert_eq!(response["height"], 3, "{path}");
+        }
+        for path in ["/v1/blocks/4", "/v1/blocks/4/body", "/v1/history/blocks/4"] {
+            assert_eq!(node.api.get_refusal(path).await, (404, ErrorCode::NotFinal), "{path}");
+        }
+        let refusal = node.api.get_refusal(&format!("{STALE_ACCOUNT_PATH}&min_height=4")).await;
+        assert_eq!(refusal, (503, ErrorCode::HeightNotReached));
+        let newest_event = *node.chain.create_backend().status.subscribe_newest_event().borrow();
+        assert_eq!(newest_event, EventId::create_end(Height(3)).get_next());
+        // A checkpoint names the executed tip, and proves its history.
+        node.api.get_json::<serde_json::Value>("/v1/history/blocks/4?root_height=4").await;
         node = restart_node(&fixture, node).await;
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a stale read without min_height gets no proof")]
-async fn known_issue_uncertified_tip_has_no_proof() {
+async fn state_that_only_a_header_certified_stays_visible_after_a_restart() {
     let fixture = create_fixture();
     let mut node = fixture.start_node().await;
-    node.commit_empty_blocks(3);
-    let path = STALE_ACCOUNT_PATH.replace("&min_height=0", "");
-    assert!(node.api.get_json::<RecordResponse<Account>>(&path).await.proof.is_some());
-    apply_uncertified_block(&mut node, &[fixture.sign_transfer(0, 6, 5)]);
-    let result = send_request::<RecordResponse<Account>>(node.api.build_get(&path)).await;
-    let refusal =
-        result.err().inspect(|refusal| assert_eq!(*refusal, (503, ErrorCode::Unavailable)));
-    assert!(refusal.is_none(), "known issue: a stale read without min_height gets no proof");
+    node.commit_empty_blocks(1);
+    for parent_height in 1..6 {
+        let mut block = node.build_block(&[], get_unix_time_ms());
+        Arc::make_mut(&mut block.block.header).parent_state_signature =
+            (parent_height == 3).then(|| create_beacon(0));
+        node.apply_block(&block);
+    }
+    for _ in 0..2 {
+        let account: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
+        assert_eq!(account.proof.unwrap().state.get_height(), Height(3));
+        node = restart_node(&fixture, node).await;
+    }
 }
 
 #[tokio::test]
@@ -193,7 +204,6 @@ async fn serves_a_certificate_that_arrived_many_blocks_early() {
     let mut node = fixture.start_node().await;
     node.chain.head.publish_state_certificate(expected.certificate).unwrap();
     blocks.iter().for_each(|block| node.apply_block(block));
-    node.chain.head.store_certified_states().unwrap();
     let node = restart_node(&fixture, node).await;
     assert_eq!(node.chain.head.get_newest_certified_state(), Some(expected));
 }

@@ -41,6 +41,7 @@ async fn start_synced_node(fixture: &mut Fixture) -> (Node, Arc<SteppedClock>) {
     let clock = SteppedClock::install_clock(fixture);
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], clock.get_unix_time_ms() + 10));
+    node.certify_state();
     assert!(node.api.is_synced().await);
     (node, clock)
 }
@@ -52,6 +53,7 @@ async fn refuses_state_from_before_a_pause_of_the_machine() {
     clock.set_offset_ms(33_000);
     assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
     node.apply_block(&node.build_block(&[], clock.get_unix_time_ms()));
+    node.certify_state();
     assert!(node.api.is_synced().await);
 }
 
@@ -63,6 +65,7 @@ async fn refuses_state_that_precedes_the_start_by_the_wall_clock() {
     clock.set_offset_ms(8000);
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], start_time_ms + 10));
+    node.certify_state();
     assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
 }
 

@@ -27,6 +27,7 @@ async fn propose_and_leave(
     let mut block = node.build_block(&[], get_unix_time_ms());
     Arc::make_mut(&mut block.block.header).proposer = PROPOSER;
     node.apply_block(&block);
+    node.certify_state();
     let description: BlockResponse =
         node.api.get_json(&format!("/v1/blocks/{}", block.get_height())).await;
     assert_eq!(description.fee_recipient, Some(AccountId(0)));

@@ -107,6 +107,7 @@ impl Archive {
 
     async fn assert_complete_after_repair(&self, mut node: Node, context: &str) {
         self.fill_gaps(&mut node).expect(context);
+        node.certify_state();
         node.api.get_json::<serde_json::Value>("/v1/draws/0?allow_stale=true").await;
         node.stop_node().await;
         self.assert_contains(&self.records, context);
@@ -265,6 +266,7 @@ async fn archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap() {
     // The gap's results are recomputed from the snapshot below it.
     assert_eq!(node.chain.stored.list_snapshot_heights(), [20, 80, 100].map(Height));
     assert!(node.chain.stored.read_final_block(Height(25)).is_some());
+    node.certify_state();
     for path in ["/v1/blocks/26", "/v1/history/blocks/26?root_height=26"] {
         assert_eq!(node.api.get_refusal(path).await, (503, Unavailable));
     }
@@ -285,6 +287,7 @@ async fn archive_proves_the_heights_below_a_gap_with_a_pruning_peers_history_rec
     archive.fixture.options.is_archive = false;
     let mut peer = archive.fixture.start_node().await;
     archive.blocks.iter().for_each(|block| peer.apply_block(block));
+    peer.certify_state();
     assert_eq!(peer.api.get_refusal("/v1/history/blocks/32").await, (410, Pruned));
     while let Some(height) = node.chain.stored.list_repairable_history_heights().pop() {
         let record = peer.chain.stored.read_history_record(height).unwrap();
@@ -323,6 +326,7 @@ async fn archive_prunes_only_after_its_digests_are_deleted_and_can_become_comple
     fs::remove_file(archive.fixture.get_data_path("draw-heights")).unwrap();
     archive.fixture.options.is_archive = true;
     let node = archive.fixture.start_node().await;
+    node.certify_state();
     assert_eq!(node.api.get_refusal("/v1/draws/0?allow_stale=true").await, (503, Unavailable));
     archive.assert_complete_after_repair(node, "after the backfill").await;
 }
@@ -338,6 +342,7 @@ async fn new_archive_indexes_the_draws_that_finished_before() {
     archive.fixture.options.is_archive = true;
     let node = archive.fixture.start_node().await;
     node.chain.stored.index_earlier_results().unwrap();
+    node.certify_state();
     node.api.get_json::<serde_json::Value>("/v1/draws/0?allow_stale=true").await;
 }
 

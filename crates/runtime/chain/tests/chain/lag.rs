@@ -39,8 +39,11 @@ async fn is_not_synced_at_a_block_whose_child_it_may_have_served_before_its_star
     let start_ms = get_unix_time_ms();
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], start_ms + 14_000));
+    node.certify_state();
     assert!(!node.api.is_synced().await);
     node.apply_block(&node.build_block(&[], get_unix_time_ms() + 16_000));
+    assert!(!node.api.is_synced().await, "clients still see the first block");
+    node.certify_state();
     assert!(node.api.is_synced().await);
 }
 

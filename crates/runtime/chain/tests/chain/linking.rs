@@ -117,6 +117,7 @@ impl Scenario {
 
 /// Tries to link, and requires that clients and peers get exactly the records up to `last_height`.
 async fn assert_served_until(node: &Node, last_height: u64) {
+    node.certify_state();
     let chain = &*node.chain;
     chain.stored.link_ranges(None).unwrap();
     for height in (1..=OLD_HEIGHT).map(Height) {
@@ -160,6 +161,7 @@ async fn recomputes_the_results_of_a_gap_and_continues_the_index_once_the_blocks
     let scenario = Scenario::create().await;
     let mut node = scenario.extend_expired_tip(false).await;
     let (indexer, api) = start_index(&scenario.fixture, &node).await;
+    node.certify_state();
     wait_for_history(&indexer, OLD_HEIGHT).await;
     scenario.install_snapshot(&mut node);
     scenario.supply_blocks(&mut node);
@@ -167,6 +169,7 @@ async fn recomputes_the_results_of_a_gap_and_continues_the_index_once_the_blocks
     node.chain.stored.link_ranges(None).unwrap();
     assert!(node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
     assert!(node.chain.stored.read_results_record(Height(SNAPSHOT_HEIGHT)).is_some());
+    node.certify_state();
     wait_for_history(&indexer, SNAPSHOT_HEIGHT).await;
     let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
     assert_eq!(page.entries.len(), SNAPSHOT_HEIGHT as usize);
@@ -177,6 +180,7 @@ async fn index_serves_no_forged_row_and_continues_above_the_forgery() {
     let scenario = Scenario::create().await;
     let mut node = scenario.extend_expired_tip(true).await;
     let (indexer, api) = start_index(&scenario.fixture, &node).await;
+    node.certify_state();
     wait_for_history(&indexer, OLD_HEIGHT).await;
     scenario.install_snapshot(&mut node);
     node.apply_block(&scenario.blocks[SNAPSHOT_HEIGHT as usize]);
@@ -193,6 +197,7 @@ async fn index_serves_no_forged_row_and_continues_above_the_forgery() {
 
     scenario.supply_blocks(&mut node);
     node.chain.stored.link_ranges(None).unwrap();
+    node.certify_state();
     wait_for_history(&indexer, SNAPSHOT_HEIGHT + 1).await;
     let format_path = |height| format!("{HISTORY_PATH}&from_height={height}");
     assert_eq!(api.get_refusal(&format_path(SNAPSHOT_HEIGHT)).await.0, 410);
@@ -393,6 +398,7 @@ async fn index_discards_its_forged_rows_once_the_chain_has_other_blocks() {
         // The API of `start_index` would keep the data directory locked.
         let index_directory = scenario.fixture.get_data_path("index");
         let indexer = Indexer::start(node.chain.clone(), index_directory, None, || {}).unwrap();
+        node.certify_state();
         wait_for_history(&indexer, OLD_HEIGHT).await;
         drop(indexer);
         scenario.install_snapshot(&mut node);
@@ -402,6 +408,7 @@ async fn index_discards_its_forged_rows_once_the_chain_has_other_blocks() {
 
         let mut node = scenario.restart_without_snapshots(node).await;
         let (indexer, api) = start_index(&scenario.fixture, &node).await;
+        node.certify_state();
         wait_for_history(&indexer, OLD_HEIGHT).await;
         let query = scenario.fixture.create_query(&scenario.fixture.sign_transfer(0, 20, 777));
         let transaction_path = format!("/v1/transactions/{}?allow_stale=true", query.id);
@@ -409,6 +416,7 @@ async fn index_discards_its_forged_rows_once_the_chain_has_other_blocks() {
 
         scenario.blocks[..30].iter().for_each(|block| node.apply_block(block));
         node.chain.stored.link_ranges(None).unwrap();
+        node.certify_state();
         wait_for_history(&indexer, 30).await;
         assert_eq!(api.get_refusal(&transaction_path).await.0, 404);
         let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;

@@ -16,6 +16,7 @@ async fn is_synced_only_after_a_block_from_after_the_start() {
     let earlier_time_ms = get_unix_time_ms() - 5;
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], earlier_time_ms));
+    node.certify_state();
     assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
     assert_eq!(node.api.get_refusal("/ready").await, (503, NotSynced));
     node.api.get_json::<StatusResponse>("/health").await;
@@ -41,6 +42,7 @@ async fn becomes_stale_by_either_clock() {
     let (stalled_block, arrival_ms) =
         (stalled_node.build_block(&[], get_unix_time_ms() + 900), get_unix_time_ms());
     stalled_node.apply_block(&stalled_block);
+    stalled_node.certify_state();
     let stale_ms = get_unix_time_ms() + 15_050;
     while get_unix_time_ms() < stale_ms {
         let is_synced = stalled_node.api.is_synced().await;
@@ -50,6 +52,7 @@ async fn becomes_stale_by_either_clock() {
     }
     assert!(!stalled_node.api.is_synced().await, "the arrival is too old");
     delayed_node.apply_block(&delayed_block);
+    delayed_node.certify_state();
     assert!(!delayed_node.api.is_synced().await, "the timestamp is too old");
 }
 
@@ -59,6 +62,7 @@ async fn is_not_synced_while_the_newest_block_proves_the_clock_behind() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], get_unix_time_ms() + 300_000));
+    node.certify_state();
     let error: ApiError = node.api.build_get("/ready").send().await.unwrap().json().await.unwrap();
     assert!(error.message.contains("its clock reads"), "{error}");
 }
@@ -107,11 +111,15 @@ async fn reports_each_wait_that_times_out() {
     let mut fixture = Fixture::new();
     fixture.limits.read_wait_timeout = Duration::from_millis(20);
     let mut node = fixture.start_node().await;
-    node.commit_empty_blocks(1);
     node.apply_block(&node.build_block(&[], get_unix_time_ms()));
-    assert_eq!(node.api.get_refusal("/v1/accounts/0?min_height=3").await, (503, HeightNotReached));
-    assert_eq!(node.api.get_refusal("/v1/accounts/0?proof=true").await, (503, Unavailable));
-    assert_eq!(node.api.get_refusal("/v1/state").await, (503, Unavailable));
+    for path in ["/v1/accounts/0?proof=true&allow_stale=true", "/v1/state?allow_stale=true"] {
+        assert_eq!(node.api.get_refusal(path).await, (503, Unavailable), "{path}");
+    }
+    node.certify_state();
+    node.apply_block(&node.build_block(&[], get_unix_time_ms()));
+    for path in ["/v1/accounts/0?min_height=2", "/v1/accounts/0?min_height=3"] {
+        assert_eq!(node.api.get_refusal(path).await, (503, HeightNotReached), "{path}");
+    }
     node.certify_state();
     assert_eq!(node.api.get_json::<StateResponse>("/v1/state").await.height, Height(2));
 }

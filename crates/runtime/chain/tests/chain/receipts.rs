@@ -15,15 +15,10 @@ fn check_leaf<T: Serialize>(proof: &LeafProof<T>, root: &dervanta_crypto::merkle
 
 /// Checks every proof against the response's state, and returns the statuses.
 fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
-    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause, uncertified_receipt } in
-        &response.results
-    {
-        match (status, uncertified_receipt) {
-            (Pending, Some(entry)) => {
-                assert_eq!((entry.receipt.transaction_id, *cause), (*id, None))
-            }
-            (Pending, None) => assert_eq!(*cause, Some(UnknownCause::NotIncluded)),
-            _ => assert_eq!((cause.is_some(), uncertified_receipt), (*status == Unknown, &None)),
+    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause } in &response.results {
+        match status {
+            Pending => assert_eq!(*cause, Some(UnknownCause::NotIncluded)),
+            _ => assert_eq!(cause.is_some(), *status == Unknown),
         }
         assert_eq!(receipt_proof.is_some(), matches!(status, Applied | Failed));
         assert_eq!(expiry_proof.is_some(), *status == Expired);
@@ -106,7 +101,7 @@ async fn reports_unknown_for_an_included_transaction_whose_receipt_is_lost() {
 }
 
 #[tokio::test]
-async fn distinguishes_an_uncertified_receipt_from_a_transaction_in_no_block() {
+async fn outcomes_of_an_uncertified_block_are_pending() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(1);
@@ -117,9 +112,8 @@ async fn distinguishes_an_uncertified_receipt_from_a_transaction_in_no_block() {
     node.apply_block(&node.build_block(&transactions[..1], get_unix_time_ms()));
     let response = node.api.get_receipts(&queries, 0).await;
     assert_eq!(verify_response(&response), [Pending; 3]);
-    let heights =
-        response.results.into_iter().map(|result| Some(result.uncertified_receipt?.height));
-    assert_eq!(Vec::from_iter(heights), [Some(Height(2)), None, None]);
+    assert_eq!(response.height, Height(1));
+    assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Pending; 3]));
     node.certify_state();
     assert_eq!(
         verify_response(&node.api.get_receipts(&queries, 0).await),
@@ -172,7 +166,7 @@ async fn keeps_proving_final_outcomes_while_the_newest_block_has_no_certificate(
     node.apply_block(&node.build_block(&[], get_unix_time_ms()));
     let response = node.api.get_receipts(&queries, 0).await;
     assert_eq!(verify_response(&response), [Applied, Expired]);
-    assert_eq!((response.height, response.state.unwrap().get_height()), (Height(2), Height(1)));
+    assert_eq!((response.height, response.state.unwrap().get_height()), (Height(1), Height(1)));
 
     // After a restart, the only certificates are those in the headers.
     let mut block = node.build_block(&[], get_unix_time_ms());

@@ -334,6 +334,7 @@ async fn neither_stores_nor_serves_the_signatures_of_lane_batches() {
         block
     });
     node.apply_block(&false_block);
+    node.certify_state();
     node.stop_node().await;
     let (log, expected_record) = (
         HeightLog::open(fixture.get_data_path("blocks")).unwrap(),

@@ -80,6 +80,12 @@ impl TestHistory {
             indexed_height: None,
             protocol: Default::default(),
             clock_ms: 0,
+            executed_tip: StateStatement {
+                height: Height(1),
+                block_id: self.header.compute_id(),
+                timestamp_ms: BLOCK_TIME_MS,
+                state_root: Hash::ZERO,
+            },
         };
         modify(&mut status);
         self.record_answer(Observation::Status(status));

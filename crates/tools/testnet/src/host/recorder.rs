@@ -189,7 +189,8 @@ impl<'a> Recorder<'a> {
             ] {
                 *time_ms = time_ms.or(is_reached.then_some(elapsed_ms));
             }
-            let head = (status.height, status.block_id, status.state_root);
+            let tip = status.executed_tip;
+            let head = (tip.height, tip.block_id, tip.state_root);
             self.observations.entry(head).or_default().insert(index);
             node.status = Some(status);
         }
@@ -244,8 +245,8 @@ impl<'a> Recorder<'a> {
             lying_count: nodes().count() - honest_nodes().count(),
             synced_count: statuses().filter(|status| status.synced).count(),
             voting_count: statuses().filter(|status| status.voting).count(),
-            min_height: statuses().map(|status| status.height).min(),
-            max_height: statuses().map(|status| status.height).max(),
+            min_height: statuses().map(|status| status.executed_tip.height).min(),
+            max_height: statuses().map(|status| status.executed_tip.height).max(),
             max_view: views.fold(0.0, f64::max) as u64,
             node_millicores: (self.node_cpu_seconds * 1e3 / elapsed_seconds) as u64,
             node_resident_mib: resident_bytes as u64 / BYTES_PER_MIB,
