@@ -314,6 +314,12 @@ impl Membership {
         self.state.get_priority(body, seed)
     }
 
+    /// Activates `version` at the next height, in place of any signals and their schedule.
+    pub fn schedule_version(&mut self, version: u32) {
+        let activation_height = Some(self.state.height.get_next());
+        self.state.upgrade = Upgrade { activation_height, ..Upgrade::from_version(version - 1) };
+    }
+
     /// Makes the next block the first of a protocol version that has `parameters`.
     ///
     /// That block samples nothing, and bonds stay locked for at least as long as before.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dervanta_types::{Height, PROTOCOL_VERSION, ValidatorId};
+use dervanta_types::{Height, PROTOCOL_VERSION, ProtocolVersion, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 /// The progress toward the next protocol version.
@@ -34,6 +34,11 @@ impl Upgrade {
     }
 
     /// Returns the version of a fresh block at the future `height`, as far as it is scheduled.
+    pub fn get_proposed_version(&self, height: Height) -> u32 {
+        self.get_version(height).max(ProtocolVersion::MIN_PROPOSED.get_number())
+    }
+
+    /// Returns the version that the signals alone select for `height`, from the tip's on.
     pub fn get_version(&self, height: Height) -> u32 {
         self.version + u32::from(self.activation_height.is_some_and(|first| first <= height))
     }

@@ -54,6 +54,9 @@ impl Rules {
 
     /// Runs the migration of each version above the tip's, up to the `version` of the next block.
     pub(crate) fn migrate_state(&self, state: &mut State, version: u32) {
+        if state.membership.get_upgrade().get_version(state.tip.height.get_next()) < version {
+            state.membership.schedule_version(version);
+        }
         for number in state.tip.version + 1..=version {
             match number.checked_sub(PROTOCOL_VERSION + 1) {
                 Some(index) => self.migrations[index as usize](state),

@@ -114,7 +114,7 @@ impl State {
 
     /// Returns the protocol version of a fresh block at the next height.
     pub fn get_next_version(&self) -> u32 {
-        self.membership.get_upgrade().get_version(self.tip.height.get_next())
+        self.membership.get_upgrade().get_proposed_version(self.tip.height.get_next())
     }
 
     /// Returns the parameters of the next block.

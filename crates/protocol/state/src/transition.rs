@@ -38,14 +38,19 @@ impl State {
         check_field(height, "parent_id", header.parent_id, tip.block_id)?;
         check_field(height, "parent_state_root", header.parent_state_root, tip.state_root)?;
         check_field(height, "parent_receipt_root", header.parent_receipt_root, tip.receipt_root)?;
-        // A block that was prepared under version 1 must be finished under it.
-        if (tip.version, header.version) != (1, 1) {
+        if !self.permits_earlier_version(header.version) {
             check_field(height, "version", header.version, self.get_next_version())?;
         }
         match self.get_fee_recipient(header) {
             Some(_) => Ok(()),
             None => Err(HeaderError::UnknownProposer { height, proposer }),
         }
+    }
+
+    /// Returns whether an earlier release can have proposed the next block with `version`.
+    fn permits_earlier_version(&self, version: u32) -> bool {
+        version == self.membership.get_upgrade().get_version(self.tip.height.get_next())
+            || (version == 1 && self.version1.is_some())
     }
 
     /// Executes a block that has passed [`Self::check_header`].
@@ -68,8 +73,8 @@ impl State {
     }
 
     fn apply_rules(&mut self, rules: &Rules, block: &Block) -> BlockOutput {
-        rules.migrate_state(self, block.header.version);
         let mut history_records = self.finish_version1();
+        rules.migrate_state(self, block.header.version);
         let header = &block.header;
         let context = BlockContext {
             chain_id: self.chain_id,

@@ -20,8 +20,12 @@ pub enum ProtocolVersion {
 }
 
 impl ProtocolVersion {
-    /// The version of every block that this release proposes.
+    /// The version with which a new chain starts.
     pub const LATEST: Self = Self::V4;
+
+    /// The lowest version of a fresh block. It follows any earlier version without a signal, so the
+    /// earlier rules apply only to blocks that are final or prepared already.
+    pub const MIN_PROPOSED: Self = Self::V4;
 
     /// Returns the rules of a block whose header states `number`.
     ///
@@ -44,6 +48,11 @@ impl ProtocolVersion {
     /// Returns whether the state summary has a [`SummaryExtension`](crate::SummaryExtension).
     pub fn has_summary_extension(self) -> bool {
         self >= Self::V4
+    }
+
+    /// Returns whether a block can name the batches of lanes.
+    pub fn has_lanes(self) -> bool {
+        self >= Self::V2
     }
 
     /// Returns whether a restarted producer gets a new term.

@@ -46,7 +46,7 @@ impl ValidatorDuties {
     /// Warns a validator whose chain lacks the next version of its release until it consents.
     pub fn check_signal(&self, chain: &Chain) {
         let membership = &chain.head.read_state().membership;
-        let version = membership.get_upgrade().get_version(Height(u64::MAX)) + 1;
+        let version = membership.get_upgrade().get_proposed_version(Height(u64::MAX)) + 1;
         if version <= chain.head.get_protocol_status().supported_version
             && self.signal_version < Some(version)
             && membership.get_validator(find_local_id(membership, &self.identity)).is_some()
@@ -70,7 +70,7 @@ impl ValidatorDuties {
         for transaction in submissions.extract_if(.., |held| !membership.is_useful(held)) {
             lanes.post_request(LaneRequest::Withdraw(vec![compute_id(&transaction)]));
         }
-        let version = membership.get_upgrade().get_version(membership.get_height()) + 1;
+        let version = membership.get_upgrade().get_proposed_version(membership.get_height()) + 1;
         let operations = [
             self.advertised_address
                 .clone()

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use dervanta_lanes::LaneRequest;
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Block, BlockId, Certificate, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ValidatorId,
-    VoteKind, is_within_block_limits,
+    Block, BlockId, Certificate, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ProtocolVersion,
+    ValidatorId, VoteKind, is_within_block_limits,
 };
 
 use super::Replica;
@@ -66,7 +66,11 @@ impl Replica {
         let is_permitted_by_version = if header.version == context.version {
             header.batches.len() <= 1
         } else {
-            (header.version, context.parent.version) == (1, 1) && header.lanes.is_empty()
+            // Only a prepare certificate from nodes of an earlier release can justify such a block.
+            (context.parent.version..ProtocolVersion::MIN_PROPOSED.get_number())
+                .contains(&header.version)
+                && (header.lanes.is_empty()
+                    || ProtocolVersion::from_number(header.version).has_lanes())
         };
         is_permitted_by_version
             && is_within_block_limits(&header.batches, max_block_bytes)
@@ -186,6 +190,7 @@ impl Replica {
             && self.round.speculative_block_id != Some(block_id)
             && !self.is_decided()
             && let Some(block) = self.assemble_block(&block_id).cloned()
+            && block.header.version == self.round.context.version
         {
             self.round.speculative_block_id = Some(block_id);
             self.env.actions.push(Action::PrepareExecution(block));

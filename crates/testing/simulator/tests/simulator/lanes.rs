@@ -99,10 +99,11 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
     Ok(())
 }
 
-/// The first block holds the restart fences. Version 2 renews no term, and its roots must not change.
+/// The first block holds the restart fences. A chain with a genesis of version 2 needs no signal for this.
 #[test]
-fn second_block_after_a_mass_restart_names_every_lane_from_version_3() -> TestResult {
-    for (protocol_version, expected_counts) in [(2, [0, 0, 0]), (3, [0, LANE_COUNT, LANE_COUNT])] {
+fn second_block_after_a_mass_restart_names_every_lane() -> TestResult {
+    let expected_counts = [0, LANE_COUNT, LANE_COUNT];
+    for protocol_version in [2, 4] {
         for (seed, validator_count) in [(0, 4), (1, 7), (2, 30)] {
             let config = SimulationConfig {
                 protocol_version,
@@ -122,23 +123,14 @@ fn second_block_after_a_mass_restart_names_every_lane_from_version_3() -> TestRe
 }
 
 #[test]
-#[should_panic(expected = "known issue: no lane follows a mass restart under version 2")]
-fn known_issue_version_2_has_no_lane_after_a_mass_restart() {
-    let config = SimulationConfig { protocol_version: 2, ..SimulationConfig::new(0, 4) };
-    let (mut simulation, height) = start_network(&config).unwrap();
-    restart_nodes(&mut simulation, 0..4);
-    run_to_height(&mut simulation, Height(height.0 + 2)).unwrap();
-    let lanes = &simulation.get_final_block(height.get_next()).unwrap().block.header.lanes;
-    assert!(!lanes.is_empty(), "known issue: no lane follows a mass restart under version 2");
-}
-
-/// Version 2 renews no term after a mass restart, so every lane is silent for 900 heights.
-#[test]
 fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_heights() -> TestResult {
-    for (protocol_version, validator_count) in [(2, 7), (2, 30), (3, 7), (3, 30)] {
+    for (are_lanes_silent, validator_count) in [(true, 7), (true, 30), (false, 7), (false, 30)] {
         let mut config = SimulationConfig::new(0, validator_count);
-        (config.protocol_version, config.parameters.round_interval_ms) = (protocol_version, 10);
+        config.parameters.round_interval_ms = 10;
         let (mut simulation, height) = start_network(&config)?;
+        if are_lanes_silent {
+            drop_messages(&mut simulation, &[MessageClass::Lane]);
+        }
         restart_nodes(&mut simulation, 0..validator_count);
         run_to_height(&mut simulation, Height(height.0 + 20))?;
         let ids = Vec::from_iter((0..7).map(|index| simulation.submit_transaction(index).unwrap()));

@@ -16,7 +16,7 @@ const PORTS: Range<u16> = 13_000..13_012;
 const LAST_VERSION1_HEIGHT: Height = Height(55);
 
 impl StoredDevnet {
-    /// Checks that every node holds the same last block of version 1 and first block of version 2.
+    /// Checks that every node holds the same last block of version 1 and first block of version 4.
     async fn assert_common_upgrade(&self) {
         let mut block_ids = Vec::new();
         for node in &self.devnet.get_manifest().nodes {
@@ -25,7 +25,7 @@ impl StoredDevnet {
             let block = client.get_block(LAST_VERSION1_HEIGHT.get_next()).await.unwrap();
             assert_eq!(block.parent_id, parent.block_id);
             block_ids.push(block.block_id);
-            assert_eq!([parent, block].map(|block| block.header.unwrap().version), [1, 2]);
+            assert_eq!([parent, block].map(|block| block.header.unwrap().version), [1, 4]);
         }
         assert_eq!(block_ids, [block_ids[0]; 4]);
     }
