@@ -119,9 +119,21 @@ PARAMETER_NAMES = """
     evidence_period ejection_timeout ejection_penalty state_byte_price max_state_bytes
     recent_draw_bytes upgrade_notice_period
 """
+BASE_PARAMETERS = define_record(**dict.fromkeys(PARAMETER_NAMES.split(), INTEGER))
+PARAMETER_ENTRIES = define_list(lambda entry: encode_text(entry[0]) + INTEGER(entry[1]))
+
+
+def encode_parameters(parameters: Json) -> bytes:
+    if not parameters.get("extension"):
+        return BASE_PARAMETERS(parameters)
+    prefix = BASE_PARAMETERS(parameters | {"upgrade_notice_period": 0})
+    entries = PARAMETER_ENTRIES(sorted(parameters["extension"].items()))
+    return prefix + INTEGER(parameters["upgrade_notice_period"]) + entries
+
+
 GENESIS = define_record(
     version=INTEGER,
-    parameters=define_record(**dict.fromkeys(PARAMETER_NAMES.split(), INTEGER)),
+    parameters=encode_parameters,
     timestamp_ms=INTEGER,
     genesis_dealer_count=INTEGER,
     group_keys=define_list(GROUP_KEY),

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use dervanta_types::{MAX_BATCH_BYTES, Parameters, ValidatorId};
+use dervanta_types::{ExtensionParameter, MAX_BATCH_BYTES, Parameters, ValidatorId};
 
 /// No exit, ejection or slashing takes the validator set below this size.
 pub const MIN_VALIDATOR_COUNT: usize = 4;
@@ -64,5 +64,10 @@ pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {
     check_range("evidence_period", parameters.evidence_period, 1..=MAX_HEIGHT_SPAN)?;
     check_range("upgrade_notice_period", parameters.upgrade_notice_period, 1..=MAX_HEIGHT_SPAN)?;
     check_range("ejection_timeout", parameters.ejection_timeout, 2..=MAX_HEIGHT_SPAN)?;
+    for parameter in ExtensionParameter::ALL {
+        if let Some(value) = parameters.extension.get_value(parameter) {
+            check_range(parameter.name, value, parameter.range.clone())?;
+        }
+    }
     check_range("dkg_phase_length", parameters.dkg_phase_length, 1..=MAX_HEIGHT_SPAN)
 }

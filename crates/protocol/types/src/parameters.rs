@@ -1,13 +1,19 @@
 //! The parameters of a chain.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::Amount;
+use crate::{Amount, ParameterExtension};
+
+/// In the binary form, it replaces `upgrade_notice_period` if an extension follows. No chain has it.
+const EXTENSION_MARKER: u64 = 0;
 
 /// Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub struct Parameters {
     /// Minimum time between the timestamps of consecutive blocks.
     pub round_interval_ms: u64,
@@ -51,6 +57,13 @@ pub struct Parameters {
     /// Time between a quorum of readiness signals and the first block of the next protocol version.
     #[serde(default = "Parameters::get_default_notice_period")]
     pub upgrade_notice_period: u64,
+    /// Further parameters, by name. An absent one has its default.
+    #[serde(
+        default,
+        skip_serializing_if = "ParameterExtension::is_empty",
+        deserialize_with = "deserialize_json_extension"
+    )]
+    pub extension: ParameterExtension,
 }
 
 impl Parameters {
@@ -104,7 +117,68 @@ impl Default for Parameters {
             state_byte_price: get_default_state_byte_price(),
             max_state_bytes: get_default_max_state_bytes(),
             recent_draw_bytes: get_default_recent_draw_bytes(),
+            extension: ParameterExtension::default(),
         }
+    }
+}
+
+/// The fields of protocol version 2.
+#[derive(Serialize, Deserialize)]
+struct BaseFields(#[serde(with = "Parameters")] Parameters);
+
+/// Parameters without an extension keep the binary form of version 2, and thereby their chain ID.
+impl Serialize for Parameters {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_base_form =
+            self.extension.is_empty() && self.upgrade_notice_period != EXTENSION_MARKER;
+        if has_base_form || serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let mut base = Self { upgrade_notice_period: EXTENSION_MARKER, ..self.clone() };
+        let extension = std::mem::take(&mut base.extension);
+        (BaseFields(base), self.upgrade_notice_period, extension).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Parameters {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            Self::deserialize(deserializer)
+        } else {
+            deserializer.deserialize_tuple(2, BinaryParametersVisitor)
+        }
+    }
+}
+
+struct BinaryParametersVisitor;
+
+impl<'de> Visitor<'de> for BinaryParametersVisitor {
+    type Value = Parameters;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the parameters of a chain")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Parameters, A::Error> {
+        let BaseFields(base) =
+            parts.next_element()?.ok_or_else(|| Error::missing_field("round_interval_ms"))?;
+        if base.upgrade_notice_period != EXTENSION_MARKER {
+            return Ok(base);
+        }
+        let (upgrade_notice_period, extension) =
+            parts.next_element()?.ok_or_else(|| Error::missing_field("extension"))?;
+        Ok(Parameters { upgrade_notice_period, extension, ..base })
+    }
+}
+
+/// Reads no byte of the binary form, in which the extension follows [`BaseFields`].
+fn deserialize_json_extension<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<ParameterExtension, D::Error> {
+    if deserializer.is_human_readable() {
+        ParameterExtension::deserialize(deserializer)
+    } else {
+        Ok(ParameterExtension::default())
     }
 }
 
@@ -118,4 +192,28 @@ fn get_default_max_state_bytes() -> u64 {
 
 fn get_default_recent_draw_bytes() -> u32 {
     8 << 20
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ExtensionParameter;
+    use crate::encoding::{decode, encode};
+
+    #[test]
+    fn extension_is_encoded_only_if_it_has_a_value() {
+        let base = Parameters { upgrade_notice_period: 9, ..Parameters::default() };
+        let extension =
+            ParameterExtension::default().with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, 7);
+        let extended = Parameters { extension, ..base.clone() };
+        let base_bytes = encode(&base);
+        let prefix = base_bytes.strip_suffix(&[9]).unwrap();
+        assert_eq!(encode(&extended), [prefix, &[0, 9, 1, 16], b"jump_hold_length", &[7]].concat());
+        assert_eq!(serde_json::to_value(&base).unwrap().get("extension"), None);
+
+        let values = vec![extended, Parameters { upgrade_notice_period: 0, ..base.clone() }, base];
+        assert_eq!(decode(&encode(&values)), Ok(values.clone()));
+        let json = serde_json::to_string(&values).unwrap();
+        assert_eq!(serde_json::from_str::<Vec<Parameters>>(&json).unwrap(), values);
+    }
 }

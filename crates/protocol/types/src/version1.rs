@@ -71,6 +71,7 @@ impl From<&Parameters> for crate::Parameters {
             state_byte_price: Amount(1),
             max_state_bytes: 16 << 30,
             recent_draw_bytes: 8 << 20,
+            extension: Default::default(),
         }
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use dervanta_crypto::Hash;
 use dervanta_membership::{MAX_DEALER_COUNT, validate_parameters};
 use dervanta_network::LinkConditions;
-use dervanta_types::Parameters;
+use dervanta_types::{ExtensionParameter, ParameterExtension, Parameters};
 use serde::{Deserialize, Serialize};
 
 use super::ChainFlags;
@@ -22,6 +22,8 @@ const MAX_ACCOUNT_COUNT: u32 = 32_000_000;
 const MAX_ITEM_COUNT: u32 = 100_000_000;
 /// The default group count gives each validator this many memberships on average.
 const MEMBERSHIPS_PER_VALIDATOR: u32 = 8;
+/// Draws close late for this long after a devnet resumes. The default of a chain is an hour.
+const DEFAULT_JUMP_HOLD_MS: u64 = 120_000;
 
 /// The content of `config.json`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,8 @@ impl Configuration {
         let member_count = u32::from(group_size).clamp(1, node_count);
         let default_group_count =
             node_count.saturating_mul(MEMBERSHIPS_PER_VALIDATOR) / member_count;
+        let jump_hold_length =
+            flags.jump_hold_length.unwrap_or(defaults.count_rounds(DEFAULT_JUMP_HOLD_MS));
         let bond = flags.bond.unwrap_or(defaults.bond);
         let configuration = Self {
             version: CONFIGURATION_VERSION,
@@ -104,6 +108,8 @@ impl Configuration {
                     .unwrap_or(defaults.upgrade_notice_period),
                 ejection_penalty: Parameters::compute_default_ejection_penalty(bond),
                 recent_draw_bytes: flags.recent_draw_bytes.unwrap_or(defaults.recent_draw_bytes),
+                extension: ParameterExtension::default()
+                    .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, jump_hold_length),
                 ..defaults
             },
         };
@@ -176,6 +182,11 @@ impl Configuration {
             "--upgrade-notice-period",
             flags.upgrade_notice_period,
             parameters.upgrade_notice_period,
+        )?;
+        check_flag(
+            "--jump-hold-length",
+            flags.jump_hold_length,
+            parameters.get_jump_hold_length(),
         )?;
         check_flag("--ejection-timeout", flags.ejection_timeout, parameters.ejection_timeout)?;
         check_flag(

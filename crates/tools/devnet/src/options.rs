@@ -184,6 +184,10 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub upgrade_notice_period: Option<u64>,
 
+    /// Heights after a pause or a step of the clocks until it counts toward closing draws [default: 2 minutes of rounds]
+    #[arg(long, value_name = "N")]
+    pub jump_hold_length: Option<u64>,
+
     /// Regions in genesis: one for each of that many equal, consecutive ranges of nodes
     #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = clap::value_parser!(u8).range(..dervanta_types::REGION_COUNT as i64))]
     pub regions: Vec<u8>,

@@ -65,6 +65,7 @@ const LATER_PARAMETER_KEYS = [
   'max_state_bytes',
   'recent_draw_bytes',
   'upgrade_notice_period',
+  'extension',
 ];
 
 /** A genesis header without an unknown field or parameter. */

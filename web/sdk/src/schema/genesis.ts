@@ -9,7 +9,20 @@ import {
   MERKLE_ROOT,
   STATE_SUMMARY,
 } from './chain.js';
-import { type Codec, defineInteger, defineRecord, HASH, type Hex, U32, U53, U64 } from './codec.js';
+import {
+  checkObject,
+  defineList,
+  definePair,
+  TEXT,
+  type Codec,
+  defineInteger,
+  defineRecord,
+  HASH,
+  type Hex,
+  U32,
+  U53,
+  U64,
+} from './codec.js';
 
 /** The newest protocol version that this SDK supports. */
 export const PROTOCOL_VERSION = 2;
@@ -36,6 +49,8 @@ export interface ChainParameters {
   maxStateBytes?: bigint;
   recentDrawBytes?: number;
   upgradeNoticePeriod?: number;
+  /** Further parameters by their JSON names, such as `jump_hold_length`, if any is stated. */
+  extension?: Record<string, number>;
 }
 
 /** The preimage of a chain ID. */
@@ -94,16 +109,46 @@ const VERSION_1_GENESIS = defineGenesis(
   defineRecord(VERSION_1_PARAMETER_FIELDS),
   VERSION_1_SUMMARY,
 );
-const VERSION_2_GENESIS = defineGenesis(
-  defineRecord({
-    ...VERSION_1_PARAMETER_FIELDS,
-    stateBytePrice: U64,
-    maxStateBytes: U64,
-    recentDrawBytes: U32,
-    upgradeNoticePeriod: U53,
-  }),
-  STATE_SUMMARY,
-);
+const BASE_PARAMETERS = defineRecord<Omit<ChainParameters, 'extension'>>({
+  ...VERSION_1_PARAMETER_FIELDS,
+  stateBytePrice: U64,
+  maxStateBytes: U64,
+  recentDrawBytes: U32,
+  upgradeNoticePeriod: U53,
+});
+const MAX_EXTENSION_PARAMETER_COUNT = 256;
+/** In the binary form, it replaces `upgradeNoticePeriod` if an extension follows. */
+const EXTENSION_MARKER = 0;
+const EXTENSION_ENTRIES = defineList(definePair(TEXT, U53), MAX_EXTENSION_PARAMETER_COUNT);
+
+const PARAMETERS: Codec<ChainParameters> = {
+  parse(json) {
+    const base = BASE_PARAMETERS.parse(json);
+    const { extension } = checkObject(json);
+    if (extension === undefined) return base;
+    const entries = EXTENSION_ENTRIES.parse(Object.entries(checkObject(extension)));
+    return { ...base, extension: Object.fromEntries(entries) };
+  },
+  write(parameters, output) {
+    const { upgradeNoticePeriod = EXTENSION_MARKER, extension = {} } = parameters;
+    const entries = Object.entries(extension).sort(([left], [right]) => (left < right ? -1 : 1));
+    if (entries.length === 0 && upgradeNoticePeriod !== EXTENSION_MARKER) {
+      BASE_PARAMETERS.write(parameters, output);
+      return;
+    }
+    BASE_PARAMETERS.write({ ...parameters, upgradeNoticePeriod: EXTENSION_MARKER }, output);
+    U53.write(upgradeNoticePeriod, output);
+    EXTENSION_ENTRIES.write(entries, output);
+  },
+  read(input) {
+    const base = BASE_PARAMETERS.read(input);
+    if (base.upgradeNoticePeriod !== EXTENSION_MARKER) return base;
+    const upgradeNoticePeriod = U53.read(input);
+    const extension = Object.fromEntries(EXTENSION_ENTRIES.read(input));
+    return { ...base, upgradeNoticePeriod, extension };
+  },
+};
+const VERSION_2_GENESIS = defineGenesis(PARAMETERS, STATE_SUMMARY);
 const VERSION_FIELD = defineRecord({ version: defineInteger(1, PROTOCOL_VERSION) });
 
 function selectCodec(genesis: unknown): Codec<Genesis> {

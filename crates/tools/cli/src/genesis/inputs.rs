@@ -114,8 +114,10 @@ fn compare_parameters(text: &str, planned: &Parameters) -> Result<()> {
     }
     let (values, planned_values) =
         (serde_json::to_value(parameters)?, serde_json::to_value(planned)?);
-    for (name, value) in values.as_object().context("the parameters are not an object")? {
-        let planned_value = &planned_values[name];
+    for name in
+        [&values, &planned_values].into_iter().flat_map(Value::as_object).flat_map(Map::keys)
+    {
+        let (value, planned_value) = (&values[name], &planned_values[name]);
         ensure!(value == planned_value, "{name} is {value}, but the plan has {planned_value}");
     }
     Ok(())
@@ -139,6 +141,9 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
     }
     if !has_ejection_penalty {
         parameters.ejection_penalty = Parameters::compute_default_ejection_penalty(parameters.bond);
+    }
+    if let Some(name) = parameters.extension.find_unknown_name() {
+        bail!("extension has the unknown parameter {name:?}");
     }
     validate_parameters(&parameters)?;
     if let Err(warning) = parameters.check_round_interval() {
