@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from audit import encoding
 from audit.blocks import parse_body
+from audit.chain_time import BlockTime
 from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts, is_group_signature
 from audit.encoding import Json
 from audit.items import BURNED_ITEM
@@ -71,6 +72,7 @@ class Block:
     state_root: str
     results: BlockResults
     ledger_summary: Json
+    time: BlockTime
 
     @property
     def timestamp_ms(self) -> int:
@@ -109,6 +111,7 @@ class Chain:
                 self._state_roots[0],
                 self.ledger.results,
                 summarize_ledger(self.ledger.results),
+                BlockTime(genesis["timestamp_ms"], genesis["timestamp_ms"]),
             )
         ]
         require_fields("genesis", genesis["state"]["ledger"], self.blocks[0].ledger_summary)
@@ -132,10 +135,11 @@ class Chain:
         group = select_group(self._active_keys, beacon["signature"])
         require_fields(f"entry {height}", recorded, {"beacon": beacon["signature"], "group": group})
         self._verify_header(height, response, recorded)
-        results = self._execute_block(response, beacon, entry)
+        time = self._verify_time(response["header"])
+        results = self._execute_block(response, time, beacon, entry)
         state_root = self._state_roots[height]
         summary = summarize_ledger(results)
-        self.blocks.append(Block(response, beacon, group, state_root, results, summary))
+        self.blocks.append(Block(response, beacon, group, state_root, results, summary, time))
         self._active_keys |= index_keys(entry["activated_keys"])
         self.group_keys |= self._active_keys
         for group_id in entry["retired_groups"]:
@@ -165,15 +169,27 @@ class Chain:
         require_fields(f"header {height}", header, position)
         require_fields(f"entry {height}", recorded, identity)
         require_fields(f"block {height}", response, identity | position)
-        require_true(
-            header["timestamp_ms"] >= parent.timestamp_ms + self.parameters["round_interval_ms"],
-            f"block {height} is dated less than a round interval after its parent",
-        )
         if height > 1:
             vote = {"height": height - 1, "kind": {"commit": header["parent_id"]}}
             require_fields("a parent certificate", header["parent_certificate"]["vote"], vote)
 
-    def _execute_block(self, response: Json, beacon: Json, entry: Json) -> BlockResults:
+    def _verify_time(self, header: Json) -> BlockTime:
+        rules, parent = self.ledger.time_rules, self.blocks[-1].time
+        time = rules.compute_block_time(parent, header)
+        description = f"block {header['height']} has {time} after {parent}"
+        require_true(
+            rules.is_timestamp_valid(parent, time.timestamp_ms),
+            f"{description}: it is dated less than a round interval after its parent",
+        )
+        require_true(
+            time.confirmed_time_ms >= parent.confirmed_time_ms + rules.interval_ms,
+            f"{description}: the confirmed time rises by less than a round interval",
+        )
+        return time
+
+    def _execute_block(
+        self, response: Json, time: BlockTime, beacon: Json, entry: Json
+    ) -> BlockResults:
         height = response["height"]
         body = bytes.fromhex(self._reference["bodies"][height - 1])
         entries = [
@@ -182,7 +198,7 @@ class Chain:
             for transaction in find_transactions(batch.entries, self._transactions)
         ]
         randomness = bytes.fromhex(beacon["randomness"])
-        results = self.ledger.execute_block(response, randomness, entries)
+        results = self.ledger.execute_block(response, time.closing_time_ms, randomness, entries)
         expected_roots = {
             "receipt_root": compute_root(map(encoding.RECEIPT, results.receipts)),
             "retired_root": compute_root(map(encoding.BYTES, results.retired_ids)),

@@ -51,9 +51,15 @@ def is_sold_out(draw: Json) -> bool:
     return bool(draw["ticket_count"] == draw["terms"]["ticket_cap"])
 
 
-def is_active(state: State, draw: Json) -> bool:
+def is_due(state: State, draw: Json) -> bool:
+    close_time_ms: int = draw["terms"]["close_time_ms"]
+    return close_time_ms + state.time_rules.close_tolerance_ms <= state.closing_time_ms
+
+
+def check_sale_period(state: State, draw: Json) -> None:
+    fail_unless(draw["status"] == "open" and not is_sold_out(draw), "draw_not_open")
     is_late = state.timestamp_ms > draw["terms"]["close_time_ms"] + 60_000
-    return draw["status"] == "open" and not is_sold_out(draw) and not is_late
+    fail_unless(not is_late, "draw_not_open" if is_due(state, draw) else "sales_suspended")
 
 
 def get_draw(state: State, draw_id: int) -> Json:
@@ -130,7 +136,8 @@ def buy_tickets(state: State, buyer: int, cosigners: list[Json], fields: Json) -
     first_ticket: int = draw["ticket_count"]
     rules, total = index_rules(draw["rules"]), int(draw["terms"]["ticket_price"]) * ticket_count
     purchases = [*state.purchases[draw_id], {"buyer": buyer, "ticket_count": ticket_count}]
-    fail_unless(is_active(state, draw), "sold_out" if is_sold_out(draw) else "draw_not_open")
+    fail_unless(not is_sold_out(draw), "sold_out")
+    check_sale_period(state, draw)
     fail_unless(first_ticket + ticket_count <= draw["terms"]["ticket_cap"], "sold_out")
     fail_unless(int(fields.get("total", total)) == total, "price_mismatch")
     if "admission_key" in rules:
@@ -159,7 +166,7 @@ def buy_tickets(state: State, buyer: int, cosigners: list[Json], fields: Json) -
 def cancel_draw(state: State, sender: int, draw_id: int) -> None:
     draw = get_draw(state, draw_id)
     fail_unless(draw["creator"] == sender, "not_draw_creator")
-    fail_unless(is_active(state, draw), "draw_not_open")
+    check_sale_period(state, draw)
     fail_unless(draw["ticket_count"] == 0, "draw_has_tickets")
     finish_draw(state, draw_id, "cancelled")
 
@@ -169,13 +176,13 @@ def close_draws(state: State) -> None:
     for draw_id in find_draws(state, "open"):
         if is_sold_out(state.draws[draw_id]) and "fixed_date" not in state.draws[draw_id]["rules"]:
             set_status(state, draw_id, {"closed": closing})
-    for close_time_ms, draw_id in sorted(
+    for _, draw_id in sorted(
         (state.draws[draw_id]["terms"]["close_time_ms"], draw_id)
         for draw_id in find_draws(state, "open")
     ):
-        if close_time_ms + state.close_tolerance_ms > state.timestamp_ms:
-            break
         draw = state.draws[draw_id]
+        if not is_due(state, draw):
+            break
         if draw["ticket_count"] >= index_rules(draw["rules"]).get("min_ticket_count", 0):
             set_status(state, draw_id, {"closed": closing})
             continue

@@ -257,7 +257,8 @@ FAILURE_NAMES = """
     already_leaving bond_locked already_withdrawn already_slashed evidence_expired invalid_evidence
     verification_limit_exceeded fee_below_price stale_listing state_full block_limit_exceeded
     recovery_key_required unknown_collection not_collection_issuer supply_cap_exceeded
-    royalty_bypassed admission_key_required account_limit_exceeded
+    royalty_bypassed admission_key_required account_limit_exceeded version_conflict
+    precondition_required channel_number_used channel_number_early sales_suspended
 """
 CREATED = define_variants(
     nothing=UNIT,

@@ -108,11 +108,11 @@ def check_closing(
 ) -> Iterator[str]:
     """The first block that is due decides a refund, and so precedes the deciding beacon."""
     rules = index_rules(signed_draw["rules"])
-    due_ms = signed_draw["terms"]["close_time_ms"] + chain.ledger.close_tolerance_ms
+    due_ms = signed_draw["terms"]["close_time_ms"] + chain.ledger.time_rules.close_tolerance_ms
     is_below_minimum = ticket_count < rules.get("min_ticket_count", 0)
     for height, block in enumerate(chain.blocks):
         for draw in block.results.tables["draws"][draw_id : draw_id + 1]:
-            status, is_due = split_variant(draw["status"])[0], block.timestamp_ms >= due_ms
+            status, is_due = split_variant(draw["status"])[0], block.time.closing_time_ms >= due_ms
             prefix = f"draw {draw_id} is {status} at height {height}"
             if status == "open" and not is_due:
                 continue

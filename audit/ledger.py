@@ -44,10 +44,15 @@ class Ledger(State):
         self._store_state()
 
     def execute_block(
-        self, block: Json, randomness: bytes, entries: list[tuple[Transaction, int]]
+        self,
+        block: Json,
+        closing_time_ms: int,
+        randomness: bytes,
+        entries: list[tuple[Transaction, int]],
     ) -> BlockResults:
         """Each of `entries` is a transaction and the check height of its batch."""
         self.height, self.timestamp_ms = block["height"], block["timestamp_ms"]
+        self.closing_time_ms = closing_time_ms
         self.version, self.results = block["header"]["version"], BlockResults()
         draws.remove_finished_draws(self)
         for draw_id in draws.find_draws(self, "closed"):

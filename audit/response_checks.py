@@ -51,6 +51,9 @@ class ResponseChecks:
         require_fields(name, statement, block.statement)
         require_fields(name, state["certificate"], {"group_id": block.group["group_id"]})
         require_fields(name, state["summary"]["ledger"], block.ledger_summary)
+        if block.time.version >= 4:
+            expected_time = {"confirmed_time_ms": block.time.confirmed_time_ms}
+            require_fields(name, state["summary"]["extension"], expected_time)
         return state["summary"]
 
     def check_beacon(self, exchange: Exchange) -> None:

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from audit.chain_time import TimeRules
 from audit.encoding import Json
 
 PPM = 1_000_000
@@ -49,7 +50,7 @@ class State:
         self.space_price = int(parameters["transaction_fee"])
         self.state_price = int(parameters["state_byte_price"])
         self.max_state_bytes = int(parameters["max_state_bytes"])
-        self.close_tolerance_ms = min(6 * parameters["network_delay_ms"], 30_000)
+        self.time_rules = TimeRules(parameters)
         self.recent_draw_bytes = parameters["recent_draw_bytes"]
         self.accounts, self.items = list(accounts), list(items)
         self.collections: list[Json] = []
@@ -62,7 +63,7 @@ class State:
         }
         self.purchases: list[list[Json]] = []
         self.removed_draws: set[int] = set()
-        self.height = self.timestamp_ms = self.version = 0
+        self.height = self.timestamp_ms = self.closing_time_ms = self.version = 0
         self.round_interval_ms: int = parameters["round_interval_ms"]
         # By account, each replaced key with its height, and each value of the recovery height.
         self.replaced_keys: list[tuple[int, str, int]] = []

@@ -9,6 +9,7 @@ import { checkArgument, U53 } from './schema/codec.js';
 import { STATE_RESPONSE } from './schema/responses.js';
 import { checkDuration, Deadline } from './timing.js';
 import { setPositionSource } from './transaction/listing-order.js';
+import { getConfirmedTimeMs } from './trust/checkpoint.js';
 import type { TrustRoot } from './trust/trust-root.js';
 
 /** A node counts as synced while its newest block is at most this many round intervals old. */
@@ -63,6 +64,13 @@ export class ChainView {
   /** The statement of the highest verified state. */
   get highestStatement(): Readonly<StateStatement> | undefined {
     return this.#highestState?.certificate.statement;
+  }
+
+  /** The height and the times of the highest verified state. */
+  get highestBlock(): { height: number; timestampMs: number; confirmedTimeMs: number } | undefined {
+    if (!this.#highestState) return undefined;
+    const { height, timestampMs } = this.#highestState.certificate.statement;
+    return { height, timestampMs, confirmedTimeMs: getConfirmedTimeMs(this.#highestState) };
   }
 
   /** Highest height of any verified state, and at least `minHeight`. */

@@ -146,9 +146,8 @@ export class Client {
   }
 
   /** The highest block that this client has verified, which can be below `minHeight`. */
-  get highestBlock(): { height: number; timestampMs: number } | undefined {
-    const statement = this.#view.highestStatement;
-    return statement && { height: statement.height, timestampMs: statement.timestampMs };
+  get highestBlock(): ChainView['highestBlock'] {
+    return this.#view.highestBlock;
   }
 
   /** Returns the current state's roots and record counts, with their certificate. */

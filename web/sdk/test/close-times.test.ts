@@ -9,9 +9,9 @@ const { client, nodeUrl, seller, buyer, connectClient, createRecord } = await st
 const PURCHASE = { type: 'buy_tickets', draw: 1, ticketCount: 1, total: 10n } as const;
 
 test.each([
-  // Block 102 can have exactly the close time plus the tolerance of 3 s.
-  [1, 1_007_000n, 0, 105],
-  [1, 1_007_001n, 0, 106],
+  // Block 104 can have exactly the close time plus the tolerance of 3 s and the grace of 10 s.
+  [1, 1_007_000n, 0, 107],
+  [1, 1_007_001n, 0, 108],
   [1, 5n, 0, 103],
   [1, 5n, 1_012_000, 106],
   [1, 2n ** 64n - 1n, 0, 112],
@@ -46,8 +46,8 @@ test('a timely purchase applies, and one that misses the close expires within a 
   const { transaction } = await isolatedClient.executeOperation(buyer, purchase, {
     timeoutMs: 1000,
   });
-  // At most 20 rounds until the close, 2 of tolerance and 6 of margin. The default is 120.
-  expect(transaction.body.expiry).toBeLessThanOrEqual(isolatedClient.highestHeight + 28);
+  // At most 20 rounds until the close, 2 of tolerance, 20 of grace and 6 of margin, instead of 120.
+  expect(transaction.body.expiry).toBeLessThanOrEqual(isolatedClient.highestHeight + 48);
   const { statusHeight } = (await client.waitForDraw(draw)).value;
   expect(transaction.body.expiry).toBeGreaterThan(statusHeight);
 });

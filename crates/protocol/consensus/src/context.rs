@@ -8,8 +8,8 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
-    BlockId, Certificate, ChainId, GENESIS_VERSION, GroupId, Height, LaneSchedule, Parameters,
-    StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
+    BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height, LaneSchedule,
+    Parameters, StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
 };
 
 /// The local validator's secret keys.
@@ -126,6 +126,8 @@ pub struct ParentBlock {
     pub version: u32,
     /// The block and the state after it.
     pub statement: StateStatement,
+    /// Its times, which bound the timestamp of the next block.
+    pub time: ChainTime,
     /// Its beacon; `None` for genesis.
     pub beacon: Option<BlsSignature>,
     /// A commit certificate for it; `None` for genesis, or if the host has lost it.
@@ -141,6 +143,7 @@ impl ParentBlock {
         Self {
             version: GENESIS_VERSION,
             statement: StateStatement { height, block_id, timestamp_ms, state_root },
+            time: ChainTime::new(timestamp_ms),
             beacon: None,
             certificate: None,
             receipt_root: MerkleTree::default().get_root(),

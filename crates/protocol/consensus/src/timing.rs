@@ -92,7 +92,7 @@ pub struct ViewSchedule {
     pub share_interval: Duration,
     /// A fresh proposal whose timestamp is older than this is backdated.
     pub max_proposal_age: Duration,
-    /// No member signs a fresh proposal whose timestamp is older than this. It exceeds the time
+    /// No validator signs or prepares a fresh proposal that is older than this. It exceeds the time
     /// from rank 0's proposal to the end of the view by twice the clock tolerance.
     pub max_signable_age: Duration,
     /// A complete proposal covers the batches that were verified before this.

@@ -18,13 +18,11 @@ pub fn find_admission(
     state: &State,
     id: &TransactionId,
     entry: &Entry,
-    now_ms: u64,
     order_secret: &Hash,
 ) -> Option<Admission> {
     match entry {
         Entry::Account(transaction) => {
-            let charge =
-                state.ledger.check_transaction(state.get_parameters(), id, transaction, now_ms);
+            let charge = state.ledger.check_transaction(state.get_parameters(), id, transaction);
             Some(create_account_admission(state, transaction, charge.ok()?, order_secret))
         }
         Entry::Validator(transaction) => (state.membership.is_useful(transaction))

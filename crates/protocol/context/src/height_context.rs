@@ -51,6 +51,7 @@ impl ContextBuilder {
         let parent = ParentBlock {
             version: tip.version,
             statement: state.get_statement(),
+            time: tip.time.clone(),
             beacon: tip.beacon,
             certificate: tip.certificate.clone(),
             receipt_root: tip.receipt_root,

@@ -8,6 +8,8 @@ use dervanta_types::{Height, Parameters};
 #[derive(Debug, Clone, Copy)]
 pub struct HoldPeriod {
     admission_ms: u64,
+    /// Timestamp of the last recorded tip.
+    tip_timestamp_ms: u64,
     expiry: Height,
     /// At most `expiry`; `None` until that first block.
     last_height: Option<Height>,
@@ -16,7 +18,7 @@ pub struct HoldPeriod {
 impl HoldPeriod {
     /// Starts the period of an entry with `expiry`, at the Unix time `admission_ms`.
     pub fn new(admission_ms: u64, expiry: Height) -> Self {
-        Self { admission_ms, expiry, last_height: None }
+        Self { admission_ms, tip_timestamp_ms: 0, expiry, last_height: None }
     }
 
     /// Returns the entry's expiry.
@@ -31,7 +33,11 @@ impl HoldPeriod {
         timestamp_ms: u64,
         parameters: &Parameters,
     ) -> bool {
-        if timestamp_ms.saturating_add(parameters.round_interval_ms) >= self.admission_ms {
+        // After a fall, `admission_ms` may be from a wrong clock that no timestamp will reach.
+        let has_fallen = timestamp_ms < std::mem::replace(&mut self.tip_timestamp_ms, timestamp_ms);
+        if has_fallen
+            || timestamp_ms.saturating_add(parameters.round_interval_ms) >= self.admission_ms
+        {
             let last_height = Height(height.0 + parameters.get_free_expiry_distance());
             self.last_height.get_or_insert(last_height.min(self.expiry));
         }

@@ -1,8 +1,8 @@
 //! The conditions under which the next block executes a transaction, and its fee there.
 
 use dervanta_types::{
-    AccountId, Amount, Cosigner, DrawId, FormError, Height, Parameters, Prices, Transaction,
-    TransactionBody, TransactionId, Usage,
+    AccountId, Amount, Cosigner, DrawId, FormError, Height, Operation, Parameters, Prices,
+    Transaction, TransactionBody, TransactionId, Usage,
 };
 
 use crate::Ledger;
@@ -63,30 +63,24 @@ impl Offer {
 
 impl Ledger {
     /// Checks, except for its signature, that `transaction` with `id` would pay the full price of
-    /// the next block, and is not a purchase that is late at the producer's clock `now_ms`.
+    /// the next block.
+    ///
+    /// A producer cannot tell when a forwarded purchase was submitted, so it takes a late one. Once
+    /// the draw has closed, the failure receipt spares the buyer the wait for the expiry.
     pub fn check_transaction(
         &self,
         parameters: &Parameters,
         id: &TransactionId,
         transaction: &Transaction,
-        now_ms: u64,
     ) -> Result<Charge, Refusal> {
         transaction.body.check_form()?;
         let offer = self.read_offer(parameters, id, &transaction.body)?;
         let fee = offer.check_prices(&self.prices)?;
-        // Once the draw has closed, a late purchase can only fail. Its receipt then spares the buyer
-        // the wait for the expiry.
-        if let Some((refusal, _)) =
-            (self.iter_late_purchases(parameters, &transaction.body, now_ms))
-                .find(|&(_, is_applicable)| is_applicable)
-        {
-            return Err(refusal);
-        }
         Ok(Charge { payer: offer.payer, fee, balance: offer.balance })
     }
 
-    /// Performs [`Self::check_transaction`] at the node that a client submits to. That node refuses
-    /// every late purchase, and leaves half of the close tolerance for forwarding.
+    /// Performs [`Self::check_transaction`] at the node that a client submits to. By its clock
+    /// `now_ms`, that node refuses a purchase from half the close tolerance after the close time.
     pub fn check_submission(
         &self,
         parameters: &Parameters,
@@ -94,33 +88,20 @@ impl Ledger {
         transaction: &Transaction,
         now_ms: u64,
     ) -> Result<Charge, Refusal> {
-        let arrival_ms = now_ms.saturating_add(parameters.get_close_tolerance_ms() / 2);
-        match self.iter_late_purchases(parameters, &transaction.body, arrival_ms).next() {
-            Some((refusal, _)) => Err(refusal),
-            None => self.check_transaction(parameters, id, transaction, now_ms),
-        }
-    }
-
-    /// Returns the refusal of each purchase in `body` that is late at `time_ms`, and whether a block
-    /// could still apply it.
-    fn iter_late_purchases(
-        &self,
-        parameters: &Parameters,
-        body: &TransactionBody,
-        time_ms: u64,
-    ) -> impl Iterator<Item = (Refusal, bool)> {
+        let body = &transaction.body;
+        let time_ms = now_ms.saturating_sub(parameters.get_close_tolerance_ms() / 2);
         // A reference names a draw that does not exist yet.
         let entries = body.get_group_operations().iter().filter(|entry| entry.reference_mask == 0);
         let operations =
             std::iter::once(&body.operation).chain(entries.map(|entry| &entry.operation));
-        operations.filter_map(move |operation| {
-            let (draw, _) = operation.get_purchase()?;
-            let record = &self.draws.get_draw(draw).ok()?.record;
-            let close_time_ms = record.terms.close_time_ms;
-            (close_time_ms < time_ms.saturating_sub(parameters.get_close_tolerance_ms())).then(
-                || (Refusal::DrawClosed { draw, close_time_ms }, record.is_active(parameters, 0)),
-            )
-        })
+        for (draw, _) in operations.filter_map(Operation::get_purchase) {
+            let Ok(stored_draw) = self.draws.get_draw(draw) else { continue };
+            let close_time_ms = stored_draw.record.terms.close_time_ms;
+            if close_time_ms < time_ms {
+                return Err(Refusal::DrawClosed { draw, close_time_ms });
+            }
+        }
+        self.check_transaction(parameters, id, transaction)
     }
 
     /// Returns the offer of `body`, unless it is a no-op in the next block at any price. The caller

@@ -65,8 +65,8 @@ impl Ledger {
         let stored_draw = self.draws.get_draw(id)?;
         let draw = &stored_draw.record;
         let (first_ticket, remaining_count) = (draw.ticket_count, draw.count_remaining_tickets());
-        if !is_on_sale(draw, context) && remaining_count > 0 {
-            return Err(Failure::DrawNotOpen);
+        if remaining_count > 0 {
+            check_sale_period(draw, context)?;
         }
         if purchase.ticket_count > remaining_count {
             return Err(Failure::SoldOut);
@@ -98,9 +98,7 @@ impl Ledger {
         if draw.creator != sender {
             return Err(Failure::NotDrawCreator);
         }
-        if !is_on_sale(draw, scope.context) {
-            return Err(Failure::DrawNotOpen);
-        }
+        check_sale_period(draw, scope.context)?;
         if draw.ticket_count > 0 {
             return Err(Failure::DrawHasTickets);
         }
@@ -181,8 +179,13 @@ fn convert_escrowed_coins(coins: u128) -> Amount {
     Amount(coins.try_into().expect("the supply fits u64"))
 }
 
-/// Returns whether the block of `context` can sell tickets of `draw`, or cancel it.
-fn is_on_sale(draw: &Draw, context: &BlockContext) -> bool {
-    draw.is_active(context.parameters, context.parent_timestamp_ms)
-        && context.timestamp_ms.saturating_sub(draw.terms.close_time_ms) <= MAX_SALE_DELAY_MS
+/// Fails unless the block of `context` can sell tickets of `draw`, or cancel it.
+fn check_sale_period(draw: &Draw, context: &BlockContext) -> Result<(), Failure> {
+    let is_active = |time_ms| draw.is_active(context.parameters, time_ms);
+    match context.timestamp_ms.saturating_sub(draw.terms.close_time_ms) {
+        ..=MAX_SALE_DELAY_MS if is_active(context.parent_closing_time_ms) => Ok(()),
+        // A fall of the timestamp would reopen the sales.
+        _ if is_active(context.closing_time_ms) => Err(Failure::SalesSuspended),
+        _ => Err(Failure::DrawNotOpen),
+    }
 }

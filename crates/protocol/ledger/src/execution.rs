@@ -30,8 +30,10 @@ pub struct BlockContext<'a> {
     pub height: Height,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
-    /// Timestamp of the previous block, or of genesis. It is at most `timestamp_ms`.
-    pub parent_timestamp_ms: u64,
+    /// The block's [closing time](dervanta_types::ChainTime::get_closing_time_ms).
+    pub closing_time_ms: u64,
+    /// Closing time of the previous block, or of genesis. It is at most `closing_time_ms`.
+    pub parent_closing_time_ms: u64,
     /// Randomness of this height. It decides the draws that the previous block closed.
     pub randomness: Hash,
     /// Account that receives the proposer's share of the fees.
@@ -147,7 +149,8 @@ impl Ledger {
         self.version_seed = None;
         self.draws.apply_events(&mut results);
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
-        let due_time_ms = context.timestamp_ms.saturating_sub(parameters.get_close_tolerance_ms());
+        let due_time_ms =
+            context.closing_time_ms.saturating_sub(parameters.get_close_tolerance_ms());
         let (mut due_budget, settled_count) =
             (ClosingBudget::default(), results.settled_draws.len());
         self.draws.close_draws((Queue::Selling, due_time_ms), &mut due_budget, &mut results);

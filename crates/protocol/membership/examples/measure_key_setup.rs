@@ -38,7 +38,7 @@ fn execute_block(state: &mut Membership, operations: &[(u16, ValidatorOperation)
         parent_signers: None,
         is_parent_certified: true,
         block: None,
-        timestamp_ms: 0,
+        confirmed_time_ms: 0,
     };
     let start_time = Instant::now();
     state.execute_block(&context, transactions.iter());

@@ -71,7 +71,7 @@ fn main() {
             parent_signers: None,
             is_parent_certified: true,
             block: None,
-            timestamp_ms: 0,
+            confirmed_time_ms: 0,
         };
         let start_time = Instant::now();
         let events = membership.execute_block(&context, transactions.iter());

@@ -3,11 +3,11 @@
 use dervanta_types::{Amount, Failure, Height, Parameters, Region, ValidatorStage};
 use serde::{Deserialize, Serialize};
 
-/// The height and the timestamp of a block.
+/// The height and the confirmed time of a block.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BlockTime {
     pub height: Height,
-    pub timestamp_ms: u64,
+    pub confirmed_time_ms: u64,
 }
 
 /// The longest evidence period that the chain has had, in each unit. A client relies on the period
@@ -103,15 +103,15 @@ impl Lifecycle {
         Some(Height(last_duty_height.0.saturating_add(lock.height_count)))
     }
 
-    /// Returns the end of the lock in block time, if the validator has no duty at `height`.
+    /// Returns the end of the lock in confirmed time, if the validator has no duty at `height`.
     pub fn get_unlock_timestamp_ms(&self, lock: &BondLock, height: Height) -> Option<u64> {
-        let timestamp_ms = self.last_duty_time.timestamp_ms.saturating_add(lock.duration_ms);
+        let timestamp_ms = self.last_duty_time.confirmed_time_ms.saturating_add(lock.duration_ms);
         (!self.has_duties(height)).then_some(timestamp_ms)
     }
 
     pub fn is_unlocked(&self, lock: &BondLock, time: BlockTime) -> bool {
         self.get_unlock_height(lock).is_some_and(|height| height <= time.height)
             && (self.get_unlock_timestamp_ms(lock, time.height))
-                .is_some_and(|timestamp_ms| timestamp_ms <= time.timestamp_ms)
+                .is_some_and(|timestamp_ms| timestamp_ms <= time.confirmed_time_ms)
     }
 }

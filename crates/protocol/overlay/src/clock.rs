@@ -40,6 +40,11 @@ impl Clock {
         Duration::from_millis(unix_ms.saturating_sub(self.now.unix_ms))
     }
 
+    /// Returns the time that has passed since the wall clock read `unix_ms`.
+    pub fn get_time_since(&self, unix_ms: u64) -> Duration {
+        Duration::from_millis(self.now.unix_ms.saturating_sub(unix_ms))
+    }
+
     /// Returns whether `deadline` has passed, and otherwise schedules a poll for it.
     pub fn has_reached(&mut self, deadline: Duration) -> bool {
         let has_reached = self.now.monotonic >= deadline;

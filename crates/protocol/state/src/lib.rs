@@ -18,5 +18,5 @@ pub use history::build_history_entry;
 pub use lazy_ledger::LazyLedger;
 pub use rules::{Migration, Rules, UnsupportedVersion};
 pub use snapshot::SnapshotError;
-pub use state::{State, Tip, compute_summary};
+pub use state::{State, Tip, compute_genesis_summary, compute_summary};
 pub use transition::{BlockOutput, HeaderError, check_field};

@@ -1,4 +1,5 @@
 //! The payload of a snapshot: a length-prefixed [`Preamble`], the membership, then the ledger.
+//! From protocol version 4, the length-prefixed time deferrals follow the preamble.
 //! The preamble hashes to the state root, and bounds or authenticates all that follows it.
 //!
 //! Equal states give equal bytes on every node, so the payload omits the tip's commit certificate,
@@ -13,7 +14,7 @@ use dervanta_membership::{Membership, MembershipSummary};
 use dervanta_types::encoding::{
     DecodeError, Versioned, decode, decode_prefix, decode_versioned, encode, encode_versioned,
 };
-use dervanta_types::{ChainId, Header, History, StateSummary, version1};
+use dervanta_types::{ChainId, ChainTime, Header, History, StateSummary, version1};
 use serde::{Deserialize, Serialize};
 
 use crate::{State, Tip, compute_summary};
@@ -84,8 +85,10 @@ impl State {
             membership: self.membership.compute_summary(),
             history: self.history.clone(),
         });
-        writer.write_all(&(preamble.len() as u64).to_le_bytes())?;
-        writer.write_all(&preamble)?;
+        for section in std::iter::once(preamble).chain(self.tip.time.get_deferrals().map(encode)) {
+            writer.write_all(&(section.len() as u64).to_le_bytes())?;
+            writer.write_all(&section)?;
+        }
         writer.write_all(&encode(&self.membership))?;
         self.ledger.write_snapshot(writer)
     }
@@ -131,14 +134,21 @@ impl State {
         let Preamble { chain_id, header, receipt_root, summary, membership, history } = preamble;
         check_match(chain_id == expected_id, "chain_id")?;
         check_match(membership.compute_hash() == summary.membership_hash, "membership summary")?;
+        let time = if summary.extension.is_some() {
+            let deferrals = decode(&read_preamble(&mut reader, MAX_PREAMBLE_BYTES)?)?;
+            ChainTime::from_deferrals(header.timestamp_ms, deferrals)
+        } else {
+            ChainTime::new(header.timestamp_ms)
+        };
         let membership: Membership = decode(&read_bytes(&mut reader, membership.size_bytes)?)?;
         let ledger = Ledger::read_snapshot(&mut reader, &summary.ledger, summary.get_roots())?;
         check_match(reader.read(&mut [0])? == 0, "length")?;
         check_match(ledger.get_height() == header.height, "ledger height")?;
         check_match(membership.get_height() == header.height, "membership height")?;
-        check_match(compute_summary(&ledger, &membership, &history) == summary, "summary")?;
+        check_match(compute_summary(&ledger, &membership, &history, &time) == summary, "summary")?;
         let group = membership.get_tip_group().ok_or(SnapshotError::Mismatch("tip group"))?;
         let tip = Tip::from_header(header, receipt_root, summary.compute_root(), group.clone());
+        let tip = Tip { time, ..tip };
         let (ledger, summary) = (ledger.into(), Some(summary));
         Ok(Self { chain_id, ledger, membership, history, summary, tip, version1: None })
     }

@@ -21,6 +21,8 @@ pub struct Tip {
     pub block_id: BlockId,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
+    /// The times that follow from the timestamps up to the block.
+    pub time: ChainTime,
     /// Beacon of the height; `None` at height 0.
     pub beacon: Option<BlsSignature>,
     /// Header of the block; `None` at height 0.
@@ -48,6 +50,7 @@ impl Tip {
             height: Height(0),
             block_id: BlockId(chain_id.0),
             timestamp_ms: genesis.timestamp_ms,
+            time: ChainTime::new(genesis.timestamp_ms),
             beacon: None,
             header: None,
             certificate: None,
@@ -68,6 +71,7 @@ impl Tip {
             height: header.height,
             block_id: header.compute_id(),
             timestamp_ms: header.timestamp_ms,
+            time: ChainTime::new(header.timestamp_ms),
             beacon: Some(header.beacon),
             header: Some(header),
             certificate: None,
@@ -103,7 +107,7 @@ impl State {
         let history = History::default();
         Self {
             chain_id: genesis.compute_chain_id(),
-            summary: Some(compute_summary(&ledger, &membership, &history)),
+            summary: Some(compute_genesis_summary(&ledger, &membership)),
             tip: Tip::from_genesis(genesis, &membership),
             ledger: ledger.into(),
             membership,
@@ -120,6 +124,11 @@ impl State {
     /// Returns the parameters of the next block.
     pub fn get_parameters(&self) -> &Parameters {
         self.membership.get_parameters()
+    }
+
+    /// Returns the time by which bonds unlock and keys age. Unlike the timestamp, it never falls.
+    pub fn get_confirmed_time_ms(&self) -> u64 {
+        self.tip.time.get_confirmed_time_ms()
     }
 
     /// Returns the statement that the tip's group signs for this state.
@@ -158,20 +167,24 @@ impl State {
     }
 }
 
+/// Returns the preimage of the root of a genesis state with these parts.
+pub fn compute_genesis_summary(ledger: &Ledger, membership: &Membership) -> StateSummary {
+    compute_summary(ledger, membership, &History::default(), &ChainTime::default())
+}
+
 /// Returns the preimage of the root of the state with these parts.
 pub fn compute_summary(
     ledger: &Ledger,
     membership: &Membership,
     history: &History,
+    time: &ChainTime,
 ) -> StateSummary {
     let version = membership.get_upgrade().get_version(membership.get_height());
     let extension = ProtocolVersion::from_number(version).has_summary_extension().then(|| {
-        let confirmed_time_ms = match history.iter_records().last().map(|last| last.entry.block) {
-            Some(HistoryBlock::Recorded(block)) => block.timestamp_ms,
-            Some(HistoryBlock::AncestorOf(_)) | None => 0,
-        };
         let roots = ledger.list_roots().into_iter().map(|entry| (entry.kind, entry.root));
-        SummaryExtension::new(confirmed_time_ms, roots)
+        let deferrals = time.get_deferrals();
+        let time_root = deferrals.map(|value| (RootKind::TIME_DEFERRALS, value.compute_root()));
+        SummaryExtension::new(time.get_confirmed_time_ms(), roots.chain(time_root))
     });
     StateSummary {
         ledger: ledger.get_summary(),

@@ -76,12 +76,20 @@ impl State {
         let mut history_records = self.finish_version1();
         rules.migrate_state(self, block.header.version);
         let header = &block.header;
+        let version = ProtocolVersion::from_number(header.version);
+        let time = self.tip.time.compute_next_time(
+            self.get_parameters(),
+            version,
+            header.height,
+            header.timestamp_ms,
+        );
         let context = BlockContext {
             chain_id: self.chain_id,
-            version: ProtocolVersion::from_number(header.version),
+            version,
             height: header.height,
             timestamp_ms: header.timestamp_ms,
-            parent_timestamp_ms: self.tip.timestamp_ms,
+            closing_time_ms: time.get_closing_time_ms(),
+            parent_closing_time_ms: self.tip.time.get_closing_time_ms(),
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
             fee_recipient: self.get_fee_recipient(header).expect("the proposer is registered"),
             parameters: &self.get_parameters().clone(),
@@ -100,8 +108,11 @@ impl State {
             group: group.get_key(),
             active_group_count: self.membership.get_active_groups().len() as u32,
         };
-        let mut membership_context =
-            membership::MembershipContext::from_block(self.chain_id, block);
+        let mut membership_context = membership::MembershipContext::from_block(
+            self.chain_id,
+            block,
+            time.get_confirmed_time_ms(),
+        );
         // The signature on the last state of version 1 does not enter the key log.
         membership_context.is_parent_certified &= self.summary.is_some();
         let mut execution = self.membership.begin_block(&membership_context);
@@ -114,9 +125,10 @@ impl State {
         let entry = build_history_entry(record, &executed_block, key_log);
         history_records.push(self.history.append_entry(entry));
 
-        let summary = compute_summary(&self.ledger, &self.membership, &self.history);
+        let summary = compute_summary(&self.ledger, &self.membership, &self.history, &time);
         let receipt_root = executed_block.receipt_tree.get_root();
         self.tip = Tip::from_header(header.clone(), receipt_root, summary.compute_root(), group);
+        self.tip.time = time;
         self.summary = Some(summary);
         BlockOutput { executed_block, events, history_records }
     }

@@ -77,6 +77,10 @@ impl RequiredCheckpoints {
 
     /// Fails if `header` is at or below a checkpoint, but has a later timestamp.
     pub fn check_header(&self, header: &Header) -> Result<(), CheckpointError> {
+        // Only execution yields its confirmed time, which `check_chain` then compares.
+        if dervanta_types::ProtocolVersion::from_number(header.version).has_confirmed_time() {
+            return Ok(());
+        }
         (self.0.lock().pending.iter())
             .try_for_each(|entry| check_timestamp(entry, header.height, header.timestamp_ms))
     }
@@ -86,7 +90,7 @@ impl RequiredCheckpoints {
         let (mut requirements, state) = (self.0.lock(), chain.read_state());
         let Requirements { pending, stored, verified_height } = &mut *requirements;
         for entry @ &(ref checkpoint, origin) in pending.iter() {
-            check_timestamp(entry, state.tip.height, state.tip.timestamp_ms)?;
+            check_timestamp(entry, state.tip.height, state.get_confirmed_time_ms())?;
             if checkpoint.height <= state.tip.height
                 && checkpoint.history_hash.is_some()
                 && let Some(root) = chain.load_history_root(checkpoint.height)

@@ -182,8 +182,8 @@ impl<C: LocalChain> TrustRoot<C> {
 
     /// Returns whether the bonds of the tip's validators may have been unlocked.
     pub fn is_tip_expired(&self) -> bool {
-        let tip = &self.chain.read_state().tip;
-        self.get_time_ms().saturating_sub(tip.timestamp_ms) > self.genesis.get_max_key_age_ms()
+        let confirmed_time_ms = self.chain.read_state().get_confirmed_time_ms();
+        self.get_time_ms().saturating_sub(confirmed_time_ms) > self.genesis.get_max_key_age_ms()
     }
 
     /// Returns the ID of the final block of `height`, if that is the tip or its child is stored.

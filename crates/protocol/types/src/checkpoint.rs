@@ -46,7 +46,7 @@ pub enum TrustError {
 pub struct Checkpoint {
     /// Height of a final block.
     pub height: Height,
-    /// Timestamp of that block, from which the keys age.
+    /// Confirmed time of that block, from which the keys age.
     pub timestamp_ms: u64,
     /// Hash of the chain ID and the history root; `None` at genesis and under protocol version 1.
     pub history_hash: Option<Hash>,
@@ -80,7 +80,7 @@ impl Checkpoint {
         statement: &StateStatement,
         summary: &StateSummary,
     ) -> Self {
-        let StateStatement { height, timestamp_ms, .. } = *statement;
+        let (height, timestamp_ms) = (statement.height, summary.get_confirmed_time_ms(statement));
         let history_hash = hash_history_root(chain_id, &summary.history);
         Self::new(chain_id, height, timestamp_ms, Some(history_hash), &summary.group_keys)
     }
@@ -113,8 +113,13 @@ impl GenesisHeader {
     ///
     /// No protocol version shortens the evidence period, so the value of genesis is always safe.
     pub fn get_max_key_age_ms(&self) -> u64 {
-        let parameters = &self.parameters;
-        let period_ms = parameters.evidence_period.saturating_mul(parameters.round_interval_ms);
+        self.parameters.get_max_key_age_ms()
+    }
+}
+
+impl Parameters {
+    pub(crate) fn get_max_key_age_ms(&self) -> u64 {
+        let period_ms = self.evidence_period.saturating_mul(self.round_interval_ms);
         period_ms - period_ms / CLOCK_MARGIN_DIVISOR
     }
 }

@@ -55,6 +55,11 @@ impl ProtocolVersion {
         self >= Self::V2
     }
 
+    /// Returns whether the state holds jumps of the timestamp, and timestamps can fall.
+    pub fn has_confirmed_time(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether a restarted producer gets a new term.
     pub fn renews_terms(self) -> bool {
         self >= Self::V3

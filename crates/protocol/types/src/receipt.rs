@@ -106,6 +106,8 @@ pub enum Failure {
     ChannelNumberUsed,
     #[error("the channel has not applied all lower numbers yet")]
     ChannelNumberEarly,
+    #[error("the block's timestamp is past the draw's close time, but is not confirmed yet")]
+    SalesSuspended,
 }
 
 /// What an applied transaction created.

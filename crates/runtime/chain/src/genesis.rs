@@ -16,14 +16,14 @@ use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_ledger::{Ledger, LedgerSnapshotError};
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
-use dervanta_state::{State, compute_summary, migration};
+use dervanta_state::{State, compute_genesis_summary, migration};
 use dervanta_storage::{DirectoryLock, StorageError, read_file_within, write_file_atomically};
 use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
 use dervanta_types::{
     AccountId, Amount, BlockId, ChainId, GENESIS_VERSION, GenesisHeader, GenesisState, GroupId,
-    Height, History, StateStatement,
+    Height, StateStatement,
 };
 use serde::de::DeserializeOwned;
 
@@ -139,7 +139,7 @@ impl Genesis {
             parameters: ceremony.parameters.clone(),
             timestamp_ms,
             genesis_dealer_count: ceremony.dealer_count,
-            state: GenesisState::Version2(compute_summary(ledger, membership, &History::default())),
+            state: GenesisState::Version2(compute_genesis_summary(ledger, membership)),
             group_keys,
         }
     }

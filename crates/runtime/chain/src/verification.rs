@@ -141,10 +141,9 @@ impl EntryVerifier {
         check_height: Height,
     ) -> Vec<EntryVerdict> {
         let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
-            let (state, now_ms) =
-                (self.head.read_state(), self.head.get_clock().get_unix_time_ms());
+            let state = self.head.read_state();
             let results = entries.iter().map(|&(id, ref entry)| {
-                let admission = find_admission(&state, &id, entry, now_ms, &ORDER_SECRET)
+                let admission = find_admission(&state, &id, entry, &ORDER_SECRET)
                     .filter(|_| !has_stale_signer(&state, entry, check_height))?;
                 // The peer may have verified the entry with an earlier key.
                 let is_excusable = has_stale_signer(&state, entry, Height(0));

@@ -103,7 +103,7 @@ impl Simulation<'_> {
         let context = MembershipContext {
             chain_id: CHAIN_ID,
             height,
-            timestamp_ms: height.0 * self.config.parameters.round_interval_ms,
+            confirmed_time_ms: height.0 * self.config.parameters.round_interval_ms,
             randomness: Hash(self.random.random()),
             parent_signers: Some(&self.signers),
             is_parent_certified: true,

@@ -183,6 +183,8 @@ pub struct Fixture {
     pub version: u32,
     /// Timestamp of the last block.
     pub timestamp_ms: u64,
+    /// Closing time of the last block.
+    pub closing_time_ms: u64,
 }
 
 impl Default for Fixture {
@@ -198,7 +200,7 @@ impl Fixture {
 
     pub fn from_builder(builder: LedgerBuilder, parameters: Parameters) -> Self {
         let ledger = builder.build(&parameters).unwrap();
-        Self { ledger, parameters, version: PROTOCOL_VERSION, timestamp_ms: 0 }
+        Self { ledger, parameters, version: PROTOCOL_VERSION, timestamp_ms: 0, closing_time_ms: 0 }
     }
 
     /// Returns a fixture whose accounts can pay any price.
@@ -220,13 +222,25 @@ impl Fixture {
         timestamp_ms: u64,
         transactions: &[Transaction],
     ) -> ExecutedBlock {
+        self.execute_deferred_block(timestamp_ms, timestamp_ms, transactions)
+    }
+
+    /// Executes a block whose `closing_time_ms` may be below its `timestamp_ms`.
+    pub fn execute_deferred_block(
+        &mut self,
+        timestamp_ms: u64,
+        closing_time_ms: u64,
+        transactions: &[Transaction],
+    ) -> ExecutedBlock {
+        self.timestamp_ms = timestamp_ms;
         let height = self.ledger.get_height().get_next();
         let context = BlockContext {
             chain_id: CHAIN_ID,
             version: ProtocolVersion::from_number(self.version),
             height,
             timestamp_ms,
-            parent_timestamp_ms: std::mem::replace(&mut self.timestamp_ms, timestamp_ms),
+            closing_time_ms,
+            parent_closing_time_ms: std::mem::replace(&mut self.closing_time_ms, closing_time_ms),
             randomness: derive_randomness(height),
             fee_recipient: AccountId(FEE_RECIPIENT),
             parameters: &self.parameters,
@@ -253,7 +267,7 @@ impl Fixture {
         now_ms: u64,
     ) -> Result<Charge, Refusal> {
         let id = transaction.body.compute_id(&CHAIN_ID);
-        self.ledger.check_transaction(&self.parameters, &id, transaction, now_ms)
+        self.ledger.check_submission(&self.parameters, &id, transaction, now_ms)
     }
 
     /// Executes one block, and returns the outcomes of the transactions that are not no-ops.

@@ -41,6 +41,8 @@ pub struct MockChain {
     pub clock_lag: Duration,
     /// Replaces the clock, which makes the chain reproducible.
     pub fixed_timestamp_ms: Option<u64>,
+    /// The confirmed time of a new block is this far below its timestamp.
+    pub held_jump_ms: u64,
     /// Protocol version of the next block.
     pub version: u32,
     /// The height and the group count of each rotation.
@@ -130,6 +132,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
         block_events: watch::Sender::new(()),
         clock_lag: Duration::ZERO,
         fixed_timestamp_ms: None,
+        held_jump_ms: 0,
         version: PROTOCOL_VERSION,
         history: History::default(),
         blocks: Vec::new(),
@@ -300,7 +303,8 @@ impl MockChain {
             chain_id: self.chain_id,
             height,
             timestamp_ms,
-            parent_timestamp_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
+            closing_time_ms: timestamp_ms,
+            parent_closing_time_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
             randomness,
             fee_recipient: AccountId(0),
             parameters: &self.genesis.parameters,
@@ -330,7 +334,7 @@ impl MockChain {
         let history = self.history.get_root();
         let roots = self.ledger.list_roots().into_iter().map(|entry| (entry.kind, entry.root));
         let extension = (ProtocolVersion::from_number(self.version).has_summary_extension())
-            .then(|| SummaryExtension::new(timestamp_ms, roots));
+            .then(|| SummaryExtension::new(timestamp_ms - self.held_jump_ms, roots));
         let summary = StateSummary {
             extension,
             ledger,

@@ -46,6 +46,7 @@ impl BlockStore {
         ParentBlock {
             version: tip.version,
             statement: self.state.get_statement(),
+            time: tip.time.clone(),
             beacon: tip.beacon,
             certificate: tip.certificate.clone(),
             receipt_root: tip.receipt_root,

@@ -386,9 +386,10 @@ impl Checker {
             return Ok(());
         }
         let parent = self.chain.describe_newest_block();
-        let min_timestamp_ms = parent.statement.timestamp_ms + parameters.round_interval_ms;
+        let is_timestamp_valid =
+            parent.time.permits_next_timestamp(&parameters, header.timestamp_ms);
         check_field("parent_id", header.parent_id == parent.statement.block_id)?;
-        check_field("timestamp_ms", header.timestamp_ms >= min_timestamp_ms)?;
+        check_field("timestamp_ms", is_timestamp_valid)?;
         check_field("beacon", self.record_beacon(height, &header.beacon))?;
         check_field("parent_state_root", header.parent_state_root == parent.statement.state_root)?;
         check_field("parent_receipt_root", header.parent_receipt_root == parent.receipt_root)?;

@@ -8,7 +8,7 @@ use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony_with_version;
 use dervanta_membership::{Identity, Membership};
-use dervanta_state::{State, compute_summary};
+use dervanta_state::{State, compute_genesis_summary};
 use dervanta_types::encoding::encode;
 use dervanta_types::{AccountId, Amount, GENESIS_VERSION, GenesisHeader, GenesisState, Parameters};
 use parking_lot::Mutex;
@@ -19,7 +19,8 @@ use crate::workload::ACCOUNT_COUNT;
 use crate::{Random, SimulationConfig};
 
 /// The wall clock of a correct node at virtual time zero.
-pub(crate) const GENESIS_TIMESTAMP_MS: u64 = 1_800_000_000_000;
+/// The true Unix time at the start of a simulation.
+pub const GENESIS_TIMESTAMP_MS: u64 = 1_800_000_000_000;
 
 /// Returns the state with its keys. Without real keys, [`crate::Membership`] replaces the state's
 /// groups and epochs, so they are as cheap as possible.
@@ -37,7 +38,7 @@ pub(crate) fn create_genesis(config: &SimulationConfig, ledger: Ledger) -> (Stat
         timestamp_ms: GENESIS_TIMESTAMP_MS,
         genesis_dealer_count: 1,
         group_keys: membership.get_group_keys(),
-        state: GenesisState::Version2(compute_summary(&ledger, &membership, &Default::default())),
+        state: GenesisState::Version2(compute_genesis_summary(&ledger, &membership)),
     };
     let state = State::from_genesis(&header, ledger, membership);
     let keys =

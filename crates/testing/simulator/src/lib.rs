@@ -25,6 +25,7 @@ mod workload;
 
 pub use dervanta_adversary::{Behaviour, Settings};
 pub use fault::{Corruption, Fault};
+pub use genesis::GENESIS_TIMESTAMP_MS;
 pub use membership::Membership;
 pub use network::{Envelope, LinkQuality, MessageClass, Payload};
 pub use node::NodeIndex;

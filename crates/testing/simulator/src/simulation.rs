@@ -8,9 +8,10 @@ use std::time::Duration;
 use dervanta_consensus::{Replica, SafetyRecord};
 use dervanta_lanes::{Input, LaneRequest};
 use dervanta_types::{
-    Entry, FinalBlock, Height, LaneSchedule, Parameters, TransactionId, ValidatorId,
+    AccountId, Entry, FinalBlock, Height, LaneSchedule, Operation, Parameters, Transaction,
+    TransactionId, ValidatorId,
 };
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::block_store::BlockStore;
 use crate::checker::Checker;
@@ -200,11 +201,30 @@ impl Simulation {
 
     /// Gives a transaction to a node. Returns its ID, or `None` if the node is down or paused.
     pub fn submit_transaction(&mut self, index: NodeIndex) -> Option<TransactionId> {
+        self.submit_with(index, Workload::create_transaction)
+    }
+
+    /// Performs [`Self::submit_transaction`] with `operation` of account 0.
+    pub fn submit_operation(
+        &mut self,
+        index: NodeIndex,
+        operation: Operation,
+    ) -> Option<TransactionId> {
+        self.submit_with(index, |workload, chain, random| {
+            workload.sign_operation(chain, AccountId(0), random.random::<u32>().into(), operation)
+        })
+    }
+
+    fn submit_with(
+        &mut self,
+        index: NodeIndex,
+        create_transaction: impl FnOnce(&mut Workload, &BlockStore, &mut Random) -> Transaction,
+    ) -> Option<TransactionId> {
         let time = self.get_time();
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().filter(|process| process.resume_time <= time)?;
         let chain = &self.checker.chain;
-        let transaction = self.workload.create_transaction(chain, &mut self.random);
+        let transaction = create_transaction(&mut self.workload, chain, &mut self.random);
         let id = transaction.body.compute_id(&chain.state.chain_id);
         process.submitted_ids.push(id);
         if !node.block_store.state.ledger.is_included(&id, transaction.body.expiry) {
@@ -280,6 +300,11 @@ impl Simulation {
     pub fn get_membership(&self) -> &Membership {
         let Keys::Synthetic(membership) = &self.keys else { panic!("has_real_keys is true") };
         membership
+    }
+
+    /// Returns the state after the newest final block.
+    pub fn get_state(&self) -> &dervanta_state::State {
+        &self.checker.chain.state
     }
 
     /// Returns the replica of a node, or `None` if the node is down.

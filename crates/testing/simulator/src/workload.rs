@@ -60,17 +60,24 @@ impl Workload {
         }
         let sender_count =
             if self.item_name_bytes.is_some() { ACCOUNT_COUNT } else { TRADER_COUNT };
-        let body = TransactionBody {
-            sender: AccountId(random.random_range(0..sender_count)),
-            expiry: Height(height.0 + MAX_EXPIRY_DISTANCE),
-            salt: random.random::<u32>().into(),
-            max_fee: Some(Amount(1_000)),
-            extensions: Vec::new(),
-            operation: match self.item_name_bytes {
-                Some(name_bytes) => Operation::MintItem { name: "x".repeat(name_bytes) },
-                None => create_operation(chain, random),
-            },
+        let sender = AccountId(random.random_range(0..sender_count));
+        let salt = random.random::<u32>().into();
+        let operation = match self.item_name_bytes {
+            Some(name_bytes) => Operation::MintItem { name: "x".repeat(name_bytes) },
+            None => create_operation(chain, random),
         };
+        self.sign_operation(chain, sender, salt, operation)
+    }
+
+    pub fn sign_operation(
+        &mut self,
+        chain: &BlockStore,
+        sender: AccountId,
+        salt: u64,
+        operation: Operation,
+    ) -> Transaction {
+        let expiry = Height(chain.get_height().0 + MAX_EXPIRY_DISTANCE);
+        let body = TransactionBody::new(sender, expiry, salt, Amount(1_000), operation);
         let (id, key) =
             (body.compute_id(&chain.state.chain_id), &self.keys[body.sender.to_index()]);
         let transaction = body.sign(&chain.state.chain_id, key);

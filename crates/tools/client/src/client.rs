@@ -258,7 +258,7 @@ impl Client {
             *highest_state = Some(state);
             drop(highest_state);
             if let Some(store) = &self.height_store {
-                store.store_height(state.get_statement());
+                store.store_height(state.get_statement(), state.get_confirmed_time_ms());
             }
         }
         Ok(state)

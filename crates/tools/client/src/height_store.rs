@@ -9,8 +9,8 @@ use dervanta_types::{ChainId, Height, StateStatement};
 
 use crate::files::lock_file;
 
-/// Exceeds the length of a height and a timestamp in decimal.
-const FILE_BYTES: usize = 48;
+/// Exceeds the length of a height, a timestamp and a confirmed time in decimal.
+const FILE_BYTES: usize = 64;
 
 /// Stores a height only for as long as its state counts as current. After that the age limit excludes
 /// every lower one, so the file needs no `fsync`, and a test chain can start anew with the same ID.
@@ -26,15 +26,15 @@ impl HeightStore {
 
     /// Returns the stored height, unless it is missing or damaged, or precedes `min_timestamp_ms`.
     pub fn load_height(&self, min_timestamp_ms: u64) -> Option<Height> {
-        let (height, timestamp_ms) =
+        let [height, timestamp_ms, _] =
             read_entry(&lock_file(&self.path, File::options().read(true)).ok()?)?;
-        (timestamp_ms >= min_timestamp_ms).then_some(height)
+        (timestamp_ms >= min_timestamp_ms).then_some(Height(height))
     }
 
     /// Stores the height of the verified `statement`, unless the stored one is more recent. A failure
     /// is logged and not returned, because each answer is still verified and states its height.
-    pub fn store_height(&self, statement: &StateStatement) {
-        if let Err(error) = self.write_entry(statement) {
+    pub fn store_height(&self, statement: &StateStatement, confirmed_time_ms: u64) {
+        if let Err(error) = self.write_entry(statement, confirmed_time_ms) {
             tracing::debug!(path = ?self.path, %error, "cannot store the verified height");
         }
     }
@@ -42,21 +42,25 @@ impl HeightStore {
     fn write_entry(
         &self,
         &StateStatement { height, timestamp_ms, .. }: &StateStatement,
+        confirmed_time_ms: u64,
     ) -> io::Result<()> {
         fs::create_dir_all(&self.directory)?;
         let file = lock_file(&self.path, File::options().read(true).write(true).create(true))?;
-        if read_entry(&file).is_some_and(|(_, stored_ms)| stored_ms >= timestamp_ms) {
+        if read_entry(&file).is_some_and(|[.., stored_ms]| stored_ms >= confirmed_time_ms) {
             return Ok(());
         }
         file.write_all_at(
-            format!("{:FILE_BYTES$}", format!("{height} {timestamp_ms}")).as_bytes(),
+            format!("{:FILE_BYTES$}", format!("{height} {timestamp_ms} {confirmed_time_ms}"))
+                .as_bytes(),
             0,
         )
     }
 }
 
-fn read_entry(file: &File) -> Option<(Height, u64)> {
+/// An entry from before protocol version 4 ends with its timestamp, which is confirmed.
+fn read_entry(file: &File) -> Option<[u64; 3]> {
     let text = io::read_to_string(file.take(FILE_BYTES as u64)).ok()?;
-    let (height, timestamp_ms) = text.trim().split_once(' ')?;
-    Some((height.parse().ok()?, timestamp_ms.parse().ok()?))
+    let fields: Vec<u64> =
+        text.split_whitespace().map(|field| field.parse().ok()).collect::<Option<_>>()?;
+    Some([*fields.first()?, *fields.get(1)?, *fields.last()?])
 }

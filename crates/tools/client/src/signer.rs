@@ -131,10 +131,11 @@ impl Quote {
     /// Returns an expiry just after the last block that can sell tickets of a draw with
     /// `close_time_ms`, so that a purchase that misses the close has its outcome soon.
     ///
-    /// A block sells while its parent's timestamp is below the close time plus the tolerance, and
-    /// timestamps are at least a round interval apart. Slow or paused rounds only lower that height.
+    /// Blocks sell until the close time plus the tolerance, and for a grace period after a pause.
+    /// Timestamps are at least a round interval apart, so slow rounds only lower that height.
     pub fn compute_purchase_expiry(&self, close_time_ms: u64) -> Height {
-        let end_time_ms = close_time_ms.saturating_add(self.parameters.get_close_tolerance_ms());
+        let end_time_ms = close_time_ms
+            .saturating_add(self.parameters.get_close_tolerance_ms() + CLOSING_GRACE_MS);
         let round_count =
             self.parameters.count_rounds(end_time_ms.saturating_sub(self.timestamp_ms));
         Height((self.height.0 + rand::random_range(PURCHASE_MARGINS)).saturating_add(round_count))

@@ -70,14 +70,15 @@ impl TrustedKeys {
 
     /// Adds the keys of `path`, which has passed [`KeyPath::verify_keys`] from `start`.
     pub fn insert_path(&mut self, chain_id: &ChainId, start: &Checkpoint, path: &KeyPath) {
-        let last_statement = path.steps.last().map(|step| step.certificate.statement);
-        let (height, timestamp_ms) = last_statement
-            .map_or((start.height, start.timestamp_ms), |last| (last.height, last.timestamp_ms));
-        self.insert_keys(&path.group_keys, height, timestamp_ms);
-
-        // A step of protocol version 1 lists only some of the active keys.
+        // A step of protocol version 1 has no checkpoint, and lists only some of the active keys.
         let end =
             if path.steps.is_empty() { Some(*start) } else { path.get_end_checkpoint(chain_id) };
+        let last_statement = path.steps.last().map(|step| step.certificate.statement);
+        let (height, timestamp_ms) = (end.map(|end| (end.height, end.timestamp_ms)))
+            .or(last_statement.map(|last| (last.height, last.timestamp_ms)))
+            .expect("a path without steps ends at its start");
+        self.insert_keys(&path.group_keys, height, timestamp_ms);
+
         if let Some(end) = end {
             self.advance_checkpoint(end);
             for entry in self.keys.values_mut().filter(|entry| entry.height < height) {

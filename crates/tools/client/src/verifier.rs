@@ -40,6 +40,11 @@ impl VerifiedState {
         &self.0.summary
     }
 
+    /// Returns the time by which draws close and keys age. Unlike the timestamp, it never falls.
+    pub fn get_confirmed_time_ms(&self) -> u64 {
+        self.0.summary.get_confirmed_time_ms(self.get_statement())
+    }
+
     /// Returns the ledger's roots and record counts.
     pub fn get_ledger(&self) -> &LedgerSummary {
         &self.0.summary.ledger

@@ -17,6 +17,7 @@ const TICKET_CAP: u32 = 100_000;
 
 impl Runner {
     pub async fn buy_after_close(&mut self) -> Result<()> {
+        let start_height = self.known_height;
         let (draw, sale_end_ms) = self.create_draw().await?;
         let purchase = Operation::BuyTickets { draw, ticket_count: 1 };
         let outcome = self.execute_operation(purchase.clone()).await?;
@@ -30,8 +31,8 @@ impl Runner {
             bail!("draw {draw} has status {:?}", record.status)
         };
         let parent_height = closing_height.get_previous().context("the closing height is 0")?;
-        let parent = self.cluster.get_client(0).get_block(parent_height).await?;
-        ensure!(parent.timestamp_ms < sale_end_ms, "block {parent_height} left draw {draw} open");
+        let closing_time_ms = self.compute_closing_time_ms(start_height, parent_height).await?;
+        ensure!(closing_time_ms < sale_end_ms, "block {parent_height} left draw {draw} open");
 
         self.wait_for_term(&self.cluster.liars.clone()).await?;
         let closed_id = self.submit_late_purchase(&purchase).await?;
@@ -52,6 +53,19 @@ impl Runner {
             "draw {draw} closed at height {closing_height}, and a purchase failed at {height}"
         ));
         Ok(())
+    }
+
+    /// Returns the closing time of `height`, which a gap since before `start_height` may have delayed.
+    async fn compute_closing_time_ms(&self, start_height: Height, height: Height) -> Result<u64> {
+        let parameters = &self.genesis.header.parameters;
+        let first_height = start_height.0.saturating_sub(parameters.count_rounds(CLOSING_GRACE_MS));
+        let mut time = ChainTime::default();
+        for height in (first_height.max(1)..=height.0).map(Height) {
+            let timestamp_ms = self.cluster.get_client(0).get_block(height).await?.timestamp_ms;
+            time =
+                time.compute_next_time(parameters, ProtocolVersion::LATEST, height, timestamp_ms);
+        }
+        Ok(time.get_closing_time_ms())
     }
 
     /// Returns the draw, and its close time plus the close tolerance.

@@ -13,6 +13,7 @@ pub struct TestChain {
     pub header: GenesisHeader,
     pub group_key: bls::SecretKey,
     pub ledger: Ledger,
+    time: ChainTime,
     /// Protocol version of the next block.
     pub version: u32,
     pub model: Model,
@@ -62,6 +63,7 @@ impl TestChain {
             group_keys,
         };
         Self {
+            time: ChainTime::new(header.timestamp_ms),
             model: Model::new(&header, accounts, items),
             header,
             group_key,
@@ -79,13 +81,18 @@ impl TestChain {
     ) -> ReplayedBlock<'a> {
         let height = self.model.get_height().get_next();
         let (randomness, fee_recipient) = (hash_bytes(&[&height.0.to_be_bytes()]), AccountId(0));
+        let version = ProtocolVersion::from_number(self.version);
+        let parent_closing_time_ms = self.time.get_closing_time_ms();
+        self.time =
+            self.time.compute_next_time(&self.header.parameters, version, height, timestamp_ms);
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
-            version: ProtocolVersion::from_number(self.version),
+            version,
             parameters: &self.header.parameters,
             height,
             timestamp_ms,
-            parent_timestamp_ms: self.model.get_timestamp_ms(self.model.get_height()).unwrap(),
+            closing_time_ms: self.time.get_closing_time_ms(),
+            parent_closing_time_ms,
             randomness,
             fee_recipient,
         };
@@ -120,6 +127,10 @@ impl TestChain {
         assert_eq!(self.model.draws.compute_root_at(height), summary.draws, "height {height}");
         assert_eq!(self.model.collections.compute_root_at(height), summary.collections);
         assert_eq!(self.model.state_bytes, summary.state_bytes, "height {height}");
+        assert_eq!(
+            self.model.get_confirmed_time_ms(height),
+            Some(self.time.get_confirmed_time_ms())
+        );
         assert_eq!(self.model.prices, summary.prices, "height {height}");
         assert_eq!(self.model.compute_total_coins(), self.ledger.compute_total_coins());
         block

@@ -186,12 +186,17 @@ impl History {
             Vec::from_iter(final_block.block.iter_identified_transactions(&self.chain_id));
         let bodies =
             transactions.iter().map(|transaction| (transaction.check_height, &transaction.body));
+        let confirmed_time_ms =
+            self.read_model().compute_next_confirmed_time_ms(header.timestamp_ms);
         let mut membership = self.membership.lock();
         // The parent's group signs the beacon.
         let signer = membership.get_tip_group().cloned();
         let previous_keys = membership.get_group_keys();
-        let mut execution = membership
-            .begin_block(&MembershipContext::from_block(self.chain_id, &final_block.block));
+        let mut execution = membership.begin_block(&MembershipContext::from_block(
+            self.chain_id,
+            &final_block.block,
+            confirmed_time_ms,
+        ));
         // The load waits while the model is written, so the work of key setup is outside the lock.
         let mut model = self.model.write();
         let block = model.apply_block(input, bodies, &mut execution);

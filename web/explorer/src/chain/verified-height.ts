@@ -7,13 +7,13 @@ function getStorageKey(chainId: Hex): string {
 }
 
 /** Returns zeros if the storage is blocked or holds no entry. */
-function loadEntry(chainId: Hex): { height: number; timestampMs: number } {
+function loadEntry(chainId: Hex): { height: number; confirmedTimeMs: number } {
   try {
     const text = localStorage.getItem(getStorageKey(chainId)) ?? '';
-    const [, height = 0, timestampMs = 0] = /^(\d{1,15}) (\d{1,15})$/.exec(text) ?? [];
-    return { height: Number(height), timestampMs: Number(timestampMs) };
+    const [, height = 0, confirmedTimeMs = 0] = /^(\d{1,15}) (\d{1,15})$/.exec(text) ?? [];
+    return { height: Number(height), confirmedTimeMs: Number(confirmedTimeMs) };
   } catch {
-    return { height: 0, timestampMs: 0 };
+    return { height: 0, confirmedTimeMs: 0 };
   }
 }
 
@@ -22,19 +22,19 @@ export function loadVerifiedHeight(chainId: Hex): number {
 }
 
 export function loadVerifiedTimestamp(chainId: Hex): number {
-  return loadEntry(chainId).timestampMs;
+  return loadEntry(chainId).confirmedTimeMs;
 }
 
 /**
- * Stores the height of the client's state, if that has a later timestamp than the stored one. It is
- * lower only if the chain has resumed from an earlier copy.
+ * Stores the height of the client's state, if that has a later confirmed time than the stored one.
+ * It is lower only if the chain has resumed from an earlier copy.
  */
 export function storeVerifiedHeight({ chainId, highestBlock }: Client): void {
-  if (!highestBlock || highestBlock.timestampMs <= loadEntry(chainId).timestampMs) return;
+  if (!highestBlock || highestBlock.confirmedTimeMs <= loadEntry(chainId).confirmedTimeMs) return;
   try {
     localStorage.setItem(
       getStorageKey(chainId),
-      `${highestBlock.height} ${highestBlock.timestampMs}`,
+      `${highestBlock.height} ${highestBlock.confirmedTimeMs}`,
     );
   } catch {
     // Without storage, only the reads of one page load are ordered.

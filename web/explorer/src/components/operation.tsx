@@ -46,6 +46,11 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   royalty_bypassed: 'An item with a royalty can be exchanged for coins only in a sale',
   admission_key_required: 'The promoter has not approved the purchase',
   account_limit_exceeded: 'The account would exceed the draw’s ticket limit',
+  version_conflict: 'The record changed after this was signed',
+  precondition_required: 'The transaction does not state the version of a record that it changes',
+  channel_number_used: 'The channel has already applied this number',
+  channel_number_early: 'The channel has not applied all lower numbers yet',
+  sales_suspended: 'The chain’s time is past the draw’s close, but is not confirmed yet',
 };
 
 /** A link to a record, or the step of the same transaction that creates it. */

@@ -51,6 +51,11 @@ const FAILURES = [
   'royalty_bypassed',
   'admission_key_required',
   'account_limit_exceeded',
+  'version_conflict',
+  'precondition_required',
+  'channel_number_used',
+  'channel_number_early',
+  'sales_suspended',
 ] as const;
 
 /** Reason that an included transaction had no effect beyond its fee. */

@@ -10,6 +10,8 @@ const MAX_DRAW_COUNT = 4096;
 /** The ledger sells tickets for this many network delays after the close time, up to the maximum. */
 const TOLERANCE_DELAY_COUNT = 6;
 const MAX_TOLERANCE_MS = 30_000;
+/** Time for which the ledger keeps selling after a pause of the chain. */
+const CLOSING_GRACE_MS = 10_000;
 /** Blocks after the closing one, in which a late purchase can still get a failure receipt. */
 const MARGIN_BLOCK_COUNT = 3;
 /** One block retires all IDs with one expiry, so the salt spreads a draw's purchases over this many. */
@@ -54,7 +56,7 @@ export class CloseTimes {
     );
     if (closeTimesMs.length === 0) return body;
     const endTimeMs = Math.max(
-      Math.min(...closeTimesMs) + getCloseToleranceMs(networkDelayMs),
+      Math.min(...closeTimesMs) + getCloseToleranceMs(networkDelayMs) + CLOSING_GRACE_MS,
       nowMs,
       statement.timestampMs,
     );

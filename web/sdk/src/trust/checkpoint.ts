@@ -35,7 +35,7 @@ const TEXT_FORM = /^(\d{1,15}):(\d{1,15}):([0-9a-f]{64})?:([0-9a-f]{64})$/;
  */
 export interface Checkpoint {
   height: number;
-  /** Timestamp of the block, from which the keys age. */
+  /** Confirmed time of the block, from which the keys age. */
   timestampMs: number;
   /** Hash of the chain ID and the history root; `null` at genesis and under protocol version 1. */
   historyHash: Hex | null;
@@ -128,12 +128,20 @@ export function createGenesisCheckpoint(
   return createCheckpoint(chainId, block, computeKeysRoot(groupKeys));
 }
 
-export function createStateCheckpoint(
-  chainId: Hex,
-  { certificate, summary }: CertifiedState,
-): Checkpoint {
-  const historyHash = hashHistoryRoot(chainId, summary.history);
-  return createCheckpoint(chainId, { ...certificate.statement, historyHash }, summary.groupKeys);
+/** Returns the time by which draws close and keys age. Unlike the timestamp, it never falls. */
+export function getConfirmedTimeMs({ certificate, summary }: CertifiedState): number {
+  const { height, timestampMs } = certificate.statement;
+  return height > 0 && summary.extension ? summary.extension.confirmedTimeMs : timestampMs;
+}
+
+export function createStateCheckpoint(chainId: Hex, state: CertifiedState): Checkpoint {
+  const { certificate, summary } = state;
+  const block = {
+    height: certificate.statement.height,
+    timestampMs: getConfirmedTimeMs(state),
+    historyHash: hashHistoryRoot(chainId, summary.history),
+  };
+  return createCheckpoint(chainId, block, summary.groupKeys);
 }
 
 /**

@@ -103,14 +103,19 @@ export class TrustedKeys {
     // Concurrent reads fetch the same path, and share its pairings through the cache.
     await verifyKeyPath(this.chainId, start, path, signal, this.#checkCertificate);
     const lastStep = path.steps.at(-1);
-    const block = lastStep?.certificate.statement ?? start;
-    this.#insertKeys(path.groupKeys, block);
+    let block = start;
     if (lastStep) {
       const { certificate, preimage } = lastStep;
       // A step of protocol version 1 lists only some of the active keys.
-      if (preimage.type === 'version1') return;
-      this.#advanceCheckpoint({ certificate, summary: preimage.summary });
+      if (preimage.type === 'version1') {
+        this.#insertKeys(path.groupKeys, certificate.statement);
+        return;
+      }
+      const state = { certificate, summary: preimage.summary };
+      block = createStateCheckpoint(this.chainId, state);
+      this.#advanceCheckpoint(state);
     }
+    this.#insertKeys(path.groupKeys, block);
     for (const key of this.#keys.values()) {
       if (key.height < block.height)
         key.retirementHeight = Math.min(key.retirementHeight, block.height);

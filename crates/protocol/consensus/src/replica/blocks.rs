@@ -40,7 +40,7 @@ impl Replica {
         };
         header.height == self.round.height
             && header.parent_id == parent.statement.block_id
-            && header.timestamp_ms >= self.round.get_min_timestamp_ms(&self.env)
+            && parent.time.permits_next_timestamp(&self.env.parameters, header.timestamp_ms)
             && context.validators.get_position(header.proposer).is_some()
             && self.round.selection.as_ref().is_some_and(|held| held.beacon == header.beacon)
             && header.parent_state_root == parent.statement.state_root
@@ -87,12 +87,32 @@ impl Replica {
         justification.filter(|&reason| is_current || reason == Justification::Repeated)
     }
 
-    /// Returns whether the block's header is known, and its timestamp is not in the future.
-    pub(super) fn is_timestamp_due(&mut self, block_id: &BlockId) -> bool {
-        let Some(header) = self.round.get_header(block_id) else { return false };
+    /// Returns whether the block is justified, and the wall clock permits signing it.
+    ///
+    /// A quorum has already checked the timestamp of a repeated block. No other block can follow
+    /// its prepare certificate, so a corrected clock must not refuse it.
+    pub(super) fn is_block_signable(&mut self, block_id: &BlockId) -> bool {
+        let justification = self.find_justification(block_id);
+        let (Some(Justification::Fresh), Some(header)) =
+            (justification, self.round.get_header(block_id))
+        else {
+            return justification == Some(Justification::Repeated);
+        };
         let (clock, timing) = (&mut self.env.clock, &self.env.timing);
         let wait = clock.get_time_until(header.timestamp_ms).saturating_sub(timing.clock_tolerance);
-        clock.has_reached(clock.get_time() + wait)
+        clock.has_reached(clock.get_time() + wait) && !self.is_block_outdated(block_id)
+    }
+
+    /// Returns whether the block is fresh and too old to sign. A timestamp from before a pause would
+    /// sell tickets after their close time.
+    pub(super) fn is_block_outdated(&self, block_id: &BlockId) -> bool {
+        self.find_justification(block_id) == Some(Justification::Fresh)
+            && self.round.get_header(block_id).zip(self.round.get_slots()).is_some_and(
+                |(header, slots)| {
+                    self.env.clock.get_time_since(header.timestamp_ms)
+                        > slots.schedule.max_signable_age
+                },
+            )
     }
 
     /// Returns the block if its header and its whole body are present and valid.

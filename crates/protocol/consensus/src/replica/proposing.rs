@@ -46,7 +46,6 @@ impl Replica {
     }
 
     fn build_header(&mut self, has_lanes: bool) -> Option<Arc<Header>> {
-        let min_timestamp_ms = self.round.get_min_timestamp_ms(&self.env);
         let (env, round) = (&mut self.env, &mut self.round);
         let (parent, beacon) = (&round.context.parent, round.selection.as_ref()?.beacon);
         if parent.certificate.is_none() && parent.statement.height > Height(0) {
@@ -66,7 +65,7 @@ impl Replica {
             version: round.context.version,
             height: round.height,
             parent_id: parent.statement.block_id,
-            timestamp_ms: min_timestamp_ms.max(env.clock.get_unix_ms()),
+            timestamp_ms: round.select_timestamp_ms(env),
             proposer: env.local_id,
             beacon,
             parent_certificate: parent.certificate.clone(),

@@ -1,7 +1,5 @@
 //! Orders the proposals of the current view, and finds those that are eligible.
 
-use std::time::Duration;
-
 use dervanta_types::BlockId;
 
 use super::Replica;
@@ -28,7 +26,7 @@ impl Replica {
             let hold_deadline = schedule.get_hold_deadline(rank);
             let turn_time =
                 if candidate.is_preferred() { schedule.get_turn_time(rank) } else { hold_deadline };
-            if !self.env.clock.has_reached(turn_time) || !self.is_timestamp_due(&block_id) {
+            if !self.env.clock.has_reached(turn_time) || !self.is_block_signable(&block_id) {
                 continue;
             }
             if self.assemble_block(&block_id).is_some() {
@@ -59,7 +57,6 @@ impl Replica {
         let schedule = &slots.schedule;
         let inclusion_list =
             std::cell::LazyCell::new(|| self.lanes.build_inclusion_list(schedule.inclusion_cutoff));
-        let now_ms = self.env.clock.get_unix_ms();
         let mut candidates = Vec::new();
         for (rank, slot) in slots.ranks.iter().enumerate() {
             let Some(&(block_id, ref proposal)) = slot.get_proposal() else { continue };
@@ -69,11 +66,7 @@ impl Replica {
                 Some(Justification::Fresh) if proposal.signer == header.proposer => true,
                 _ => continue,
             };
-            let age = Duration::from_millis(now_ms.saturating_sub(header.timestamp_ms));
-            // A timestamp from before a pause would reopen the sales of draws that have closed.
-            if is_fresh && age > schedule.max_signable_age {
-                continue;
-            }
+            let age = self.env.clock.get_time_since(header.timestamp_ms);
             candidates.push(Candidate {
                 is_backdated: is_fresh && age > schedule.max_proposal_age,
                 is_incomplete: is_fresh && !inclusion_list.is_covered_by(&header.lanes),

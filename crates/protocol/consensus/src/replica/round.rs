@@ -145,17 +145,16 @@ impl Round {
 
     /// Returns the age of the newest final block by the wall clock.
     pub fn get_parent_age(&self, env: &Environment) -> Duration {
-        let timestamp_ms = self.context.parent.statement.timestamp_ms;
-        Duration::from_millis(env.clock.get_unix_ms().saturating_sub(timestamp_ms))
+        env.clock.get_time_since(self.context.parent.statement.timestamp_ms)
     }
 
     pub fn get_header(&self, block_id: &BlockId) -> Option<&Arc<Header>> {
         self.blocks.get(block_id).map(|pending| &pending.header)
     }
 
-    /// Returns the lowest timestamp that a block of this height may have.
-    pub fn get_min_timestamp_ms(&self, env: &Environment) -> u64 {
-        self.context.parent.statement.timestamp_ms.saturating_add(env.parameters.round_interval_ms)
+    /// Returns the lowest valid timestamp of this height that is not behind the wall clock.
+    pub fn select_timestamp_ms(&self, env: &Environment) -> u64 {
+        self.context.parent.time.select_next_timestamp_ms(&env.parameters, env.clock.get_unix_ms())
     }
 
     /// Assigns the roles of the height from its verified `beacon`, and starts the view timer.
@@ -215,8 +214,7 @@ impl Round {
         let now = env.clock.get_time();
         // A wall clock that is far behind must not postpone the view timer.
         let max_wait = env.timing.round_interval + env.timing.clock_tolerance;
-        let round_end =
-            now + env.clock.get_time_until(self.get_min_timestamp_ms(env)).min(max_wait);
+        let round_end = now + env.clock.get_time_until(self.select_timestamp_ms(env)).min(max_wait);
         // After a local timeout or a split, others are likely to have voted skip instead of commit.
         let awaits_commit = !previous.is_some_and(|slots| slots.is_split)
             && view.get_previous().is_some_and(|ended| {

@@ -30,6 +30,9 @@ impl Replica {
         let Some(slots) = self.round.get_slots() else { return };
         let skip_deadline = slots.schedule.skip_deadline;
         let mut block_ids: Vec<_> = slots.notarizations.iter().map(|held| held.block_id).collect();
+        // A view that has outlasted a pause cannot succeed, even if the local timer has just started.
+        let is_view_outdated =
+            !block_ids.is_empty() && block_ids.iter().all(|id| self.is_block_outdated(id));
         // From the turn of rank 1 on, the group may be notarizing another block.
         let is_early = self.round.context.permits_early_prepare(slots.view)
             && self.env.clock.get_time() < slots.schedule.get_turn_time(1);
@@ -43,15 +46,14 @@ impl Replica {
         for block_id in block_ids {
             let vote = self.get_height_safety().finality.decide_prepare(block_id);
             if vote.is_some()
-                && self.find_justification(&block_id).is_some()
-                && self.is_timestamp_due(&block_id)
+                && self.is_block_signable(&block_id)
                 && self.assemble_block(&block_id).is_some()
             {
                 self.store_block(block_id);
                 self.cast_vote(vote);
             }
         }
-        if self.env.clock.has_reached(skip_deadline) {
+        if is_view_outdated || self.env.clock.has_reached(skip_deadline) {
             self.cast_vote(self.get_height_safety().finality.decide_skip());
         }
     }

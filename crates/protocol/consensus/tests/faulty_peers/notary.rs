@@ -193,6 +193,24 @@ fn future_timestamp_gets_no_share() {
     }
 }
 
+/// A group whose clocks were paused can notarize such a block, which would sell tickets late.
+#[test]
+fn notarized_block_gets_no_prepare_vote_outside_the_clock_bounds() {
+    for (timestamp_ms, is_prepared, is_skipped) in
+        [(65_000, true, false), (5000, false, true), (95_000, false, false)]
+    {
+        let mut host = Host::new(find_plain_voter());
+        host.wall_clock_offset = Duration::from_secs(60);
+        host.poll_after(ROUND_INTERVAL);
+        let block_id = host.deliver_proposal(0, |header| header.timestamp_ms = timestamp_ms);
+        host.deliver_notarization(block_id);
+        let votes = host.poll_votes(Duration::ZERO);
+        let actual =
+            [VoteKind::Prepare(block_id), VoteKind::Skip].map(|kind| votes.contains(&kind));
+        assert_eq!(actual, [is_prepared, is_skipped], "at {timestamp_ms} ms");
+    }
+}
+
 #[test]
 fn view_that_has_timed_out_gets_no_new_share() {
     let (mut host, batches) = start_member();

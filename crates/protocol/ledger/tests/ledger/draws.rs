@@ -116,12 +116,29 @@ fn sells_no_ticket_more_than_a_minute_after_the_close() {
 }
 
 #[test]
-fn producer_refuses_and_draw_closes_after_the_tolerance() {
+fn unconfirmed_timestamp_suspends_sales_until_it_falls() {
+    let mut fixture = create_timed_draw();
+    let operations =
+        [(1, build_ticket_purchase(0, 1)), (0, Operation::CancelDraw { draw: DrawId(0) })];
+    let transactions =
+        operations.map(|(sender, operation)| build_transaction(sender, 9, 0, operation));
+    let receipts = fixture.execute_deferred_block(70_001, 2000, &transactions).results.receipts;
+    let outcomes: Vec<_> = receipts.iter().map(|receipt| receipt.outcome).collect();
+    assert_eq!(outcomes, [Outcome::Failed(Failure::SalesSuspended); 2]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Open);
+
+    let purchase = [build_transaction(1, 9, 1, build_ticket_purchase(0, 1))];
+    let receipts = fixture.execute_block_at(3000, &purchase).results.receipts;
+    assert_eq!(receipts[0].outcome, build_ticket_outcome(0));
+}
+
+#[test]
+fn entry_node_refuses_and_draw_closes_after_the_tolerance() {
     let mut fixture = create_timed_draw();
     let purchase = build_transaction(1, 9, 0, build_ticket_purchase(0, 1));
-    assert_eq!(fixture.check_transaction(&purchase, 13_000).unwrap().fee, Amount(FEE));
+    assert_eq!(fixture.check_transaction(&purchase, 11_500).unwrap().fee, Amount(FEE));
     let expected_refusal = Refusal::DrawClosed { draw: DrawId(0), close_time_ms: 10_000 };
-    assert_eq!(fixture.check_transaction(&purchase, 13_001), Err(expected_refusal));
+    assert_eq!(fixture.check_transaction(&purchase, 11_501), Err(expected_refusal));
 
     fixture.execute_block_at(12_999, &[]);
     assert_eq!(fixture.get_status(0), DrawStatus::Open);
@@ -141,7 +158,7 @@ fn purchase_that_missed_the_close_gets_a_failure_receipt_but_is_not_accepted_aga
     assert!(is_accepted(&fixture, 11_500) && !is_accepted(&fixture, 11_501));
     fixture.execute_block_at(13_000, &[]);
     assert!(!is_accepted(&fixture, 14_000));
-    assert!(fixture.check_transaction(&purchase, 14_000).is_ok());
+    assert!(fixture.ledger.check_transaction(&fixture.parameters, &id, &purchase).is_ok());
     assert_eq!(fixture.execute_transactions(&[purchase]), [Outcome::Failed(Failure::DrawNotOpen)]);
 }
 

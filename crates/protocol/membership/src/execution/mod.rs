@@ -37,8 +37,8 @@ pub struct MembershipContext<'a> {
     pub chain_id: ChainId,
     /// Height of the block.
     pub height: Height,
-    /// Timestamp of the block.
-    pub timestamp_ms: u64,
+    /// Confirmed time of the block, by which bonds lock and unlock.
+    pub confirmed_time_ms: u64,
     /// Randomness of this height.
     pub randomness: Hash,
     /// Signers of the header's parent certificate; `None` at height 1.
@@ -51,12 +51,12 @@ pub struct MembershipContext<'a> {
 
 impl<'a> MembershipContext<'a> {
     /// Returns the context of `block`.
-    pub fn from_block(chain_id: ChainId, block: &'a Block) -> Self {
+    pub fn from_block(chain_id: ChainId, block: &'a Block, confirmed_time_ms: u64) -> Self {
         let header = &*block.header;
         Self {
             chain_id,
             height: header.height,
-            timestamp_ms: header.timestamp_ms,
+            confirmed_time_ms,
             randomness: compute_randomness(&chain_id, Some(&header.beacon)),
             parent_signers: header.parent_certificate.as_ref().map(|parent| &parent.signers),
             is_parent_certified: header.parent_state_signature.is_some(),
@@ -74,7 +74,7 @@ pub struct BlockExecution<'a> {
     arithmetic: &'a dyn DealingArithmetic,
     chain_id: ChainId,
     height: Height,
-    timestamp_ms: u64,
+    confirmed_time_ms: u64,
     randomness: Hash,
     events: Vec<Event>,
     quotas: Quotas,
@@ -88,7 +88,8 @@ impl<'a> BlockExecution<'a> {
         context: &MembershipContext<'_>,
         arithmetic: &'a dyn DealingArithmetic,
     ) -> Self {
-        let MembershipContext { chain_id, height, timestamp_ms, randomness, block, .. } = *context;
+        let MembershipContext { chain_id, height, confirmed_time_ms, randomness, block, .. } =
+            *context;
         assert_eq!(height, state.height.get_next(), "context.height is not the next height");
         let is_parent_logged = context.is_parent_certified && state.groups.is_tip_group_logged();
         let parent_set = state.get_validator_set(state.height).clone();
@@ -98,7 +99,7 @@ impl<'a> BlockExecution<'a> {
             arithmetic,
             chain_id,
             height,
-            timestamp_ms,
+            confirmed_time_ms,
             randomness,
             events: Vec::new(),
             is_recount_due: false,
@@ -175,7 +176,7 @@ impl<'a> BlockExecution<'a> {
     }
 
     fn get_time(&self) -> BlockTime {
-        BlockTime { height: self.height, timestamp_ms: self.timestamp_ms }
+        BlockTime { height: self.height, confirmed_time_ms: self.confirmed_time_ms }
     }
 
     /// Executes the block's validator transactions, whose signatures the caller has verified, and

@@ -224,7 +224,8 @@ impl TestChain {
             chain_id,
             height,
             timestamp_ms: height.0,
-            parent_timestamp_ms: height.0 - 1,
+            closing_time_ms: height.0,
+            parent_closing_time_ms: height.0 - 1,
             randomness,
             fee_recipient: OWNER,
             parameters: &create_parameters(),
@@ -237,7 +238,7 @@ impl TestChain {
             parent_signers,
             is_parent_certified: self.has_state_signatures,
             block: self.next_block.as_ref(),
-            timestamp_ms: self.timestamp_ms,
+            confirmed_time_ms: self.timestamp_ms,
         });
         let block = self.ledger.execute_block(
             &context,

@@ -61,7 +61,7 @@ fn assert_samples_ignore_entries(mut parent: Membership, state: &Membership, eve
     let context = MembershipContext {
         chain_id: CHAIN_ID,
         height,
-        timestamp_ms: u64::MAX,
+        confirmed_time_ms: u64::MAX,
         randomness: derive_randomness(height),
         parent_signers: None,
         is_parent_certified: false,

@@ -29,7 +29,7 @@ const CLOSE_TOLERANCE_DELAY_COUNT: u64 = 6;
 const MAX_DECODED_PRIZE_COUNT: usize = MAX_TRANSACTION_BYTES / 2;
 
 impl Parameters {
-    /// Returns the time after a draw's close time during which producers still accept purchases.
+    /// Returns the time after a draw's close time at which the draw closes.
     pub fn get_close_tolerance_ms(&self) -> u64 {
         self.network_delay_ms.saturating_mul(CLOSE_TOLERANCE_DELAY_COUNT).min(MAX_SALE_DELAY_MS / 2)
     }
@@ -74,8 +74,8 @@ pub struct Winner {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DrawStatus {
-    /// Tickets are on sale, or sales have ended and the draw waits for its fixed date or for a
-    /// block's closing budget.
+    /// Tickets are on sale, or sales have ended and the draw waits for its fixed date, for the
+    /// confirmed time or for a block's closing budget.
     Open,
     /// The ticket list is fixed, and the beacon of the next height decides the winners.
     Closed {
@@ -157,7 +157,7 @@ impl Draw {
     }
 
     /// Returns whether the draw is open, has tickets left, and is not past its close time plus the
-    /// tolerance at `time_ms`. A block applies this to its parent's timestamp.
+    /// tolerance at `time_ms`. A block applies this to its parent's closing time.
     ///
     /// A draw that waits for the closing budget stays [`DrawStatus::Open`], since marking each such
     /// draw would be unbounded work.

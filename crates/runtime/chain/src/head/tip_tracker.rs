@@ -113,7 +113,8 @@ impl TipTracker {
 
     /// It reads the clock itself, because a suspended machine wakes with an outdated `trust`.
     pub fn may_follow_chain(&self) -> bool {
-        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
+        let age_ms =
+            self.clock.get_unix_time_ms().saturating_sub(self.tip_state.get_confirmed_time_ms());
         !self.trust.is_suspended
             && (age_ms <= self.max_key_age_ms || self.trust.may_extend_expired_tip)
     }

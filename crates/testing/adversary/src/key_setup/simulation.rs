@@ -178,7 +178,7 @@ impl Simulation {
             parent_signers: (height.0 > 0).then_some(&signers),
             is_parent_certified: true,
             block: None,
-            timestamp_ms: 0,
+            confirmed_time_ms: 0,
         };
         let events = self.membership.execute_block(&context, transactions.iter());
         self.events.extend(events.iter().cloned());

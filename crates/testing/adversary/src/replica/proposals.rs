@@ -271,7 +271,7 @@ fn list_variants(header: &Header) -> [Header; 2] {
 
 fn get_min_timestamp_ms(env: &Environment) -> u64 {
     let context = &env.get_round().context;
-    context.parent.statement.timestamp_ms + context.parameters.round_interval_ms
+    context.parent.time.select_next_timestamp_ms(&context.parameters, 0)
 }
 
 fn forge_timestamp(env: &mut Environment, header: &mut Header) {

@@ -73,8 +73,7 @@ impl Simulation {
         };
         let (state, expiry) = (&self.nodes[index].block_store.state, entry.get_expiry());
         if matches!(self.keys, Keys::Real(_)) {
-            let now_ms = self.nodes[index].read_clocks(self.get_time()).unix_ms;
-            let admission = find_admission(state, &id, entry, now_ms, &Hash([index as u8; 32]));
+            let admission = find_admission(state, &id, entry, &Hash([index as u8; 32]));
             return admission.map_or(EntryVerdict::Unusable, EntryVerdict::Valid);
         }
         if !is_within_validity_window(expiry, state.tip.height.get_next())

@@ -1,5 +1,6 @@
 //! Seeded and directed schedules. The simulator checks safety at every step of each.
 
+mod clocks;
 mod finality;
 mod groups;
 mod lanes;

@@ -182,25 +182,6 @@ fn restored_quorum_does_not_fall_back_beside_a_peer_that_proves_a_later_height()
     Ok(())
 }
 
-/// To the quorum this is a reboot after an outage of two hours.
-#[test]
-#[should_panic(expected = "known issue: a quorum with clocks ahead moves the chain's time")]
-fn known_issue_quorum_that_starts_with_clocks_ahead_finalizes_a_future_timestamp() {
-    const OFFSET_MS: u64 = 7_200_000;
-    let (mut simulation, _) = start_network(&SimulationConfig::new(7, 4)).unwrap();
-    let get_timestamp_ms = |state: &Simulation| {
-        state.get_final_block(state.get_final_height()).unwrap().block.header.timestamp_ms
-    };
-    let initial_ms = get_timestamp_ms(&simulation);
-    (1..4).for_each(|index| simulation.apply_fault(Fault::SetClockOffset(index, OFFSET_MS as i64)));
-    restart_nodes(&mut simulation, 1..4);
-    simulation.run_for(TIMEOUT).unwrap();
-    assert!(
-        get_timestamp_ms(&simulation) < initial_ms + OFFSET_MS,
-        "known issue: a quorum with clocks ahead moves the chain's time"
-    );
-}
-
 /// The bound is in virtual time, and below the stall timeout of 15 s.
 #[test]
 fn nodes_that_restart_into_a_stall_do_not_wait_for_another() -> TestResult {

@@ -98,7 +98,10 @@ async fn expires_a_purchase_3_to_6_blocks_after_the_last_that_can_apply_it() {
             (u64::from(ticket_count) == round).then_some(height)
         });
         let last_height = sale_heights.last().unwrap();
-        let margins = (0..200).map(sample_expiry).map(|expiry| expiry.0 - last_height.0);
+        // After a gap, the draw would sell for this many more blocks.
+        let grace_count = quote.parameters.count_rounds(CLOSING_GRACE_MS);
+        let margins =
+            (0..200).map(sample_expiry).map(|expiry| expiry.0 - last_height.0 - grace_count);
         assert_eq!(BTreeSet::from_iter(margins), [3, 4, 5, 6].into(), "{lead_ms}");
     }
 }

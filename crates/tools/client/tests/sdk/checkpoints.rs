@@ -102,6 +102,24 @@ fn ages_each_key_from_the_block_that_proved_it() {
     );
 }
 
+/// The timestamp can fall again, and the bonds then unlock an evidence period after the confirmed time.
+#[test]
+fn ages_keys_from_the_confirmed_time() {
+    let chain = create_old_chain(EVIDENCE_PERIOD / 2);
+    let mut chain = chain.lock();
+    let confirmed_time_ms = chain.genesis.timestamp_ms + 10_000;
+    let jump_ms = 2 * 86_400_000;
+    (chain.fixed_timestamp_ms, chain.held_jump_ms) = (Some(confirmed_time_ms + jump_ms), jump_ms);
+    chain.produce_block(&[]);
+    let verifier = Verifier::new(chain.genesis.clone());
+    verifier.verify_state(&chain.get_state()).unwrap();
+    let expiry_ms = confirmed_time_ms + chain.genesis.get_max_key_age_ms();
+    for (time_ms, expected) in [(expiry_ms, true), (expiry_ms + 1, false)] {
+        let later_verifier = Verifier::new(chain.genesis.clone()).with_time(time_ms);
+        assert_eq!(later_verifier.trust_checkpoint(verifier.get_checkpoint()).is_ok(), expected);
+    }
+}
+
 #[tokio::test]
 async fn refuses_expired_redated_and_foreign_checkpoints() {
     let chain = create_old_chain(EVIDENCE_PERIOD);

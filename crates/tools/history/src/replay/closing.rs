@@ -4,6 +4,7 @@ use dervanta_types::*;
 
 use super::model::Model;
 use super::sizes::count_prizes;
+use super::time::compute_tolerance_ms;
 
 pub(super) fn is_sold_out(draw: &Draw) -> bool {
     draw.ticket_count == draw.terms.ticket_cap || draw.purchase_count == MAX_PURCHASE_COUNT
@@ -28,20 +29,22 @@ pub(super) fn compute_cost(draw: &Draw) -> u64 {
 }
 
 impl Model {
-    /// Returns whether the current block can sell tickets of `draw`, or cancel it.
-    pub(super) fn is_on_sale(&self, draw: &Draw) -> bool {
+    /// Fails unless the current block can sell tickets of `draw`, or cancel it.
+    pub(super) fn check_sale_period(&self, draw: &Draw) -> Result<(), Failure> {
         let height = self.get_height();
-        let get_delay_ms = |height| {
-            let timestamp_ms = self.get_timestamp_ms(height).expect("the height is replayed");
-            i128::from(timestamp_ms) - i128::from(draw.terms.close_time_ms)
-        };
-        let is_overdue = get_delay_ms(Height(height.0 - 1)) >= self.get_tolerance_ms().into()
-            || get_delay_ms(height) > MAX_SALE_DELAY_MS.into();
-        draw.status == DrawStatus::Open && !is_sold_out(draw) && !is_overdue
+        let timestamp_ms = self.get_timestamp_ms(height).expect("the height is replayed");
+        let is_late = timestamp_ms > draw.terms.close_time_ms.saturating_add(MAX_SALE_DELAY_MS);
+        let is_over = self.is_due(draw, if is_late { height } else { Height(height.0 - 1) });
+        if draw.status != DrawStatus::Open || is_sold_out(draw) || is_over {
+            return Err(Failure::DrawNotOpen);
+        }
+        if is_late { Err(Failure::SalesSuspended) } else { Ok(()) }
     }
 
-    fn get_tolerance_ms(&self) -> u64 {
-        (6 * self.parameters.network_delay_ms).min(30_000)
+    fn is_due(&self, draw: &Draw, height: Height) -> bool {
+        let times = self.timeline.get_times(height).expect("the height is replayed");
+        let tolerance_ms = compute_tolerance_ms(&self.parameters);
+        draw.terms.close_time_ms.saturating_add(tolerance_ms) <= times.closing_time_ms
     }
 
     /// Closes the sold-out draws until the block's budget for them is spent.
@@ -53,10 +56,9 @@ impl Model {
         }
     }
 
-    pub(super) fn close_due_draws(&mut self, timestamp_ms: u64) {
-        let due_time_ms = timestamp_ms.saturating_sub(self.get_tolerance_ms());
+    pub(super) fn close_due_draws(&mut self) {
         let mut ids = self
-            .list_open_draws(|draw| !closes_early(draw) && draw.terms.close_time_ms <= due_time_ms);
+            .list_open_draws(|draw| !closes_early(draw) && self.is_due(draw, self.get_height()));
         ids.sort_by_key(|id| (self.draws.get_records()[id.to_index()].terms.close_time_ms, *id));
         let mut total_cost = 0;
         for id in ids {

@@ -13,6 +13,7 @@ mod operations;
 mod royalties;
 mod sizes;
 mod table;
+mod time;
 mod winners;
 
 pub use block_source::{BlockError, BlockSource, BlockVerifier};

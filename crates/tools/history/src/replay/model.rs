@@ -8,6 +8,7 @@ use dervanta_types::*;
 
 use super::sizes::{count_prizes, measure_draw, measure_item, measure_reservation};
 use super::table::Table;
+use super::time::Timeline;
 use super::winners::compute_winners;
 
 /// What execution needs from a block besides its transactions.
@@ -64,8 +65,7 @@ pub struct Model {
     receipts: HashMap<TransactionId, (Height, Outcome)>,
     /// Number of included, unexpired transactions with each expiry.
     pub(super) counts_by_expiry: HashMap<Height, u64>,
-    /// The timestamp of each height from 0.
-    timestamps_ms: Vec<u64>,
+    pub(super) timeline: Timeline,
     chain_id: ChainId,
     pub(super) parameters: Parameters,
 }
@@ -112,7 +112,7 @@ impl Model {
             prices: Prices::default(),
             counts_by_expiry: HashMap::new(),
             receipts: HashMap::new(),
-            timestamps_ms: vec![header.timestamp_ms],
+            timeline: Timeline::new(header.timestamp_ms),
             chain_id: header.compute_chain_id(),
             parameters: header.parameters.clone(),
         };
@@ -122,12 +122,23 @@ impl Model {
 
     /// Returns the height of the last replayed block.
     pub fn get_height(&self) -> Height {
-        Height(self.timestamps_ms.len() as u64 - 1)
+        self.timeline.get_height()
     }
 
     /// Returns the timestamp of `height`, if it is replayed.
     pub fn get_timestamp_ms(&self, height: Height) -> Option<u64> {
-        self.timestamps_ms.get(height.to_index()).copied()
+        Some(self.timeline.get_times(height)?.timestamp_ms)
+    }
+
+    /// Returns the confirmed time of `height`, if it is replayed.
+    pub fn get_confirmed_time_ms(&self, height: Height) -> Option<u64> {
+        Some(self.timeline.get_times(height)?.confirmed_time_ms)
+    }
+
+    /// Returns the confirmed time of a next block with `timestamp_ms`.
+    pub fn compute_next_confirmed_time_ms(&self, timestamp_ms: u64) -> u64 {
+        let jumps_ms = self.timeline.compute_jumps(&self.parameters, timestamp_ms);
+        timestamp_ms - jumps_ms.values().sum::<u64>()
     }
 
     /// Returns the height and outcome of the transaction `id`, if it was included.
@@ -165,7 +176,7 @@ impl Model {
         transactions: impl IntoIterator<Item = (Height, &'a TransactionBody)>,
         registry: &mut dyn ValidatorRegistry,
     ) -> ReplayedBlock<'a> {
-        self.timestamps_ms.push(input.timestamp_ms);
+        self.timeline.append_block(&self.parameters, input.version, input.timestamp_ms);
         self.accounts.begin_block();
         self.items.begin_block();
         self.collections.begin_block();
@@ -190,7 +201,7 @@ impl Model {
         }
         self.hash_ticket_lists();
         self.close_sold_out_draws();
-        self.close_due_draws(input.timestamp_ms);
+        self.close_due_draws();
         self.credit_account(input.fee_recipient, self.totals.reward);
         self.state_bytes += REPLAY_STATE_BYTES * executions.len() as u64;
         self.state_bytes -= REPLAY_STATE_BYTES * self.counts_by_expiry.remove(&height).unwrap_or(0);

@@ -282,7 +282,7 @@ impl Model {
         let first_ticket = draw.ticket_count;
         let remaining_count = draw.terms.ticket_cap - draw.ticket_count;
         require(!is_sold_out(draw), SoldOut)?;
-        require(self.is_on_sale(draw), DrawNotOpen)?;
+        self.check_sale_period(draw)?;
         require(purchase.ticket_count <= remaining_count, SoldOut)?;
         let cost = u128::from(draw.terms.ticket_price.0) * u128::from(purchase.ticket_count);
         require(total.is_none_or(|total| cost == total.0.into()), PriceMismatch)?;
@@ -308,7 +308,7 @@ impl Model {
         let draw = self.draws.get_record(id.to_index()).ok_or(UnknownDraw)?;
         require(!self.draws.is_removed(id.to_index()), DrawNotOpen)?;
         require(draw.creator == sender, NotDrawCreator)?;
-        require(self.is_on_sale(draw), DrawNotOpen)?;
+        self.check_sale_period(draw)?;
         require(draw.ticket_count == 0, DrawHasTickets)?;
         require(self.totals.cancellation_cost < CLOSING_BUDGET, BlockLimitExceeded)?;
         self.totals.cancellation_cost += compute_cost(draw);

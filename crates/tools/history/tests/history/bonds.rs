@@ -54,7 +54,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             parent_signers: None,
             is_parent_certified: true,
             block: None,
-            timestamp_ms: height.0 * header.parameters.round_interval_ms,
+            confirmed_time_ms: height.0 * header.parameters.round_interval_ms,
         };
         let mut model_state = state.clone();
         let mut execution = model_state.begin_block(&context);
@@ -74,7 +74,8 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             chain_id,
             height,
             timestamp_ms: 0,
-            parent_timestamp_ms: 0,
+            closing_time_ms: 0,
+            parent_closing_time_ms: 0,
             randomness,
             fee_recipient: owner,
             parameters: &header.parameters,

@@ -129,8 +129,11 @@ fn detects_a_chain_that_contradicts_the_checkpoint() {
     );
     for (height, delay_ms, is_valid) in [(1, 1, false), (500, 0, true), (501, 1, true)] {
         let timestamp_ms = checkpoint.timestamp_ms + delay_ms;
-        let header =
-            Header { timestamp_ms, ..(*create_block(Height(height)).block.header).clone() };
+        let header = Header {
+            version: 3,
+            timestamp_ms,
+            ..(*create_block(Height(height)).block.header).clone()
+        };
         assert_eq!(required_checkpoints.check_header(&header).is_ok(), is_valid, "height {height}");
     }
 }

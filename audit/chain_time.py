@@ -1,0 +1,57 @@
+"""A model of docs/spec/time.md."""
+
+from dataclasses import dataclass
+
+from audit.encoding import Json
+
+
+@dataclass(frozen=True)
+class BlockTime:
+    timestamp_ms: int
+    closing_time_ms: int
+    version: int = 0
+    # The height and the duration of each held jump, the newest first.
+    held_jumps: tuple[tuple[int, int], ...] = ()
+    grace_end_ms: int = 0
+
+    @property
+    def confirmed_time_ms(self) -> int:
+        return self.timestamp_ms - sum(duration_ms for _, duration_ms in self.held_jumps)
+
+
+class TimeRules:
+    def __init__(self, parameters: Json) -> None:
+        delay_ms: int = parameters["network_delay_ms"]
+        self.interval_ms: int = parameters["round_interval_ms"]
+        self.close_tolerance_ms = min(6 * delay_ms, 30_000)
+        self._threshold_ms = max(30_000, 60 * delay_ms, self.interval_ms + 30 * delay_ms)
+        default_length = min(-(-3_600_000 // self.interval_ms), 1_000_000)
+        self._hold_length = parameters.get("extension", {}).get("jump_hold_length", default_length)
+        period_ms = parameters["evidence_period"] * self.interval_ms
+        self._max_key_age_ms = period_ms - period_ms // 32
+
+    def is_timestamp_valid(self, parent: BlockTime, timestamp_ms: int) -> bool:
+        shortfall_ms = parent.timestamp_ms + self.interval_ms - timestamp_ms
+        is_above_minimum = timestamp_ms >= parent.confirmed_time_ms + self.interval_ms
+        return is_above_minimum and not 0 < shortfall_ms <= self._threshold_ms
+
+    def compute_block_time(self, parent: BlockTime, header: Json) -> BlockTime:
+        height, timestamp_ms, version = header["height"], header["timestamp_ms"], header["version"]
+        if version < 4:
+            return BlockTime(timestamp_ms, timestamp_ms, version)
+        excess_ms = timestamp_ms - parent.timestamp_ms - self.interval_ms
+        jumps = [(height, excess_ms)] if excess_ms > self._threshold_ms else []
+        shortfall_ms = max(0, -excess_ms)
+        for jump_height, duration_ms in parent.held_jumps:
+            if duration_ms > shortfall_ms and height < jump_height + self._hold_length:
+                jumps.append((jump_height, duration_ms - shortfall_ms))
+            shortfall_ms = max(0, shortfall_ms - duration_ms)
+        if parent.version < 4 or timestamp_ms > parent.confirmed_time_ms + self._max_key_age_ms:
+            jumps = []
+        is_gap = not -self._threshold_ms <= excess_ms <= self.close_tolerance_ms
+        grace_end_ms = timestamp_ms + 10_000 if is_gap else parent.grace_end_ms
+        closing_time_ms = timestamp_ms - sum(duration_ms for _, duration_ms in jumps)
+        if timestamp_ms < grace_end_ms:
+            sale_end_ms = timestamp_ms + self.close_tolerance_ms - 60_001
+            closing_time_ms = max(parent.closing_time_ms, min(closing_time_ms, sale_end_ms))
+        return BlockTime(timestamp_ms, closing_time_ms, version, tuple(jumps), grace_end_ms)

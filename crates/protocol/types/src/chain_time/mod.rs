@@ -1,0 +1,196 @@
+//! The times of a block. `docs/spec/time.md` specifies the rules.
+//!
+//! A pause of the chain and a wrong step of its clocks look the same, so the ledger does not judge
+//! a jump of the timestamp. It delays the irreversible effects, and lets a later block undo the jump.
+
+use dervanta_crypto::merkle::MerkleRoot;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ExtensionParameter, Height, MAX_SALE_DELAY_MS, Parameters, ProtocolVersion, RootKind,
+    StateStatement, StateSummary, compute_list_root,
+};
+
+/// Time after a gap between blocks in which delayed purchases can still reach their draws.
+pub const CLOSING_GRACE_MS: u64 = 10_000;
+const DEFAULT_JUMP_HOLD_MS: u64 = 3_600_000;
+const MIN_JUMP_THRESHOLD_MS: u64 = 30_000;
+
+impl RootKind {
+    /// The [`TimeDeferrals`] as one leaf, unless there are none.
+    pub const TIME_DEFERRALS: Self = Self(2);
+}
+
+impl Parameters {
+    /// Returns [`ExtensionParameter::JUMP_HOLD_LENGTH`], by default an hour of rounds.
+    pub fn get_jump_hold_length(&self) -> u64 {
+        let parameter = ExtensionParameter::JUMP_HOLD_LENGTH;
+        let default_length = self.count_rounds(DEFAULT_JUMP_HOLD_MS).min(*parameter.range.end());
+        self.extension.get_value(&parameter).unwrap_or(default_length)
+    }
+
+    /// Returns the distance from the end of a round beyond which a timestamp is a jump or a fall.
+    ///
+    /// It exceeds the backdating that validators tolerate: 58 network delays in the slowest view,
+    /// and 24 at the start of a round. A faulty proposer therefore cannot cause a fall.
+    pub fn get_jump_threshold_ms(&self) -> u64 {
+        let delay_ms = self.network_delay_ms;
+        MIN_JUMP_THRESHOLD_MS.max(60 * delay_ms).max(self.round_interval_ms + 30 * delay_ms)
+    }
+}
+
+impl StateSummary {
+    /// Returns the time from which the keys of this state age. `statement` certifies this state.
+    pub fn get_confirmed_time_ms(&self, statement: &StateStatement) -> u64 {
+        let extension = self.extension.as_ref().filter(|_| statement.height > Height(0));
+        extension.map_or(statement.timestamp_ms, |extension| extension.confirmed_time_ms)
+    }
+}
+
+/// The part of a rise of the timestamp that is not confirmed yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct HeldJump {
+    /// The first block that confirms it.
+    release_height: Height,
+    duration_ms: u64,
+}
+
+/// A period in which no draw closes that can still sell tickets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct GracePeriod {
+    /// The first block with at least this timestamp ends the period.
+    end_time_ms: u64,
+    closing_time_ms: u64,
+}
+
+/// The state that keeps the confirmed time and the closing time below the timestamp.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeDeferrals {
+    /// The oldest is first.
+    held_jumps: Vec<HeldJump>,
+    grace_period: Option<GracePeriod>,
+}
+
+impl TimeDeferrals {
+    /// Returns the root of [`RootKind::TIME_DEFERRALS`].
+    pub fn compute_root(&self) -> MerkleRoot {
+        compute_list_root((*self != Self::default()).then_some(self).as_slice())
+    }
+
+    fn cancel_jumps(&mut self, mut shortfall_ms: u64) {
+        for jump in self.held_jumps.iter_mut().rev() {
+            let cancelled_ms = jump.duration_ms.min(shortfall_ms);
+            jump.duration_ms -= cancelled_ms;
+            shortfall_ms -= cancelled_ms;
+        }
+        self.held_jumps.retain(|jump| jump.duration_ms > 0);
+    }
+}
+
+/// The timestamp, the confirmed time and the closing time of one block.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ChainTime {
+    timestamp_ms: u64,
+    /// `None` at genesis and before protocol version 4.
+    deferrals: Option<TimeDeferrals>,
+}
+
+impl ChainTime {
+    /// Returns the time of a genesis, or of a block before protocol version 4.
+    pub fn new(timestamp_ms: u64) -> Self {
+        Self { timestamp_ms, deferrals: None }
+    }
+
+    /// Returns the time of a block whose state holds `deferrals`.
+    pub fn from_deferrals(timestamp_ms: u64, deferrals: TimeDeferrals) -> Self {
+        Self { timestamp_ms, deferrals: Some(deferrals) }
+    }
+
+    /// Returns what the state stores besides the timestamp.
+    pub fn get_deferrals(&self) -> Option<&TimeDeferrals> {
+        self.deferrals.as_ref()
+    }
+
+    /// Returns the timestamp less all held jumps. It rises by at least a round in each block.
+    pub fn get_confirmed_time_ms(&self) -> u64 {
+        let jumps = self.deferrals.iter().flat_map(|deferrals| &deferrals.held_jumps);
+        jumps.fold(self.timestamp_ms, |time_ms, jump| time_ms.saturating_sub(jump.duration_ms))
+    }
+
+    /// Returns the time by which draws close: the confirmed time, except in a grace period.
+    pub fn get_closing_time_ms(&self) -> u64 {
+        let period = self.deferrals.as_ref().and_then(|deferrals| deferrals.grace_period);
+        period.map_or_else(|| self.get_confirmed_time_ms(), |period| period.closing_time_ms)
+    }
+
+    /// Returns the lowest valid timestamp of the next block that is at least `clock_ms`.
+    pub fn select_next_timestamp_ms(&self, parameters: &Parameters, clock_ms: u64) -> u64 {
+        let interval_ms = parameters.round_interval_ms;
+        let timestamp_ms = clock_ms.max(self.get_confirmed_time_ms().saturating_add(interval_ms));
+        let round_end_ms = self.timestamp_ms.saturating_add(interval_ms);
+        let is_fall =
+            round_end_ms.saturating_sub(timestamp_ms) > parameters.get_jump_threshold_ms();
+        if is_fall { timestamp_ms } else { timestamp_ms.max(round_end_ms) }
+    }
+
+    /// Returns whether the next block may have `timestamp_ms`.
+    pub fn permits_next_timestamp(&self, parameters: &Parameters, timestamp_ms: u64) -> bool {
+        self.select_next_timestamp_ms(parameters, timestamp_ms) == timestamp_ms
+    }
+
+    /// Returns the time of the next block, which has `version`, `height` and `timestamp_ms`.
+    #[must_use]
+    pub fn compute_next_time(
+        &self,
+        parameters: &Parameters,
+        version: ProtocolVersion,
+        height: Height,
+        timestamp_ms: u64,
+    ) -> Self {
+        if !version.has_confirmed_time() {
+            return Self::new(timestamp_ms);
+        }
+        let round_end_ms = self.timestamp_ms.saturating_add(parameters.round_interval_ms);
+        let excess_ms = timestamp_ms.saturating_sub(round_end_ms);
+        let shortfall_ms = round_end_ms.saturating_sub(timestamp_ms);
+        let threshold_ms = parameters.get_jump_threshold_ms();
+
+        let mut deferrals = self.deferrals.clone().unwrap_or_default();
+        deferrals.cancel_jumps(shortfall_ms);
+        deferrals.held_jumps.retain(|jump| jump.release_height > height);
+        if self.requires_operators(parameters, timestamp_ms) {
+            deferrals.held_jumps.clear();
+        } else if excess_ms > threshold_ms {
+            let release_height = Height(height.0 + parameters.get_jump_hold_length());
+            deferrals.held_jumps.push(HeldJump { release_height, duration_ms: excess_ms });
+        }
+
+        let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > threshold_ms;
+        let end_time_ms = match deferrals.grace_period.take() {
+            _ if is_gap => timestamp_ms.saturating_add(CLOSING_GRACE_MS),
+            period => period.map_or(0, |period| period.end_time_ms),
+        };
+        let mut next = Self::from_deferrals(timestamp_ms, deferrals);
+        if timestamp_ms < end_time_ms {
+            // A draw that can sell nothing more still closes, or repeated gaps would keep it open.
+            let sale_duration_ms = MAX_SALE_DELAY_MS + 1 - parameters.get_close_tolerance_ms();
+            let closing_time_ms = (timestamp_ms.saturating_sub(sale_duration_ms))
+                .min(next.get_confirmed_time_ms())
+                .max(self.get_closing_time_ms());
+            next.deferrals.get_or_insert_default().grace_period =
+                Some(GracePeriod { end_time_ms, closing_time_ms });
+        }
+        next
+    }
+
+    /// Returns whether a next block with `timestamp_ms` exists only after operators have acted: they
+    /// launch the chain, upgrade it to version 4, or confirm an expired tip. That block holds no
+    /// jump, since its keys could otherwise be expired from the start.
+    fn requires_operators(&self, parameters: &Parameters, timestamp_ms: u64) -> bool {
+        let age_ms = timestamp_ms.saturating_sub(self.get_confirmed_time_ms());
+        self.deferrals.is_none() || age_ms > parameters.get_max_key_age_ms()
+    }
+}
+
+#[cfg(test)]
+mod tests;

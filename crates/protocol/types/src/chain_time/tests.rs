@@ -1,0 +1,130 @@
+use super::*;
+use crate::ParameterExtension;
+
+const START_MS: u64 = 1_800_000_000_000;
+const ROUND_MS: u64 = 5000;
+const HOUR_MS: u64 = 3_600_000;
+const HOLD_LENGTH: u64 = 3;
+
+#[derive(Clone)]
+struct TestChain {
+    parameters: Parameters,
+    height: Height,
+    time: ChainTime,
+}
+
+impl TestChain {
+    /// Returns a chain without deferrals whose tip has the timestamp `START_MS`.
+    fn new() -> Self {
+        let extension = ParameterExtension::default()
+            .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, HOLD_LENGTH);
+        let parameters = Parameters { extension, ..Parameters::default() };
+        let time = ChainTime::from_deferrals(START_MS, TimeDeferrals::default());
+        Self { parameters, height: Height(1), time }
+    }
+
+    /// Appends a block at `clock_ms`, and returns its timestamp, confirmed time and closing time.
+    /// All are relative to `START_MS`.
+    fn append_block(&mut self, clock_ms: u64) -> [u64; 3] {
+        let Self { parameters, height, time } = self;
+        let timestamp_ms = time.select_next_timestamp_ms(parameters, START_MS + clock_ms);
+        assert!(time.permits_next_timestamp(parameters, timestamp_ms));
+        *height = height.get_next();
+        let next = time.compute_next_time(parameters, ProtocolVersion::V4, *height, timestamp_ms);
+        assert!(next.get_confirmed_time_ms() >= time.get_confirmed_time_ms() + ROUND_MS);
+        assert!(next.get_closing_time_ms() >= time.get_closing_time_ms());
+        *time = next;
+        [timestamp_ms, time.get_confirmed_time_ms(), time.get_closing_time_ms()]
+            .map(|time_ms| time_ms - START_MS)
+    }
+}
+
+#[test]
+fn holds_a_jump_above_the_threshold_for_the_hold_length() {
+    assert_eq!(TestChain::new().append_block(35_000)[1], 35_000);
+    let mut chain = TestChain::new();
+    let confirmed_times_ms =
+        [35_001, 40_001, 45_001, 50_001].map(|clock_ms| chain.append_block(clock_ms)[1]);
+    assert_eq!(confirmed_times_ms, [5000, 10_000, 15_000, 50_001]);
+    assert_eq!(chain.time.get_deferrals().unwrap().compute_root().leaf_count, 0);
+}
+
+#[test]
+fn permits_a_fall_only_beyond_the_threshold_and_above_the_confirmed_time() {
+    let mut chain = TestChain::new();
+    chain.append_block(100_000);
+    for (offset_ms, expected) in [
+        (9999, false),
+        (10_000, true),
+        (74_999, true),
+        (75_000, false),
+        (104_999, false),
+        (105_000, true),
+    ] {
+        let actual = chain.time.permits_next_timestamp(&chain.parameters, START_MS + offset_ms);
+        assert_eq!(actual, expected, "offset_ms={offset_ms}");
+    }
+}
+
+#[test]
+fn fall_cancels_the_newest_jump_first() {
+    let mut chain = TestChain::new();
+    let confirmed_times_ms =
+        [100_000, HOUR_MS, 110_000, 115_000].map(|clock_ms| chain.append_block(clock_ms)[1]);
+    assert_eq!(confirmed_times_ms, [5000, 10_000, 15_000, 115_000]);
+}
+
+#[test]
+fn confirms_the_first_block_and_the_block_after_an_expired_tip() {
+    let mut chain = TestChain { time: ChainTime::new(START_MS), ..TestChain::new() };
+    assert_eq!(chain.append_block(HOUR_MS)[1], HOUR_MS);
+    let max_age_ms = chain.parameters.get_max_key_age_ms();
+    assert_eq!(TestChain::new().append_block(max_age_ms)[1], ROUND_MS);
+    assert_eq!(TestChain::new().append_block(max_age_ms + 1)[1], max_age_ms + 1);
+}
+
+#[test]
+fn closing_time_waits_for_10_seconds_after_a_gap() {
+    let mut chain = TestChain::new();
+    let closing_times_ms =
+        [8000, 16_001, 21_001, 26_001].map(|clock_ms| chain.append_block(clock_ms)[2]);
+    assert_eq!(closing_times_ms, [8000, 8000, 8000, 26_001]);
+}
+
+#[test]
+fn repeated_gaps_delay_closing_only_until_sales_end() {
+    let mut chain = TestChain::new();
+    for clock_ms in (20_000..200_000).step_by(20_000) {
+        assert_eq!(chain.append_block(clock_ms)[2], clock_ms.saturating_sub(57_001));
+    }
+}
+
+/// Covers every schedule of 7 blocks with pauses and one clock error that ends within the hold.
+#[test]
+fn corrected_error_closes_nothing_early_and_halts_nothing() {
+    const BLOCK_COUNT: u32 = 7;
+    const DURATIONS_MS: [u64; 3] = [ROUND_MS, 2 * ROUND_MS, 200_000];
+    for schedule in 0..3_usize.pow(BLOCK_COUNT) {
+        for wrong_blocks in
+            (0..4).flat_map(|start| (1..=HOLD_LENGTH as u32).map(move |count| start..start + count))
+        {
+            let (mut chain, mut true_time_ms) = (TestChain::new(), 0);
+            for index in 0..BLOCK_COUNT + HOLD_LENGTH as u32 + 1 {
+                true_time_ms += DURATIONS_MS[schedule / 3_usize.pow(index) % 3];
+                let clock_ms = true_time_ms + HOUR_MS * u64::from(wrong_blocks.contains(&index));
+                let [timestamp_ms, confirmed_time_ms, _] = chain.append_block(clock_ms);
+                assert_eq!(timestamp_ms, clock_ms, "schedule={schedule}");
+                assert!(confirmed_time_ms <= true_time_ms, "schedule={schedule} {wrong_blocks:?}");
+            }
+            assert_eq!(chain.time.get_confirmed_time_ms(), START_MS + true_time_ms);
+        }
+    }
+}
+
+/// The inputs equal those of a pause of an hour, after which draws must close eventually.
+#[test]
+fn error_that_outlasts_the_hold_is_irreversible() {
+    let mut chain = TestChain::new();
+    (0..=HOLD_LENGTH).for_each(|index| _ = chain.append_block(HOUR_MS + index * ROUND_MS));
+    assert_eq!(chain.append_block(25_000)[0], HOUR_MS + 20_000);
+}

@@ -1,0 +1,90 @@
+//! The confirmed time and the closing time of each block, written from their specification.
+
+use std::collections::BTreeMap;
+
+use dervanta_types::{Height, Parameters};
+
+#[derive(Clone, Copy)]
+pub(super) struct BlockTimes {
+    pub version: u32,
+    pub timestamp_ms: u64,
+    pub confirmed_time_ms: u64,
+    pub closing_time_ms: u64,
+}
+
+/// The times of every height from 0.
+pub(super) struct Timeline {
+    blocks: Vec<BlockTimes>,
+    /// The held jumps, by the height of their block.
+    jumps_ms: BTreeMap<u64, u64>,
+    grace_end_ms: u64,
+}
+
+impl Timeline {
+    pub fn new(timestamp_ms: u64) -> Self {
+        let (confirmed_time_ms, closing_time_ms) = (timestamp_ms, timestamp_ms);
+        let genesis = BlockTimes { version: 0, timestamp_ms, confirmed_time_ms, closing_time_ms };
+        Self { blocks: vec![genesis], jumps_ms: BTreeMap::new(), grace_end_ms: 0 }
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.blocks.len() as u64 - 1)
+    }
+
+    pub fn get_times(&self, height: Height) -> Option<BlockTimes> {
+        self.blocks.get(height.to_index()).copied()
+    }
+
+    /// Returns the jumps that are held after a next block with `timestamp_ms`.
+    pub fn compute_jumps(&self, parameters: &Parameters, timestamp_ms: u64) -> BTreeMap<u64, u64> {
+        let (height, parent) = (self.blocks.len() as u64, self.blocks[self.blocks.len() - 1]);
+        let period_ms = parameters.evidence_period * parameters.round_interval_ms;
+        let expiry_ms = parent.confirmed_time_ms + period_ms - period_ms / 32;
+        if parent.version < 4 || timestamp_ms > expiry_ms {
+            return BTreeMap::new();
+        }
+        let mut jumps_ms = self.jumps_ms.clone();
+        let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
+        let mut shortfall_ms = round_end_ms.saturating_sub(timestamp_ms);
+        while let Some((jump_height, jump_ms)) = jumps_ms.pop_last() {
+            if jump_ms > shortfall_ms {
+                jumps_ms.insert(jump_height, jump_ms - shortfall_ms);
+                break;
+            }
+            shortfall_ms -= jump_ms;
+        }
+        if timestamp_ms > round_end_ms + compute_threshold_ms(parameters) {
+            jumps_ms.insert(height, timestamp_ms - round_end_ms);
+        }
+        jumps_ms.retain(|jump_height, _| height - jump_height < parameters.get_jump_hold_length());
+        jumps_ms
+    }
+
+    pub fn append_block(&mut self, parameters: &Parameters, version: u32, timestamp_ms: u64) {
+        let parent = self.blocks[self.blocks.len() - 1];
+        self.jumps_ms = self.compute_jumps(parameters, timestamp_ms);
+        let confirmed_time_ms = timestamp_ms - self.jumps_ms.values().sum::<u64>();
+        let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
+        let tolerance_ms = compute_tolerance_ms(parameters);
+        if timestamp_ms > round_end_ms + tolerance_ms
+            || timestamp_ms + compute_threshold_ms(parameters) < round_end_ms
+        {
+            self.grace_end_ms = if version >= 4 { timestamp_ms + 10_000 } else { 0 };
+        }
+        let mut closing_time_ms = confirmed_time_ms;
+        if timestamp_ms < self.grace_end_ms {
+            let sale_end_ms = (timestamp_ms + tolerance_ms).saturating_sub(60_001);
+            closing_time_ms = parent.closing_time_ms.max(confirmed_time_ms.min(sale_end_ms));
+        }
+        self.blocks.push(BlockTimes { version, timestamp_ms, confirmed_time_ms, closing_time_ms });
+    }
+}
+
+pub(super) fn compute_tolerance_ms(parameters: &Parameters) -> u64 {
+    (6 * parameters.network_delay_ms).min(30_000)
+}
+
+fn compute_threshold_ms(parameters: &Parameters) -> u64 {
+    let delays_ms = 30 * parameters.network_delay_ms;
+    (delays_ms + delays_ms.max(parameters.round_interval_ms)).max(30_000)
+}
