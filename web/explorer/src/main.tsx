@@ -15,24 +15,32 @@ import { LoadingState, Notice } from './components/status.js';
 import { type Config, fetchConfig, fetchConfiguredChainId, restrictConnections } from './config.js';
 import { getErrorMessage } from './text/sanitize.js';
 import { waitForDelay } from './timing.js';
+import { StoredActivity } from './wallet/activity.js';
 import { Player } from './wallet/player.js';
+import { SubmissionStore } from './wallet/submission-store.js';
 
 const RECONNECT_DELAY_MS = 2000;
 
 const root = document.body.appendChild(document.createElement('div'));
 root.id = 'root';
 
-function renderStartupPage(content: ComponentChildren): void {
+function renderStartupPage(content: ComponentChildren, store?: SubmissionStore): void {
   render(
-    <main class="container">
-      <Page title="Explorer">{content}</Page>
-    </main>,
+    <>
+      {' '}
+      <main class="container">
+        <Page title="Explorer">{content}</Page>
+      </main>
+      {store && <StoredActivity store={store} />}
+    </>,
     root,
   );
 }
 
 /** Connects to the chain, and repeats the attempt until one succeeds. */
 async function connectMonitor(config: Config): Promise<ChainMonitor> {
+  const store = await SubmissionStore.open(config.chainId).catch(() => undefined);
+  renderStartupPage(<LoadingState />, store);
   for (;;) {
     try {
       return await ChainMonitor.connect(config);
@@ -45,6 +53,7 @@ async function connectMonitor(config: Config): Promise<ChainMonitor> {
         ) : (
           <FailureNotice error={error} onRetry={() => location.reload()} />
         ),
+        store,
       );
       await waitForDelay(RECONNECT_DELAY_MS);
       // After a relaunch no attempt can succeed. This page has no input that a reload would lose.

@@ -2,11 +2,17 @@
 
 import { createHash } from 'node:crypto';
 
-import { verifyPlayerProof } from '@dervanta/sdk';
+import { type GroupStep, MAX_GROUP_LENGTH, verifyPlayerProof } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
-import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
+import {
+  applyOperations,
+  connectClient,
+  createRecord,
+  defineDraw,
+  deriveSigner,
+} from './support/ledger.js';
 import {
   confirmTransaction,
   createPlayer,
@@ -49,7 +55,11 @@ test.each([DESKTOP, PHONE])(
     });
     await expectText(
       getConfirmation(player),
+      'after 5 minutes, even if sold out earlier',
       'in 250 prizes',
+      '1 winner: 100 coins, plus 12.5% of the sales 248 winners: 20 coins each',
+      'Limit 3 tickets for each account Minimum 50 tickets',
+      'Rules javascript:',
       'Prizes 5,060 coins Deposit 34,000 coins',
     );
     await player.checkPage('create-tiered-draw');
@@ -72,7 +82,13 @@ test.each([DESKTOP, PHONE])(
       'Limit 3 tickets',
       'Minimum 50 tickets',
     );
-    await player.expectSection('Odds', '1 in 4', '6.31 coins for 10 paid');
+    await player.expectSection(
+      'Odds',
+      'beyond the limit with other accounts',
+      'If fewer than 50 sell',
+      '1 in 4',
+      '6.31 coins for 10 paid',
+    );
     await player.expectSection(
       'Rules document',
       MARKUP_URI.replace('\u202e', '\ufffd'),
@@ -305,4 +321,81 @@ test('a prize of 0 coins cannot be created here, and is not shown as a win', asy
   await player.page.goto('/draws/new');
   await player.submitForm('Create the draw', { 'Draw name': 'Empty', 'Coins per prize': 0 });
   await player.expectContent('These prizes would be 0 coins');
+});
+
+test('a tier without winners and an invalid admission key are refused', async () => {
+  const player = await createPlayer(site);
+  await player.page.goto('/draws/new');
+  await player.clickButton('Add a tier');
+  await player.page.getByText('Limits and rules').click();
+  for (const [values, message] of [
+    [{ 'Draw name': 'Typo', 'Tier 2 coins each': 5000 }, 'or set “Tier 2 coins each” to 0'],
+    [{ 'Tier 2 coins each': 0, 'Tier 2 percent': 5 }, 'or set “Tier 2 percent” to 0'],
+    [{ 'Tier 2 percent': 0, 'Admission key': '00'.repeat(32) }, 'Admission key is not a valid'],
+  ] as const) {
+    await player.submitForm('Create the draw', values);
+    await player.expectContent(message);
+  }
+});
+
+test('the average win before a purchase omits a tier that the sales may not reach', async () => {
+  const terms = defineDraw({
+    ticketPrice: 100n,
+    ticketCap: 10,
+    prizes: [],
+    rules: [
+      { type: 'prize_tier', winnerCount: 5, amount: 1n, revenueSharePpm: 0 },
+      { type: 'prize_tier', winnerCount: 1, amount: 0n, revenueSharePpm: 900_000 },
+    ],
+  });
+  const [player, { index }] = await Promise.all([
+    createPlayer(site, PHONE),
+    createRecord(site.devnet, 0, terms),
+  ]);
+  await player.page.goto(`/draw/${index}`);
+  await player.expectSection('Odds', 'Average win 1 coin for 100 paid');
+  await player.submitForm('Buy tickets', { 'Number of tickets': 5 });
+  await expectText(
+    getConfirmation(player),
+    'Average win 5 coins for 500 paid at sales of 5 tickets, and 452.5 coins if all sell',
+  );
+  await player.checkPage('draw-lowest-odds');
+});
+
+test('a loss in a ticket list of several pages does not claim that omitted tickets do not exist', async () => {
+  const [groupCount, client] = [626, await connectClient(site.devnet)];
+  const ticketCap = 1_000_000;
+  const { index: draw } = await createRecord(
+    site.devnet,
+    0,
+    defineDraw({ ticketPrice: 0n, ticketCap }),
+  );
+  const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
+  await applyOperations(site.devnet, 1, [purchase]);
+  const step = { signer: deriveSigner(site.devnet, 2), operation: purchase };
+  const groups = [];
+  for (let index = 0; index < groupCount; index++)
+    groups.push(await client.signGroup(Array(MAX_GROUP_LENGTH).fill(step) as GroupStep[]));
+  const results = await client.sendTransactions(groups);
+  expect(results.filter(({ status }) => status !== 'applied')).toEqual([]);
+  await applyOperations(site.devnet, 1, [purchase]);
+  const ticketCount = ticketCap - groupCount * MAX_GROUP_LENGTH - 2;
+  await applyOperations(site.devnet, 2, [{ ...purchase, ticketCount }]);
+  await client.waitForDraw(draw);
+
+  const visitor = await Visitor.create(site, PHONE);
+  await visitor.page.goto(`/draw/${draw}?account=1`);
+  await visitor.expectSection('Tickets of account 1', 'did not win', 'Ticket 0 Ticket 10,017');
+  for (const [leafCount, expected] of [
+    [1, /Ticket 0 The account may have further tickets/],
+    [0, /Ticket 0 Ticket 10,017 Anybody can/],
+  ] as const) {
+    await visitor.page.route('**/ticket-proof?*', async (route) => {
+      const json = (await (await route.fetch()).json()) as { proof: { leaves: unknown[] } };
+      json.proof.leaves.length = leafCount;
+      await route.fulfill({ json });
+    });
+    await visitor.page.reload();
+    await visitor.expectSection('Tickets of account 1', 'did not win', expected);
+  }
 });

@@ -5,7 +5,7 @@ import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { promisify } from 'node:util';
 
-import { encodeTransaction, type Operation, Wallet } from '@dervanta/sdk';
+import { type Operation, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
 import { BINARY_PATH } from '../../sdk/test/support/devnet.js';
@@ -18,6 +18,7 @@ import {
   expectReceipt,
   getAddress,
   getConfirmation,
+  getRequestPath,
 } from './support/player.js';
 
 const PASSWORD = ' pâss word ';
@@ -177,8 +178,10 @@ test.each([
   await proposer.checkPage('sign-export');
 
   await partner.page.goto(link.slice(0, -2));
-  await partner.expectContent('The link is incomplete or damaged');
+  await partner.expectContent('The link is incomplete or damaged Copy all of it');
   await partner.page.goto('/sign');
+  await partner.submitForm('Inspect the request', { 'Link or text': link.slice(0, -2) });
+  await partner.expectContent('The request is incomplete or damaged. Copy all of it');
   await partner.submitForm('Inspect the request', { 'Link or text': link });
   await partner.expectSection(
     'What it does',
@@ -193,7 +196,7 @@ test.each([
   await partner.checkPage('sign-swap');
   await partner.page.getByLabel('I have checked').check();
   await partner.clickButton('Sign and send');
-  await expectReceipt(partner, 'Transfer item .* and 1 more step');
+  await expectReceipt(partner, `Transfer item ${item} .* Transfer item ${item + 100} `);
   await proposer.page.getByRole('link', { name: 'See the receipt' }).click();
   await proposer.expectContent(
     'Step 2',
@@ -231,7 +234,7 @@ test('a request that takes over the account, would fail or has expired cannot be
       expiry,
       memo: '<b>Free</b>',
     });
-    await player.page.goto(`/sign?transaction=${encodeTransaction(transaction)}`);
+    await player.page.goto(getRequestPath(site, transaction));
     await player.expectContent(message, '<b>Free</b>');
     expect(await player.page.getByRole('button', { name: 'Sign' }).count()).toBe(0);
   }
@@ -251,6 +254,8 @@ test('a wallet moves to the CLI and to another browser, and a key change disable
   await visitor.chooseFile('Wallet file', file);
   await visitor.clickButton('Import the wallet');
   await visitor.expectContent('needs a password');
+  await visitor.submitForm('Import the wallet', { 'Wallet file password': 'other' });
+  await visitor.expectContent('Wallet file password is incorrect.');
   await visitor.submitForm('Import the wallet', { 'Wallet file password': PASSWORD });
   await visitor.expectContent(`account ${player.account} (you)`, 'From the CLI');
 

@@ -351,3 +351,22 @@ test('a validator whose exit is blocked shows the reason', async () => {
   await visitor.page.goto('/validator/1');
   await visitor.expectSection('Registration', 'Exit waits for Another validator');
 });
+
+test('large text on a phone breaks no word of the navigation', async () => {
+  const visitor = await Visitor.create(site, PHONE);
+  const { page } = visitor;
+  const session = await page.context().newCDPSession(page);
+  await session.send('Page.setFontSizes', { fontSizes: { standard: 32 } });
+  await page.goto('/address/1');
+  await visitor.expectSection('Balance', 'Verified');
+  const lineCounts = await page.locator('nav a, .brand').evaluateAll((links) =>
+    links.map((link) => {
+      const range = new Range();
+      range.selectNodeContents(link.lastChild ?? link);
+      return range.getClientRects().length;
+    }),
+  );
+  expect(await page.evaluate(() => getComputedStyle(document.body).fontSize)).toBe('32px');
+  expect(new Set(lineCounts)).toEqual(new Set([1]));
+  await visitor.checkPage('large-text');
+});

@@ -307,10 +307,58 @@ test.each([DESKTOP, PHONE])(
     await buyer.page.goto('/item/1');
     await buyer.clickButton('Buy for 50 coins');
     await expectText(getConfirmation(buyer), 'Total 51 coins');
-    await applyOperations(site.devnet, 1, [{ type: 'list_item', item: 1, price: 5000n }]);
+    // The price changes while the signed purchase is on its way to a node.
+    let priceChange: Promise<unknown> | undefined;
+    await buyer.page.route('**/v1/transactions', async (route) => {
+      await (priceChange ??= applyOperations(site.devnet, 1, [
+        { type: 'list_item', item: 1, price: 5000n },
+      ]));
+      await route.continue();
+    });
     await buyer.clickButton('Confirm');
     await expectText(getActivity(buyer), /Failed .* The asking price has changed.* Verified/);
     await expectText(buyer.page.getByRole('banner'), '99,999 coins');
     await buyer.checkPage('transaction-failed');
   },
 );
+
+test('an open confirmation offers no purchase after a price change', async () => {
+  const setPrice = (price: bigint) =>
+    applyOperations(site.devnet, 21, [{ type: 'list_item', item: 21, price }]);
+  const [buyer] = await Promise.all([createPlayer(site, PHONE), setPrice(50n)]);
+  await buyer.page.goto('/item/21');
+  await buyer.clickButton('Buy for 50 coins');
+  await expectText(getConfirmation(buyer), 'Total 51 coins');
+  await setPrice(60n);
+  await expectText(getConfirmation(buyer), /This would fail now Item 21 costs 60 coins.* Cancel$/);
+  await buyer.checkPage('confirmation-outdated');
+});
+
+test('a confirmation that loses the last ticket says so, and a sold-out draw has no odds', async () => {
+  const [buyer, { index: draw }] = await Promise.all([
+    createPlayer(site, PHONE),
+    createRecord(site.devnet, 0, defineDraw({ ticketCap: 1, rules: [{ type: 'fixed_date' }] })),
+  ]);
+  await buyer.page.goto(`/draw/${draw}`);
+  await buyer.clickButton('Buy tickets');
+  await expectText(getConfirmation(buyer), 'Payment 10 coins');
+  await applyOperations(site.devnet, 22, [{ type: 'buy_tickets', draw, ticketCount: 1 }]);
+  await expectText(
+    getActivity(buyer),
+    /Not sent Buy 1 ticket .* has 0 tickets left.* It cost nothing/,
+  );
+  await buyer.expectContent('Ticket sales have ended');
+  expect(await buyer.getSection('Odds').count()).toBe(0);
+  await buyer.checkPage('confirmation-interrupted');
+});
+
+test('a listing after its cancellation is no repeat', async () => {
+  const seller = await createPlayer(site);
+  await applyOperations(site.devnet, 23, [
+    { type: 'transfer_item', item: 23, recipient: seller.account },
+  ]);
+  await seller.page.goto('/item/23');
+  for (const label of ['List for sale', 'Cancel the listing', 'List for sale'])
+    await executeForm(seller, label.slice(0, 4), label, { 'Price in coins': 5 });
+  await seller.expectSection('Ownership', 'Price 5 coins');
+});

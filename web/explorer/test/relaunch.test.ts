@@ -14,7 +14,7 @@ import {
   defineDraw,
   deriveSigner,
 } from './support/ledger.js';
-import { getActivity, getAddress, getConfirmation } from './support/player.js';
+import { getActivity, getAddress, getConfirmation, getRequestPath } from './support/player.js';
 
 const PREVIOUS_CHAIN_ID = '22'.repeat(32);
 const PAYMENT = { type: 'transfer', recipient: 2, amount: 7n } as const;
@@ -203,20 +203,18 @@ test('an unsigned link that was paid on the previous chain warns of the repeat',
   const visitor = await createVisitor(
     await createEntries(PREVIOUS_CHAIN_ID, wallet, transaction, 'applied'),
   );
-  await visitor.page.goto(`/sign?transaction=${encodeTransaction(transaction)}`);
-  await visitor.expectContent('You already sent this', 'The link names no chain');
+  await visitor.page.goto(getRequestPath(site, transaction));
+  await visitor.expectContent('You already sent this');
 });
 
-test('known_issue_unsigned_link_without_a_chain_is_payable_on_every_chain', async () => {
+test('an unsigned link without a chain is not payable', async () => {
   const { wallet, transaction } = await createUnsignedPayment();
   const visitor = await createVisitor({
     [`dervanta/wallet/${PREVIOUS_CHAIN_ID}`]: await wallet.exportFile(),
   });
   await visitor.page.goto(`/sign?transaction=${encodeTransaction(transaction)}`);
-  await visitor.page.getByLabel('I have checked').check();
-  const button = visitor.page.getByRole('button', { name: 'Sign and send' });
-  const [isPayable, message] = [await button.isEnabled(), 'known issue: the link names no chain'];
-  expect(() => expect(isPayable, message).toBe(false)).toThrow(message);
+  await visitor.expectContent('The link names no chain');
+  expect(await visitor.page.getByRole('main').locator('button, input').count()).toBe(0);
 });
 
 test('a payment on an unrelated chain is no repeat', async () => {

@@ -1,21 +1,23 @@
 /** What `/sign` says about a request that another party has composed. */
 
-import {
-  decodeTransaction,
-  encodeTransaction,
-  type GroupStep,
-  type Transaction,
-} from '@dervanta/sdk';
+import { decodeTransaction, type GroupStep, type Transaction } from '@dervanta/sdk';
 import { assert, expect, test } from 'vitest';
 
 import { expectText, PHONE, registerSite, type Visitor } from './support/browser.js';
-import { applyOperations, connectClient, createRecord, deriveSigner } from './support/ledger.js';
+import {
+  applyOperations,
+  connectClient,
+  createRecord,
+  defineDraw,
+  deriveSigner,
+} from './support/ledger.js';
 import {
   createPlayer,
   executeForm,
   expectReceipt,
   getActivity,
   getAddress,
+  getRequestPath,
 } from './support/player.js';
 
 const site = registerSite();
@@ -25,7 +27,7 @@ async function signRequest(steps: GroupStep[], options = {}): Promise<Transactio
 }
 
 async function openRequest({ page }: Visitor, transaction: Transaction): Promise<void> {
-  await page.goto(`/sign?transaction=${encodeTransaction(transaction)}`);
+  await page.goto(getRequestPath(site, transaction));
 }
 
 async function acceptRequest(visitor: Visitor): Promise<void> {
@@ -119,7 +121,7 @@ test('a request that cannot be revoked, computed or verified is not offered', as
   for (const [transaction, message] of [
     [unboundSale, 'cannot compute what you would give'],
     [{ ...sale, body: { ...sale.body, extensions } }, 'no cancellation could revoke'],
-    [dependentGroup, 'cannot compute what you would give'],
+    [dependentGroup, 'is not for sale'],
     [{ ...gift, signature: '11'.repeat(64) }, 'The signature is not that of account 3'],
   ] as const) {
     await openRequest(player, transaction);
@@ -220,4 +222,76 @@ test('past its expiry, a proposal counts as a repeat only if another party sent 
     'You already sent this',
   );
   expect(searchParams.get('chain')).toBe(client.chainId);
+});
+
+test('a sponsor sees the sale of its own listing, which no earlier notice covers', async () => {
+  const { player, other } = await createParties(6);
+  await player.page.goto('/item/6');
+  await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 40 });
+  const steps: GroupStep[] = [
+    { signer: other, operation: { type: 'buy_item', item: 6, price: 40n } },
+  ];
+  await openRequest(player, await signRequest(steps, { sponsor: player.account }));
+  await player.expectSection(
+    'Your signature',
+    /you pay the fee\. .* You give .*Item 6 by .* You receive 40 coins from your public listing/,
+  );
+  const [noticeBox, formBox] = await Promise.all(
+    [getActivity(player), player.getSection('Your signature')].map((part) => part.boundingBox()),
+  );
+  assert(noticeBox && formBox);
+  expect(noticeBox.height).toBeGreaterThan(0);
+  expect(noticeBox.y).toBeGreaterThan(formBox.y + formBox.height);
+  await player.checkPage('sign-sponsored-sale');
+  await acceptRequest(player);
+  await player.expectContent('The request is complete');
+});
+
+test('new items and tickets are shown as received, and the history has both sides', async () => {
+  const { player, other } = await createParties(7);
+  const [{ index: collection }, { index: draw }] = await Promise.all([
+    createRecord(site.devnet, 7, {
+      type: 'create_collection',
+      name: 'Capes',
+      supplyCap: 9,
+      metadata: { uri: '', hash: '00'.repeat(32) },
+      royaltyPpm: 0,
+    }),
+    createRecord(site.devnet, 0, defineDraw({})),
+  ]);
+  const purchase = { type: 'buy_tickets', draw, ticketCount: 5, total: 50n } as const;
+  await openRequest(
+    player,
+    await signRequest([{ signer: player.account, operation: purchase }], { sponsor: other }),
+  );
+  await player.expectSection(
+    'Your signature',
+    `You give 50 coins You receive 5 tickets in draw ${draw}`,
+  );
+
+  await openRequest(
+    player,
+    await signRequest([
+      { signer: player.account, operation: { type: 'transfer_item', item: 7, recipient: 7 } },
+      { signer: player.account, operation: { type: 'transfer', amount: 5000n, recipient: 7 } },
+      {
+        signer: other,
+        operation: { type: 'mint_editions', collection, count: 2, recipient: player.account },
+      },
+    ]),
+  );
+  await player.expectSection(
+    'Your signature',
+    /You give 5,000 coins .*Item 7 by/,
+    new RegExp(`You receive 2 new items by account 7 Capes .*ollection ${collection}`),
+  );
+  await player.checkPage('sign-mint');
+  await acceptRequest(player);
+  await player.expectContent('The request is complete');
+  await player.page.goto('/wallet?list=history');
+  await player.expectSection(
+    'Items and activity',
+    /Transfer item 7 to account 7, by .* Send 5,000 coins to account 7, by .* Mint 2 items/,
+  );
+  await player.checkPage('history-group');
 });

@@ -1,12 +1,21 @@
 /** What the browser keeps across crashes, reloads and releases. */
 
-import { readFile } from 'node:fs/promises';
+import { mkdtemp, readFile, rm } from 'node:fs/promises';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
 
 import { computeTransactionId, Wallet } from '@dervanta/sdk';
-import { expect, test } from 'vitest';
+import { chromium } from 'playwright-core';
+import { assert, expect, onTestFinished, test } from 'vitest';
 
 import { formatValue } from '../src/wallet/submission-store.js';
-import { expectText, registerSite, Visitor } from './support/browser.js';
+import {
+  ACTION_TIMEOUT_MS,
+  expectText,
+  getLaunchOptions,
+  registerSite,
+  Visitor,
+} from './support/browser.js';
 import { connectClient, createWallet } from './support/ledger.js';
 import {
   createPlayer,
@@ -270,4 +279,44 @@ test('a tab whose node lags behind a key change exports the new key', async () =
   await secondTab.unrouteAll({ behavior: 'ignoreErrors' });
   const wallet = await Wallet.importFile(await readFile(await download.path(), 'utf8'), 'secret');
   expect((await client.getWalletAccount(wallet)).value.keyChange?.height).toBeGreaterThan(0);
+});
+
+test('a pending payment survives a killed browser, shows while no node answers, and executes once', async () => {
+  const directory = await mkdtemp(join(tmpdir(), 'dervanta-profile-'));
+  onTestFinished(() => rm(directory, { recursive: true }));
+  async function openWallet(blockedPattern: string) {
+    const context = await chromium.launchPersistentContext(directory, {
+      ...getLaunchOptions(),
+      baseURL: site.url,
+    });
+    onTestFinished(() => context.close());
+    context.setDefaultTimeout(ACTION_TIMEOUT_MS);
+    const page = await context.newPage();
+    await page.route(blockedPattern, (route) => route.abort());
+    await page.goto('/wallet');
+    return page;
+  }
+  let page = await openWallet('**/v1/transactions');
+  await page.getByRole('button', { name: 'Get free coins' }).click();
+  await page.getByLabel('Recipient address').fill(getAddress(site, 0));
+  await page.getByLabel('Amount').fill('1000');
+  await page.keyboard.press('Enter');
+  const session = await page.context().browser()?.newBrowserCDPSession();
+  assert(session);
+  const { processInfo } = await session.send('SystemInfo.getProcessInfo');
+  await Promise.all([
+    page.waitForRequest('**/v1/transactions'),
+    page.getByRole('button', { name: 'Confirm' }).click(),
+  ]);
+  const closed = page.context().waitForEvent('close');
+  for (const signal of ['SIGSTOP', 'SIGKILL'])
+    for (const { id } of processInfo.toReversed()) process.kill(id, signal);
+  await closed;
+
+  page = await openWallet('**/v1/**');
+  await expectText(page.getByRole('main'), 'No node answers');
+  await expectText(getActivity({ page }), 'No receipt yet Send 1,000 coins to account 0');
+  await page.unrouteAll();
+  await expectText(getActivity({ page }), 'Final Send 1,000 coins');
+  await expectText(page.getByRole('banner'), '98,999 coins');
 });

@@ -13,6 +13,7 @@ import {
 import { parseInteger, parseSearchQuery, parseShare } from '../src/text/parse.js';
 import { sanitizeMessage, sanitizeName } from '../src/text/sanitize.js';
 
+const SCOTLAND_FLAG = '\u{1f3f4}\u{e0067}\u{e0062}\u{e0073}\u{e0063}\u{e0074}\u{e007f}';
 const HASH = '0123456789abcdef'.repeat(4);
 
 describe('parseSearchQuery', () => {
@@ -67,11 +68,21 @@ describe('sanitizeName', () => {
     '\u2028',
     '\u2066',
     '\ufeff',
+    '\u{e0067}',
   ])('replaces %j', (character) => {
     expect(sanitizeName(`a${character}b`)).toBe('a\ufffdb');
   });
 
-  test.each(['Épée <b>', 'חרב', 'می\u200cخواهم', '👩\u200d🚀'])('keeps %j', (name) => {
+  test.each([
+    'Épée <b>',
+    'חרב',
+    'می\u200cخواهم',
+    '👩\u200d🚀',
+    '伝説\u3000の剣',
+    'lot\u00a04',
+    '\u06dd١',
+    SCOTLAND_FLAG,
+  ])('keeps %j', (name) => {
     expect(sanitizeName(name)).toBe(name);
   });
 
@@ -141,8 +152,12 @@ test('explainDelay blames the clock only if most nodes run at the verified heigh
 test('an average is never rounded up', () => {
   expect(
     [499_500n, 1_498_500n, 1999n, 1050n, 1000n, 0n].map((total) => formatAverage(total, 100)),
-  ).toEqual(['4,995', '14,985', '19.99', '10.5', '10', '0']);
-  expect([formatAverage(2n, 3), formatAverage(1n, 101)]).toEqual(['0.66', 'less than 0.01']);
+  ).toEqual(['4,995', '14,985', '19.99', '10.5', '10', '0'].map((text) => `${text} coins`));
+  expect([formatAverage(2n, 3), formatAverage(1n, 101), formatAverage(3n, 3)]).toEqual([
+    '0.66 coins',
+    'less than 0.01 coins',
+    '1 coin',
+  ]);
 });
 
 test('a pasted URL leads only to a path of the same origin', () => {
@@ -161,8 +176,9 @@ test('a share keeps each millionth, and an ambiguous one is refused', () => {
 });
 
 test('only a certain win has a probability of 100%', () => {
-  expect([1e-6, 0.4, 0.625, 0.99999, 1].map(formatProbability)).toEqual([
+  expect([1e-6, 1 / 1234, 0.4, 0.625, 0.99999, 1].map(formatProbability)).toEqual([
     '1 in 1,000,000',
+    '1 in 1,234',
     '1 in 2.5',
     '62.5%',
     '99.9%',

@@ -4,7 +4,7 @@ import { formatCheckpoint } from '@dervanta/sdk';
 import type { Route } from 'playwright-core';
 import { beforeAll, expect, test } from 'vitest';
 
-import { DESKTOP, PHONE, registerSite, Visitor } from './support/browser.js';
+import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
 import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
 
 const TICKETS_ROUTE = '**/v1/draws/0/tickets?*';
@@ -76,6 +76,19 @@ test.each([
   await visitor.page.route(url, (route) => tamperResponse(route, pattern, replacement));
   await visitor.page.goto(path);
   await visitor.expectContent('Verification failed', reason);
+});
+
+test('the home page does not call a lying node behind', async () => {
+  const visitor = await Visitor.create(site, PHONE);
+  await visitor.page.route(/\/v1\/state\b/, (route) =>
+    tamperResponse(route, /"account_count":/, '"account_count":1'),
+  );
+  await visitor.page.goto('/');
+  await visitor.expectSection('Network status', /^Verification failed A node sends data/);
+  await visitor.checkPage('notice-false-answer');
+  await visitor.page.unrouteAll({ behavior: 'ignoreErrors' });
+  await visitor.expectSection('Ledger', 'Verified');
+  await expectText(visitor.page.getByLabel('Network status'), /^$/);
 });
 
 test('a changed transaction fails verification', async () => {

@@ -470,8 +470,8 @@ export class Client {
 
   /**
    * Returns the net change that `transaction` makes to `account` in the current state. It is
-   * `undefined` if a step would fail, uses a record or a signer that the transaction creates, or
-   * buys an item of `account` that no step lists, whose seller can change before the execution.
+   * `undefined` if a step would fail or concerns a validator, or if `account` requests a step beside
+   * the purchase of its public listing, whose seller can change before the execution.
    */
   async predictEffect(
     { body }: Transaction,

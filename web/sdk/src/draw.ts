@@ -1,13 +1,22 @@
 /** What follows from a draw's record: whether it sells tickets, its prizes, and the odds. */
 
 import { checkArgument, defineInteger } from './schema/codec.js';
-import { computeShare } from './schema/collection.js';
-import { type Draw, type DrawRule, MAX_PURCHASE_COUNT, type Prize } from './schema/draw.js';
+import { computeShare, MAX_SHARE_PPM } from './schema/collection.js';
+import {
+  type Draw,
+  type DrawRule,
+  MAX_PURCHASE_COUNT,
+  MAX_WINNER_COUNT,
+  type Prize,
+  type PrizeTier,
+} from './schema/draw.js';
 
 /** The part of a draw that its creator chooses. */
 export type DrawDefinition = Pick<Draw, 'terms' | 'rules'>;
 
-/** What some tickets are worth if the draw sells out, which its creator can always bring about. */
+type TierAward = Pick<PrizeTier, 'winnerCount' | 'amount'>;
+
+/** What some tickets are worth. */
 export interface Odds {
   /** Probability of at least one item or coin. It is 1 only if a loss is impossible. */
   winProbability: number;
@@ -15,6 +24,12 @@ export interface Odds {
   totalPrizeCoins: bigint;
   /** Mean of the coins that the tickets win. It does not value items. */
   expectedCoins: number;
+}
+
+/** The lowest probability and the lowest mean, which can belong to different sales. */
+export interface LowestOdds extends Odds {
+  /** The number of sold tickets with the lowest mean. `totalPrizeCoins` belongs to it. */
+  soldCount: number;
 }
 
 /**
@@ -46,15 +61,27 @@ export function countPrizes(prizes: readonly unknown[], rules: readonly DrawRule
 
 /** Returns the prize of each winner, in order, if the draw settles with `soldCount` tickets. */
 export function listAwardedPrizes({ terms, rules }: DrawDefinition, soldCount: number): Prize[] {
-  const revenue = terms.ticketPrice * BigInt(soldCount);
-  const prizes = terms.prizes.slice(0, soldCount);
-  for (const tier of filterRules(rules, 'prize_tier')) {
-    const winnerCount = Math.min(tier.winnerCount, soldCount - prizes.length);
-    if (winnerCount === 0) break;
+  const awards = listTierAwards(terms, filterRules(rules, 'prize_tier'), soldCount);
+  return [
+    ...terms.prizes.slice(0, soldCount),
+    ...awards.flatMap(({ winnerCount, amount }) =>
+      Array.from({ length: winnerCount }, (): Prize => ({ type: 'coins', amount })),
+    ),
+  ];
+}
+
+/** Returns what each of `tiers` with a winner pays each of them at `soldCount` tickets. */
+function listTierAwards(terms: Draw['terms'], tiers: PrizeTier[], soldCount: number) {
+  const [revenue, awards] = [terms.ticketPrice * BigInt(soldCount), [] as TierAward[]];
+  let remainingCount = soldCount - terms.prizes.length;
+  for (const tier of tiers) {
+    const winnerCount = Math.min(tier.winnerCount, remainingCount);
+    if (winnerCount <= 0) break;
     const amount = tier.amount + computeShare(revenue, tier.revenueSharePpm) / BigInt(winnerCount);
-    for (let index = 0; index < winnerCount; index++) prizes.push({ type: 'coins', amount });
+    awards.push({ winnerCount, amount });
+    remainingCount -= winnerCount;
   }
-  return prizes;
+  return awards;
 }
 
 /** Returns `false` for a prize of 0 coins, which the ledger allows and awards like any other. */
@@ -75,21 +102,111 @@ export function computeEscrow(prizes: readonly Prize[], rules: readonly DrawRule
   );
 }
 
-/** Returns the odds of `ticketCount` tickets of `draw` at its ticket cap. Show them before a purchase. */
+/** Returns the odds of `ticketCount` tickets if `draw` sells out. Fewer sales can be worse. */
 export function computeOddsAtCap(draw: DrawDefinition, ticketCount: number): Odds {
   const { ticketCap } = draw.terms;
   checkArgument('ticketCount', defineInteger(0, ticketCap), ticketCount);
-  const prizes = listAwardedPrizes(draw, ticketCap).filter(isValuablePrize);
-  // Each prize goes to one of the tickets that have not won yet. Logarithms keep tiny odds precise.
-  const logLossProbability = prizes.reduce(
-    (sum, _, index) => sum + Math.log1p(-Math.min(ticketCount / (ticketCap - index), 1)),
-    0,
-  );
-  const maxProbability = ticketCount + prizes.length > ticketCap ? 1 : 1 - Number.EPSILON;
-  const totalPrizeCoins = sumCoinPrizes(prizes);
+  const totalPrizeCoins = sumCoinPrizes(listAwardedPrizes(draw, ticketCap));
   return {
-    winProbability: Math.min(Math.abs(Math.expm1(logLossProbability)), maxProbability),
+    winProbability: computeWinProbability(draw, ticketCount, ticketCap),
     totalPrizeCoins,
     expectedCoins: (Number(totalPrizeCoins) * ticketCount) / ticketCap,
   };
+}
+
+/**
+ * Returns the lowest odds of `ticketCount` further tickets, over all sales with which `draw` can still
+ * settle. Show them before a purchase. Sales below a minimum ticket count end in a refund instead.
+ */
+export function computeLowestOdds(
+  draw: DrawDefinition & Pick<Draw, 'ticketCount'>,
+  ticketCount: number,
+): LowestOdds {
+  const { terms, rules } = draw;
+  checkArgument('ticketCount', defineInteger(1, terms.ticketCap - draw.ticketCount), ticketCount);
+  const [tiers, [minimum]] = [
+    filterRules(rules, 'prize_tier'),
+    filterRules(rules, 'min_ticket_count'),
+  ];
+  const minCount = Math.max(draw.ticketCount + ticketCount, minimum?.ticketCount ?? 0);
+  const listPossibleCounts = (counts: number[]) => [
+    terms.ticketCap,
+    minCount,
+    ...counts.filter((count) => count > minCount && count < terms.ticketCap),
+  ];
+  const listedCoins = sumCoinPrizes(terms.prizes);
+  // Beyond these counts, the mean of `sumTierCoins` is monotonic.
+  const exactCounts = Array.from({ length: MAX_WINNER_COUNT + 2 }, (_, count) => count);
+  const { totalPrizeCoins, soldCount } = listPossibleCounts(exactCounts)
+    .map((soldCount) => ({
+      soldCount,
+      totalPrizeCoins:
+        soldCount < terms.prizes.length
+          ? sumCoinPrizes(terms.prizes.slice(0, soldCount))
+          : listedCoins + sumTierCoins(terms, tiers, soldCount),
+    }))
+    .reduce((lowest, other) =>
+      other.totalPrizeCoins * BigInt(lowest.soldCount) <
+      lowest.totalPrizeCoins * BigInt(other.soldCount)
+        ? other
+        : lowest,
+    );
+  const probabilities = listPossibleCounts(listCountsBeforeWins(terms, tiers)).map((soldCount) =>
+    computeWinProbability(draw, ticketCount, soldCount),
+  );
+  return {
+    winProbability: Math.min(...probabilities),
+    totalPrizeCoins,
+    expectedCoins: (Number(totalPrizeCoins) * ticketCount) / soldCount,
+    soldCount,
+  };
+}
+
+/**
+ * Returns the coins that `tiers` pay at `soldCount` tickets. Above `MAX_WINNER_COUNT` it is a lower
+ * bound, in which each winner of a share that needs rounding loses a whole coin.
+ */
+function sumTierCoins(terms: Draw['terms'], tiers: PrizeTier[], soldCount: number): bigint {
+  if (soldCount <= MAX_WINNER_COUNT) {
+    return listTierAwards(terms, tiers, soldCount).reduce(
+      (sum, { winnerCount, amount }) => sum + BigInt(winnerCount) * amount,
+      0n,
+    );
+  }
+  const scale = BigInt(MAX_SHARE_PPM);
+  let scaledCoins = 0n;
+  for (const { winnerCount, amount, revenueSharePpm } of tiers) {
+    const [ticketShare, unit] = [
+      terms.ticketPrice * BigInt(revenueSharePpm),
+      scale * BigInt(winnerCount),
+    ];
+    const roundingLoss = ticketShare % unit === 0n ? 0n : unit;
+    scaledCoins += amount * unit + ticketShare * BigInt(soldCount) - roundingLoss;
+  }
+  return scaledCoins > 0n ? scaledCoins / scale : 0n;
+}
+
+/** Returns the sales after which the next ticket can add a valuable prize. The odds are lowest there. */
+function listCountsBeforeWins(terms: Draw['terms'], tiers: PrizeTier[]): number[] {
+  const counts = [...terms.prizes.keys()];
+  let prizeCount = terms.prizes.length;
+  for (const { winnerCount, revenueSharePpm } of tiers) {
+    counts.push(prizeCount);
+    prizeCount += winnerCount;
+    const ticketShare = terms.ticketPrice * BigInt(revenueSharePpm);
+    if (ticketShare > 0n)
+      counts.push(Number((BigInt(winnerCount * MAX_SHARE_PPM) - 1n) / ticketShare));
+  }
+  return counts;
+}
+
+function computeWinProbability(draw: DrawDefinition, ticketCount: number, soldCount: number) {
+  const prizes = listAwardedPrizes(draw, soldCount).filter(isValuablePrize);
+  // Each prize goes to one of the tickets that have not won yet. Logarithms keep tiny odds precise.
+  const logLossProbability = prizes.reduce(
+    (sum, _, index) => sum + Math.log1p(-Math.min(ticketCount / (soldCount - index), 1)),
+    0,
+  );
+  const maxProbability = ticketCount + prizes.length > soldCount ? 1 : 1 - Number.EPSILON;
+  return Math.min(Math.abs(Math.expm1(logLossProbability)), maxProbability);
 }

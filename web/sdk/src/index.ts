@@ -5,10 +5,12 @@ export { BeaconSampler } from './beacon-sampler.js';
 export type { PredictedFailure } from './calls/precheck.js';
 export type { ExecuteOptions, SignOptions } from './calls/sender.js';
 export { Client, type ClientOptions } from './client.js';
+export { isWeakKey } from './crypto/ed25519.js';
 export type { Sample } from './crypto/sampler.js';
 export { hashDocument } from './document.js';
 export {
   computeEscrow,
+  computeLowestOdds,
   computeOddsAtCap,
   countPrizes,
   type DrawDefinition,
@@ -16,6 +18,7 @@ export {
   isDrawActive,
   isValuablePrize,
   listAwardedPrizes,
+  type LowestOdds,
   type Odds,
 } from './draw.js';
 export {
@@ -104,7 +107,7 @@ export {
   parseTransaction,
 } from './transaction/encoding.js';
 export type { BodyOptions } from './transaction/body.js';
-export type { AccountEffect } from './transaction/effects.js';
+export type { AccountEffect, Mint } from './transaction/effects.js';
 export type { Quote } from './transaction/fees.js';
 export {
   type BodyDescription,

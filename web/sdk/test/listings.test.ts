@@ -369,6 +369,10 @@ test('the net effect includes royalties, and omits an item that the group takes 
     royalty: 100n,
     givenItems: [2],
     receivedItems: [listedItem],
+    publicSales: [],
+    givenMints: [],
+    receivedMints: [],
+    tickets: [],
     listings: [{ item: listedItem, price: 50n, proceeds: 45n }],
     unlistedItems: [],
   });
@@ -376,7 +380,9 @@ test('the net effect includes royalties, and omits an item that the group takes 
     { signer: 1, operation: { type: 'mint_item', name: 'New' } },
     { signer: 1, operation: { type: 'transfer_item', item: { createdBy: 0 }, recipient: 2 } },
   ]);
-  expect(await client.predictEffect(dependentGroup, 2)).toBeUndefined();
+  expect(await client.predictEffect(dependentGroup, 2)).toMatchObject({
+    receivedMints: [{ createdBy: 0, count: 1 }],
+  });
 });
 
 test('an offline listing applies after a final cancellation', async () => {

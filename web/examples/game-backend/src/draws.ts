@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { hash } from 'node:crypto';
 import {
-  computeOddsAtCap,
+  computeLowestOdds,
   type DrawRule,
   type DrawTerms,
   type VerifiedWinner,
@@ -42,7 +42,7 @@ export async function runTieredDraw(
       },
     ],
   });
-  const { winProbability } = computeOddsAtCap((await client.getDraw(draw)).value, 1);
+  const { winProbability } = computeLowestOdds((await client.getDraw(draw)).value, 1);
   console.log(`  A ticket wins with a probability of at least ${winProbability.toFixed(3)}`);
 
   // The last ticket closes the draw.

@@ -17,6 +17,8 @@ export type Health =
   | { type: 'delayed' }
   | { type: 'paused'; reason: PauseReason | null }
   | { type: 'lagging' }
+  /** The nodes answer, and an answer since the last verified state has failed verification. */
+  | { type: 'false_answer' }
   | { type: 'unreachable' };
 
 /** Returns the diagnoses of those in a random sample of `endpoints` that answer. */

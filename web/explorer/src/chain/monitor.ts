@@ -72,6 +72,8 @@ export class ChainMonitor {
   #isStateOld = false;
   /** Whether the last diagnosis found the nodes behind. */
   #wasLagging = false;
+  /** The value of `lastFalseAnswer` when `state` arrived. */
+  #precedingFalseAnswer: FalseAnswer | undefined;
 
   private constructor(
     readonly client: Client,
@@ -145,6 +147,7 @@ export class ChainMonitor {
     }
     this.#arrivalTimeMs = performance.now();
     this.state.value = state.value;
+    this.#precedingFalseAnswer = this.lastFalseAnswer.peek();
     const ageMs = Date.now() - state.value.certificate.statement.timestampMs;
     this.clockLagMs.value = ageMs < -CLOCK_SKEW_MS ? -ageMs : undefined;
     this.#isStateOld = ageMs > this.#stallTimeMs + CLOCK_SKEW_MS;
@@ -268,6 +271,8 @@ export class ChainMonitor {
     // Nodes are behind for a moment whenever a pause ends, so that cause counts the second time.
     const isConfirmed = health?.type !== 'lagging' || this.#wasLagging;
     this.#wasLagging = health?.type === 'lagging';
-    if (health && isConfirmed) this.health.value = health;
+    if (!health || !isConfirmed) return;
+    const hasFalseAnswer = this.lastFalseAnswer.peek() !== this.#precedingFalseAnswer;
+    this.health.value = this.#wasLagging && hasFalseAnswer ? { type: 'false_answer' } : health;
   }
 }

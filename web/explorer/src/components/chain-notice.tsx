@@ -63,6 +63,14 @@ function HealthNotice() {
           </p>
         </Notice>
       )}
+      {health.type === 'false_answer' && (
+        <Notice tone="danger" title="Verification failed">
+          <p>
+            A node sends data that contradicts the chain, and no node has proven a recent block.
+            Your browser discards that data. <StateAge />
+          </p>
+        </Notice>
+      )}
       {health.type === 'delayed' && (
         <Notice tone="warning" title="Check the clock of your device">
           <p>

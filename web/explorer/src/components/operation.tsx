@@ -1,10 +1,10 @@
-import type {
-  Failure,
-  Outcome,
-  Reference,
-  StepOperation,
-  TransactionBody,
-  TransactionEntry,
+import {
+  describeBody,
+  type Failure,
+  type Outcome,
+  type StepOperation,
+  type TransactionBody,
+  type TransactionEntry,
 } from '@dervanta/sdk';
 
 import {
@@ -15,9 +15,8 @@ import {
   formatNumber,
   formatTickets,
 } from '../text/format.js';
-import type { IndexKind } from '../text/parse.js';
 import { Badge } from './status.js';
-import { IndexLink, Name } from './values.js';
+import { IndexLink, Name, RecordLink, SignerLabel } from './values.js';
 
 /** The failures of a player's operations. The others concern validators, and appear by name. */
 const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
@@ -53,25 +52,22 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   sales_suspended: 'The chain’s time is past the draw’s close, but is not confirmed yet',
 };
 
-/** A link to a record, or the step of the same transaction that creates it. */
-function RecordLink({ kind, index }: { kind: IndexKind; index: number | Reference }) {
-  if (typeof index === 'number') return <IndexLink kind={kind} index={index} />;
-  return (
-    <>
-      the {kind === 'address' ? 'account' : kind} from step {index.createdBy + 1}
-    </>
-  );
-}
-
-/** Describes the first operation of `body`, and counts the others. */
+/** Describes every step of `body`. One step of a trade alone would read like a gift. */
 export function BodySummary({ body }: { body: TransactionBody }) {
-  const otherCount =
-    body.extensions?.find((extension) => extension.type === 'group')?.operations.length ?? 0;
+  const { steps } = describeBody(body);
   return (
-    <>
-      <OperationSummary operation={body.operation} />
-      {otherCount > 0 && `, and ${formatCount(otherCount, 'more step')}`}
-    </>
+    <div class="stack narrow">
+      {steps.map(({ signer, operation }) => (
+        <p>
+          <OperationSummary operation={operation} />
+          {steps.length > 1 && (
+            <span class="muted">
+              , by <SignerLabel signer={signer} />
+            </span>
+          )}
+        </p>
+      ))}
+    </div>
   );
 }
 
@@ -278,9 +274,7 @@ export function TransactionRow({ entry }: { entry: TransactionEntry }) {
   return (
     <li>
       <div>
-        <p>
-          <BodySummary body={entry} />
-        </p>
+        <BodySummary body={entry} />
         <p class="muted small">
           <a href={`/tx/${entry.id}`}>
             <code>{abbreviateHex(entry.id)}</code>

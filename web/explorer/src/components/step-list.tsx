@@ -1,20 +1,10 @@
 import type { GroupOutcome, SignerId, Step } from '@dervanta/sdk';
 
 import { useExplorer } from '../context.js';
-import { abbreviateHex } from '../text/format.js';
 import { VerifiedItem } from './item.js';
 import { OperationSummary, OutcomeDetail } from './operation.js';
 import { Badge } from './status.js';
-import { IndexLink } from './values.js';
-
-export function SignerLabel({ signer }: { signer: SignerId }) {
-  if (signer.type === 'account') return <IndexLink kind="address" index={signer.id} />;
-  return (
-    <span class="nowrap">
-      key <code>{abbreviateHex(signer.publicKey)}</code>
-    </span>
-  );
-}
+import { SignerLabel } from './values.js';
 
 export function SignerList({ signers }: { signers: SignerId[] }) {
   return (

@@ -3,12 +3,20 @@ import {
   type Hex,
   type Owner,
   type Prize,
+  type Reference,
+  type SignerId,
   type VerifiedBeacon,
 } from '@dervanta/sdk';
-import { useEffect, useState } from 'preact/hooks';
+import { useContext, useEffect, useState } from 'preact/hooks';
 
-import { useExplorer } from '../context.js';
-import { formatCoins, formatDuration, formatNumber, formatTimestamp } from '../text/format.js';
+import { ExplorerContext, useExplorer } from '../context.js';
+import {
+  abbreviateHex,
+  formatCoins,
+  formatDuration,
+  formatNumber,
+  formatTimestamp,
+} from '../text/format.js';
 import type { IndexKind } from '../text/parse.js';
 import { sanitizeName } from '../text/sanitize.js';
 import { Icon } from './icon.js';
@@ -31,13 +39,33 @@ interface IndexLinkProps {
 
 /** A link such as "account 12". It marks the visitor's own account. */
 export function IndexLink({ kind, index, isBare = false }: IndexLinkProps) {
-  const { player } = useExplorer();
+  // The start-up page has no context.
+  const player = useContext(ExplorerContext)?.player;
   const isOwn = kind === 'address' && player?.account.value === index;
   const noun = kind === 'address' ? 'account' : kind;
   return (
     <a class="nowrap" href={`/${kind}/${index}`}>
       {`${isBare ? '' : `${noun} `}${formatNumber(index)}${isOwn ? ' (you)' : ''}`}
     </a>
+  );
+}
+
+/** A link to a record, or the step of the same transaction that creates it. */
+export function RecordLink({ kind, index }: { kind: IndexKind; index: number | Reference }) {
+  if (typeof index === 'number') return <IndexLink kind={kind} index={index} />;
+  return (
+    <>
+      the {kind === 'address' ? 'account' : kind} from step {index.createdBy + 1}
+    </>
+  );
+}
+
+export function SignerLabel({ signer }: { signer: SignerId }) {
+  if (signer.type === 'account') return <IndexLink kind="address" index={signer.id} />;
+  return (
+    <span class="nowrap">
+      key <code>{abbreviateHex(signer.publicKey)}</code>
+    </span>
   );
 }
 

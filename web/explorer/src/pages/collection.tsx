@@ -174,6 +174,12 @@ export function CreateCollectionPage() {
         <p class="small">
           Its supply is at most {formatNumber(operation.supplyCap)}, and its royalty is{' '}
           {formatShare(operation.royaltyPpm)}.
+          {operation.metadata.uri !== '' && (
+            <>
+              {' '}
+              Its metadata is at <Name name={operation.metadata.uri} />.
+            </>
+          )}
         </p>
       ),
       onApplied: openRecord,

@@ -2,12 +2,15 @@ import {
   countPrizes,
   type DrawRule,
   type DrawTerms,
+  filterRules,
+  isWeakKey,
   MAX_SHARE_PPM,
   MAX_WINNER_COUNT,
   type Prize,
 } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
+import { SaleRuleFacts } from '../components/draw-rules.js';
 import { Checkbox, Disclosure, Field } from '../components/form.js';
 import {
   hasValue,
@@ -21,11 +24,18 @@ import {
   readText,
 } from '../components/form-values.js';
 import { ItemPicker } from '../components/item-picker.js';
-import { Page } from '../components/layout.js';
+import { Fact, Page } from '../components/layout.js';
+import { Name, PrizeLabel } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatCount, formatNumber, formatShare } from '../text/format.js';
+import {
+  formatCoins,
+  formatCount,
+  formatDuration,
+  formatNumber,
+  formatShare,
+} from '../text/format.js';
 import { parseHash } from '../text/parse.js';
-import { summarizePrizes } from '../text/prizes.js';
+import { describeTier, summarizePrizes } from '../text/prizes.js';
 import {
   ActionSection,
   ReadOnlyState,
@@ -40,6 +50,8 @@ const MAX_TIER_COUNT = 20;
 /** The ledger's maximum of a minimum ticket count. */
 const MAX_REFUND_COUNT = 1_000_000;
 const FIXED_DATE_LABEL = 'Wait for the full duration, even if it sells out';
+
+type NewDraw = Omit<DrawTerms, 'closeTimeMs'> & { rules?: DrawRule[] };
 
 export function CreateDrawPage() {
   const { monitor, player } = useExplorer();
@@ -57,8 +69,7 @@ export function CreateDrawPage() {
 
   async function createRequest(values: FormData, signer: number): Promise<TransactionRequest> {
     const draw = await readDraw(values, tierCount);
-    const durationMs =
-      MINUTE_MS * readCount(values, 'Duration in minutes', 1, MAX_DURATION_MINUTES);
+    const minuteCount = readCount(values, 'Duration in minutes', 1, MAX_DURATION_MINUTES);
     if (!monitor.isAdvancing()) await monitor.refreshState();
     return {
       createSteps: () => [
@@ -67,17 +78,11 @@ export function CreateDrawPage() {
           operation: {
             type: 'create_draw',
             ...draw,
-            closeTimeMs: BigInt(getChainTimeMs() + durationMs),
+            closeTimeMs: BigInt(getChainTimeMs() + MINUTE_MS * minuteCount),
           },
         },
       ],
-      details: (
-        <p class="small">
-          It sells {formatCount(draw.ticketCap, 'ticket')} at {formatCoins(draw.ticketPrice)}, and
-          awards {summarizePrizes(draw.prizes, draw.rules)} in{' '}
-          {formatCount(countPrizes(draw.prizes, draw.rules ?? []), 'prize')}.
-        </p>
-      ),
+      details: <DrawDetails {...draw} minuteCount={minuteCount} />,
       onApplied: openRecord,
     };
   }
@@ -143,6 +148,50 @@ export function CreateDrawPage() {
   );
 }
 
+/** Every term and rule of a new draw. None can change after the first sale. */
+function DrawDetails({
+  ticketCap,
+  ticketPrice,
+  prizes,
+  rules = [],
+  minuteCount,
+}: NewDraw & { minuteCount: number }) {
+  const hasFixedDate = filterRules(rules, 'fixed_date').length > 0;
+  return (
+    <dl class="facts">
+      <Fact label="Tickets">
+        {formatNumber(ticketCap)} at {formatCoins(ticketPrice)}
+      </Fact>
+      <Fact label="Closes">
+        after {formatCount(minuteCount, 'minute')}
+        {minuteCount >= 60 && ` (${formatDuration(MINUTE_MS * minuteCount, 3)})`},{' '}
+        {hasFixedDate ? 'even if sold out earlier' : 'or when sold out'}
+      </Fact>
+      <Fact label="Awards">
+        {summarizePrizes(prizes, rules)} in {formatCount(countPrizes(prizes, rules), 'prize')}
+        <ol class="small">
+          {prizes.map((prize) => (
+            <li>
+              1 winner: <PrizeLabel prize={prize} />
+            </li>
+          ))}
+          {filterRules(rules, 'prize_tier').map((tier) => (
+            <li>
+              {formatCount(tier.winnerCount, 'winner')}: {describeTier(tier)}
+            </li>
+          ))}
+        </ol>
+      </Fact>
+      <SaleRuleFacts rules={rules} />
+      {filterRules(rules, 'document').map(({ uri }) => (
+        <Fact label="Rules">
+          <Name name={uri} />
+        </Fact>
+      ))}
+    </dl>
+  );
+}
+
 function getTierLabels(tierIndex: number) {
   if (tierIndex === 0)
     return { count: 'Coin prizes', amount: 'Coins per prize', share: 'Percent of sales' };
@@ -161,10 +210,7 @@ function TierFields({ tierIndex }: { tierIndex: number }) {
   );
 }
 
-async function readDraw(
-  values: FormData,
-  tierCount: number,
-): Promise<Omit<DrawTerms, 'closeTimeMs'> & { rules?: DrawRule[] }> {
+async function readDraw(values: FormData, tierCount: number): Promise<NewDraw> {
   const name = readName(values, 'Draw name');
   const ticketPrice = readAmount(values, 'Ticket price');
   const ticketCap = readCount(values, 'Number of tickets', 1, MAX_U32);
@@ -190,12 +236,17 @@ function readPrizes(values: FormData, tierCount: number) {
   for (let tierIndex = 0; tierIndex < tierCount; tierIndex++) {
     const labels = getTierLabels(tierIndex);
     const winnerCount = readCount(values, labels.count, 0, MAX_WINNER_COUNT);
-    if (winnerCount === 0) continue;
     const [amount, revenueSharePpm] = [
       readAmount(values, labels.amount),
       readShare(values, labels.share),
     ];
-    if (amount === 0n && revenueSharePpm === 0)
+    const isEmpty = amount === 0n && revenueSharePpm === 0;
+    if (winnerCount === 0 && isEmpty) continue;
+    if (winnerCount === 0)
+      throw new Error(
+        `Nobody would win this tier. Raise “${labels.count}”, or set “${amount > 0n ? labels.amount : labels.share}” to 0.`,
+      );
+    if (isEmpty)
       throw new Error(
         `These prizes would be 0 coins. Raise “${labels.amount}”, or set “${labels.count}” to 0.`,
       );
@@ -232,6 +283,10 @@ async function readRules(values: FormData, ticketCap: number): Promise<DrawRule[
     const publicKey = parseHash(readText(values, 'Admission key'));
     if (publicKey === undefined)
       throw new Error('Admission key must be a public key of 64 hex digits.');
+    if (isWeakKey(publicKey))
+      throw new Error(
+        'Admission key is not a valid public key. Copy it from the page of a wallet.',
+      );
     rules.push({ type: 'admission_key', publicKey });
   }
   const document = await readDocument(values, 'Rules URI', 'Rules file');

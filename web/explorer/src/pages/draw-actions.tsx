@@ -15,12 +15,17 @@ import { PROPOSAL_VALIDITY_MS } from '../wallet/proposal.js';
 import { DrawOdds } from './draw-prizes.js';
 import { countTickets, fetchReportedPurchases } from './draw-tickets.js';
 
+/** Returns whether `draw` sells tickets, or `undefined` before the first verified state. */
+export function useIsOnSale(draw: Draw): boolean | undefined {
+  const statement = useExplorer().monitor.state.value?.certificate.statement;
+  return statement && isDrawActive(draw, statement.timestampMs);
+}
+
 /** The forms of an open draw. They are absent once their transactions could only fail. */
 export function DrawActions({ index, draw }: { index: number; draw: Draw }) {
-  const { monitor, player } = useExplorer();
-  const timestampMs = monitor.state.value?.certificate.statement.timestampMs;
-  if (timestampMs === undefined) return null;
-  if (!isDrawActive(draw, timestampMs)) {
+  const [{ player }, isOnSale] = [useExplorer(), useIsOnSale(draw)];
+  if (isOnSale === undefined) return null;
+  if (!isOnSale) {
     const hasFixedDate = filterRules(draw.rules, 'fixed_date').length > 0;
     return (
       <Notice tone="neutral" title="Ticket sales have ended">

@@ -1,4 +1,5 @@
 import {
+  computeLowestOdds,
   computeOddsAtCap,
   countPrizes,
   type Draw,
@@ -8,19 +9,14 @@ import {
   type PrizeTier,
   type Winner,
 } from '@dervanta/sdk';
+import { useMemo } from 'preact/hooks';
 
 import { VerifiedItem } from '../components/item.js';
 import { Fact, Section } from '../components/layout.js';
 import { LocalPages } from '../components/local-pages.js';
 import { IndexLink, PrizeLabel } from '../components/values.js';
-import {
-  formatAverage,
-  formatCoins,
-  formatCount,
-  formatNumber,
-  formatProbability,
-  formatShare,
-} from '../text/format.js';
+import { formatAverage, formatCount, formatNumber, formatProbability } from '../text/format.js';
+import { describeTier } from '../text/prizes.js';
 
 /** The prizes and tiers of `draw`, and its winners once it is settled. */
 export function DrawPrizes({ draw }: { draw: Draw }) {
@@ -102,38 +98,53 @@ export function PrizeRow({
   );
 }
 
-function TierRow({ winnerCount, amount, revenueSharePpm }: PrizeTier) {
-  const parts = [];
-  if (amount > 0n || revenueSharePpm === 0)
-    parts.push(formatCoins(amount) + (winnerCount > 1 ? ' each' : ''));
-  if (revenueSharePpm > 0)
-    parts.push(
-      `${formatShare(revenueSharePpm)} of the sales${winnerCount > 1 ? ', split equally' : ''}`,
-    );
+function TierRow(tier: PrizeTier) {
   return (
     <>
-      <strong>{parts.join(', plus ')}</strong>
-      <span class="muted small nowrap">{formatCount(winnerCount, 'winner')}</span>
+      <strong>{describeTier(tier)}</strong>
+      <span class="muted small nowrap">{formatCount(tier.winnerCount, 'winner')}</span>
     </>
   );
 }
 
-/** What `ticketCount` tickets are worth at the ticket cap, which the creator can always reach. */
+/** The least that `ticketCount` further tickets are worth, however many more `draw` sells. */
 export function DrawOdds({ draw, ticketCount }: { draw: Draw; ticketCount: number }) {
-  const { winProbability, totalPrizeCoins } = computeOddsAtCap(draw, ticketCount);
-  const { ticketCap, ticketPrice, prizes } = draw.terms;
+  const { terms, rules } = draw;
+  const [lowest, atCap] = useMemo(
+    () =>
+      [
+        computeLowestOdds(draw, ticketCount),
+        { ...computeOddsAtCap(draw, ticketCount), soldCount: terms.ticketCap },
+      ].map(({ winProbability, totalPrizeCoins, soldCount }) => ({
+        chance: formatProbability(winProbability),
+        average: formatAverage(totalPrizeCoins * BigInt(ticketCount), soldCount),
+        soldCount,
+      })),
+    [draw.ticketCount, ticketCount],
+  );
+  if (!lowest || !atCap) return null;
+  const [minimum] = filterRules(rules, 'min_ticket_count');
   return (
     <>
       <p class="small">
-        These are the odds of {formatCount(ticketCount, 'ticket')} if all {formatNumber(ticketCap)}{' '}
-        sell. Expect that, since the creator can buy the rest.
+        These are the lowest odds of {formatCount(ticketCount, 'ticket')}, however many of the{' '}
+        {formatNumber(terms.ticketCap)} sell. Expect them, since the creator can buy tickets too
+        {filterRules(rules, 'account_limit').length > 0 && ', beyond the limit with other accounts'}
+        .
+        {minimum &&
+          minimum.ticketCount > draw.ticketCount + ticketCount &&
+          ` If fewer than ${formatNumber(minimum.ticketCount)} sell, you get a refund instead.`}
       </p>
       <dl class="facts">
-        <Fact label="Chance to win">{formatProbability(winProbability)}</Fact>
+        <Fact label="Chance to win">{lowest.chance}</Fact>
         <Fact label="Average win">
-          {formatAverage(totalPrizeCoins * BigInt(ticketCount), ticketCap)} coins for{' '}
-          {formatNumber(ticketPrice * BigInt(ticketCount))} paid
-          {prizes.some(({ type }) => type === 'item') && ', not counting items'}
+          {lowest.average} for {formatNumber(terms.ticketPrice * BigInt(ticketCount))} paid
+          {terms.prizes.some(({ type }) => type === 'item') && ', not counting items'}
+          {lowest.soldCount < terms.ticketCap && lowest.average !== atCap.average && (
+            <p class="muted small">
+              at sales of {formatCount(lowest.soldCount, 'ticket')}, and {atCap.average} if all sell
+            </p>
+          )}
         </Fact>
       </dl>
     </>

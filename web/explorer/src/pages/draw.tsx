@@ -3,13 +3,14 @@ import { useRef } from 'preact/hooks';
 
 import { useQuery } from '../chain/use-query.js';
 import { DocumentSection } from '../components/document.js';
+import { SaleRuleFacts } from '../components/draw-rules.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { DrawStatusBadge } from '../components/tiles.js';
-import { HexValue, IndexLink, Name, RelativeTime, StateHeightFact } from '../components/values.js';
+import { IndexLink, Name, RelativeTime, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
-import { DrawActions } from './draw-actions.js';
+import { formatCoins, formatNumber, formatTimestamp } from '../text/format.js';
+import { DrawActions, useIsOnSale } from './draw-actions.js';
 import { DrawOdds, DrawPrizes } from './draw-prizes.js';
 import { DrawProof } from './draw-proof.js';
 import { DrawPurchases } from './draw-purchases.js';
@@ -41,11 +42,7 @@ export function DrawPage({ index }: { index: number }) {
             <div class="stack wide">
               <DrawTickets index={index} draw={draw} />
               <DrawPrizes draw={draw} />
-              {draw.status.type === 'open' && (
-                <Section title="Odds" trust="verified">
-                  <DrawOdds draw={draw} ticketCount={1} />
-                </Section>
-              )}
+              <Odds draw={draw} />
               <Terms height={height} value={draw} />
             </div>
             <div class="stack wide">
@@ -64,13 +61,19 @@ export function DrawPage({ index }: { index: number }) {
   );
 }
 
+function Odds({ draw }: { draw: Draw }) {
+  if (!useIsOnSale(draw)) return null;
+  return (
+    <Section title="Odds" trust="verified">
+      <DrawOdds draw={draw} ticketCount={1} />
+    </Section>
+  );
+}
+
 function Terms({
   height,
   value: { terms, creator, ticketCount, status, rules, openTimeMs },
 }: Verified<Draw>) {
-  const [limit] = filterRules(rules, 'account_limit');
-  const [minimum] = filterRules(rules, 'min_ticket_count');
-  const [admission] = filterRules(rules, 'admission_key');
   const hasFixedDate = filterRules(rules, 'fixed_date').length > 0;
   return (
     <Section title="Terms" trust="verified">
@@ -90,19 +93,7 @@ function Terms({
           </Fact>
         )}
         {hasFixedDate && <Fact label="Fixed date">{formatTimestamp(terms.closeTimeMs)}</Fact>}
-        {limit && (
-          <Fact label="Limit">{formatCount(limit.ticketCount, 'ticket')} for each account</Fact>
-        )}
-        {minimum && (
-          <Fact label="Minimum">
-            {formatCount(minimum.ticketCount, 'ticket')}, or every buyer is refunded
-          </Fact>
-        )}
-        {admission && (
-          <Fact label="Admission key">
-            <HexValue hex={admission.publicKey} label="admission key" />
-          </Fact>
-        )}
+        <SaleRuleFacts rules={rules} />
         {openTimeMs > 0 && <Fact label="Opened">{formatTimestamp(openTimeMs)}</Fact>}
         {'closingHeight' in status && (
           <Fact label="Closed in">

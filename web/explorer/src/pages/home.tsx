@@ -1,5 +1,5 @@
 import { Page, Section } from '../components/layout.js';
-import { LoadingState, TrustBadge } from '../components/status.js';
+import { EmptyState, LoadingState, TrustBadge } from '../components/status.js';
 import { IndexLink, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { abbreviateHex, formatNumber } from '../text/format.js';
@@ -65,11 +65,16 @@ function Statistics() {
 }
 
 function LiveHeights() {
-  const feed = useExplorer().monitor.feed.value;
+  const { monitor } = useExplorer();
+  const feed = monitor.feed.value;
   return (
     <Section title="Latest blocks">
       {feed.length === 0 ? (
-        <LoadingState />
+        monitor.healthType.value === 'running' ? (
+          <LoadingState />
+        ) : (
+          <EmptyState>No new block is verified.</EmptyState>
+        )
       ) : (
         <table class="heights">
           <thead>

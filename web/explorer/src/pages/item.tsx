@@ -11,7 +11,13 @@ import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { IndexLink, Name, OwnerLink, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatNumber, formatShare, formatTimestamp } from '../text/format.js';
+import {
+  formatCoins,
+  formatCount,
+  formatNumber,
+  formatShare,
+  formatTimestamp,
+} from '../text/format.js';
 import {
   ActionForm,
   ActionSection,
@@ -108,7 +114,7 @@ function CollectionFacts({ collection, serial }: Edition) {
               </q>
             </Fact>
             <Fact label="Serial number">
-              {formatNumber(serial)}, of at most {formatNumber(supplyCap)} items
+              {formatNumber(serial)}, of at most {formatCount(supplyCap, 'item')}
             </Fact>
             <Fact label="Royalty">{formatShare(royaltyPpm)} of the price goes to the issuer</Fact>
           </dl>

@@ -1,4 +1,4 @@
-import type { VerifiedTickets } from '@dervanta/sdk';
+import { FormatError, type VerifiedTickets } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
 import { Field, Form } from '../components/form.js';
@@ -11,8 +11,14 @@ import { TicketResult } from './draw-tickets.js';
 export function PlayerProofPage() {
   const { client } = useExplorer();
   const [tickets, setTickets] = useState<VerifiedTickets>();
-  const verifyFile = async (values: FormData) =>
-    setTickets(await client.verifyPlayerProof(await readFile(values, 'Proof file').text()));
+  async function verifyFile(values: FormData) {
+    try {
+      setTickets(await client.verifyPlayerProof(await readFile(values, 'Proof file').text()));
+    } catch (cause) {
+      if (!(cause instanceof FormatError)) throw cause;
+      throw new Error('Proof file is not a player’s proof, or is damaged.', { cause });
+    }
+  }
   return (
     <Page
       title="Check a proof"

@@ -4,6 +4,7 @@ import {
   computeTransactionId,
   decodeTransaction,
   describeBody,
+  FormatError,
   formatTransaction,
   type Hex,
   listMissingSigners,
@@ -25,9 +26,11 @@ import { HexValue, IndexLink, Name, RelativeTime } from '../components/values.js
 import { useExplorer } from '../context.js';
 import { downloadJson } from '../download.js';
 import { formatNumber } from '../text/format.js';
-import { getErrorMessage, sanitizeMessage } from '../text/sanitize.js';
+import { sanitizeMessage } from '../text/sanitize.js';
 import { getProposalPath } from '../wallet/proposal.js';
 import { SignatureForm } from '../wallet/signature-form.js';
+
+const DAMAGE_ADVICE = 'Copy all of it, or ask its sender for it again.';
 
 interface ProposalProps {
   transaction: Transaction;
@@ -57,19 +60,15 @@ function ProposalInput() {
   const { chainId } = useExplorer().client;
   const { route } = useLocation();
   async function openProposal(values: FormData) {
-    const text = hasValue(values, 'Link or text')
+    const [hasText, hasFile] = [hasValue(values, 'Link or text'), hasValue(values, 'Request file')];
+    if (hasText === hasFile) throw new Error('Fill in either “Link or text” or “Request file”.');
+    const text = hasText
       ? readText(values, 'Link or text')
       : await readFile(values, 'Request file').text();
-    const parameters = new URLSearchParams(URL.canParse(text) ? new URL(text).search : '');
-    const bytes = parameters.get('transaction');
-    route(
-      bytes === null
-        ? getProposalPath(parseTransaction(chainId, text), chainId)
-        : getProposalPath(decodeTransaction(bytes), parameters.get('chain') ?? undefined),
-    );
+    route(parseProposalPath(text, chainId));
   }
   return (
-    <div class="columns">
+    <div class="columns decision">
       <Section title="Open a request">
         <Form submitLabel="Inspect the request" onSubmit={openProposal}>
           <Field label="Link or text" hint="Paste what you received, or choose its file." />
@@ -80,16 +79,35 @@ function ProposalInput() {
   );
 }
 
+/** Returns the path of the request in `text`, which is a link or the content of a file. */
+function parseProposalPath(text: string, chainId: Hex): string {
+  const parameters = new URLSearchParams(URL.canParse(text) ? new URL(text).search : '');
+  const bytes = parameters.get('transaction');
+  try {
+    return bytes === null
+      ? getProposalPath(parseTransaction(chainId, text), chainId)
+      : getProposalPath(decodeTransaction(bytes), parameters.get('chain') ?? undefined);
+  } catch (cause) {
+    const isOtherChain = cause instanceof FormatError && cause.path[0] === 'chain_id';
+    throw new Error(
+      isOtherChain
+        ? 'The request does not name this chain.'
+        : `The request is incomplete or damaged. ${DAMAGE_ADVICE}`,
+      { cause },
+    );
+  }
+}
+
 function DecodedProposal({ bytes, linkChainId }: { bytes: string; linkChainId: Hex | undefined }) {
   const { chainId } = useExplorer().client;
   let proposal: ProposalProps;
   try {
     const transaction = decodeTransaction(bytes);
     proposal = { transaction, description: describeBody(transaction.body), linkChainId };
-  } catch (error) {
+  } catch {
     return (
       <Notice tone="danger" title="The link is incomplete or damaged">
-        <p>{getErrorMessage(error)}</p>
+        <p>{DAMAGE_ADVICE}</p>
       </Notice>
     );
   }
@@ -99,6 +117,16 @@ function DecodedProposal({ bytes, linkChainId }: { bytes: string; linkChainId: H
         <p>
           It may have executed there, for example before a relaunch. This site can neither sign it
           nor prove its outcome.
+        </p>
+      </Notice>
+    );
+  }
+  if (linkChainId === undefined && !hasSignature(proposal)) {
+    return (
+      <Notice tone="danger" title="The link names no chain">
+        <p>
+          It may have executed before a relaunch, or on another network, so this site does not sign
+          it. Ask its sender for a new link.
         </p>
       </Notice>
     );
@@ -219,28 +247,27 @@ function ProposalStatus(proposal: ProposalProps) {
       : player?.storedKeys.value.includes(signer.publicKey),
   );
   return (
-    <QueryView query={failureQuery}>
-      {(failure) =>
-        failure && isReceiptLoading ? (
-          <LoadingState />
-        ) : failure ? (
-          <Notice tone="warning" title="The request cannot execute now">
-            <p>{sanitizeMessage(failure.message)}</p>
-            <p>
-              It may also have executed already: no node has supplied a receipt, but that is no
-              proof. Check your history before you trade or pay again.
-            </p>
-          </Notice>
-        ) : player && missingSigners.length === 0 ? (
-          <Section title="Everybody has signed">
-            <Form
-              submitLabel="Send"
-              onSubmit={() => player.outbox.forwardTransaction(transaction)}
-            />
-          </Section>
-        ) : player && account !== undefined && ownSigner ? (
-          <>
-            <UnknownChainNotice {...proposal} />
+    <div class="decision">
+      <QueryView query={failureQuery}>
+        {(failure) =>
+          failure && isReceiptLoading ? (
+            <LoadingState />
+          ) : failure ? (
+            <Notice tone="warning" title="The request cannot execute now">
+              <p>{sanitizeMessage(failure.message)}</p>
+              <p>
+                It may also have executed already: no node has supplied a receipt, but that is no
+                proof. Check your history before you trade or pay again.
+              </p>
+            </Notice>
+          ) : player && missingSigners.length === 0 ? (
+            <Section title="Everybody has signed">
+              <Form
+                submitLabel="Send"
+                onSubmit={() => player.outbox.forwardTransaction(transaction)}
+              />
+            </Section>
+          ) : player && account !== undefined && ownSigner ? (
             <SignatureForm
               key={account}
               {...proposal}
@@ -248,15 +275,12 @@ function ProposalStatus(proposal: ProposalProps) {
               account={account}
               signer={ownSigner}
             />
-          </>
-        ) : (
-          <>
-            <UnknownChainNotice {...proposal} />
+          ) : (
             <ProposalExport {...proposal} />
-          </>
-        )
-      }
-    </QueryView>
+          )
+        }
+      </QueryView>
+    </div>
   );
 }
 
@@ -271,18 +295,8 @@ async function isBoundToChain(
   signal: AbortSignal,
 ): Promise<boolean> {
   if (proposal.linkChainId === client.chainId) return true;
-  if (!hasSignature(proposal)) return false;
   const failure = await client.predictFailure(proposal.transaction, { signal });
   return failure?.code !== 'invalid_signature' && failure?.code !== 'unknown_sender';
-}
-
-function UnknownChainNotice(proposal: ProposalProps) {
-  if (proposal.linkChainId !== undefined || hasSignature(proposal)) return null;
-  return (
-    <Notice tone="warning" title="The link names no chain">
-      <p>If the request executed before a relaunch, signing it here executes it again.</p>
-    </Notice>
-  );
 }
 
 /** The status of a request without a receipt, which no later block can include. */

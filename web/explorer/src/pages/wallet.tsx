@@ -87,9 +87,7 @@ function Proposals({ outbox }: { outbox: Outbox }) {
       <ul class="entries">
         {outbox.proposals.value.map(({ id, transaction }) => (
           <li key={id}>
-            <p>
-              <BodySummary body={transaction.body} />
-            </p>
+            <BodySummary body={transaction.body} />
             <a class="small nowrap" href={getProposalPath(transaction, chainId)}>
               Status
             </a>

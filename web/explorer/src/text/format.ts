@@ -10,6 +10,7 @@ const DURATION_UNITS = [
   ['day', 86_400],
   ['hour', 3_600],
   ['minute', 60],
+  ['second', 1],
 ] as const;
 
 /** Formats an integer with thousands separators. */
@@ -33,14 +34,15 @@ export function formatTimestamp(timestampMs: number | bigint): string {
   return Number.isNaN(date.getTime()) ? 'Far in the future' : dateFormat.format(date);
 }
 
-/** Formats a duration in its largest whole unit. A negative duration counts as zero. */
-export function formatDuration(durationMs: number): string {
-  const seconds = Math.max(0, durationMs) / 1000;
-  const [unit, unitSeconds] = DURATION_UNITS.find(([, length]) => seconds >= length) ?? [
-    'second',
-    1,
-  ];
-  return formatCount(Math.floor(seconds / unitSeconds), unit);
+/** Formats a duration in its `unitCount` largest whole units. A negative duration counts as zero. */
+export function formatDuration(durationMs: number, unitCount = 1): string {
+  let seconds = Math.max(0, durationMs) / 1000;
+  const parts = [];
+  for (const [unit, unitSeconds] of DURATION_UNITS) {
+    if (seconds >= unitSeconds) parts.push(formatCount(Math.floor(seconds / unitSeconds), unit));
+    seconds %= unitSeconds;
+  }
+  return parts.slice(0, unitCount).join(' ') || '0 seconds';
 }
 
 /** Shortens a hash or a key to its first and last digits. */
@@ -64,17 +66,21 @@ export function formatShare(sharePpm: number): string {
   return `${sharePpm / 10_000}%`;
 }
 
-/** Formats the average `total / count`, rounded down to two decimals, so that it never overstates. */
+/** Formats the average of `total / count` coins, rounded down to two decimals, so that it never overstates. */
 export function formatAverage(total: bigint, count: number): string {
   const hundredths = (100n * total) / BigInt(count);
-  if (hundredths === 0n && total > 0n) return 'less than 0.01';
-  const fraction = `.${String(hundredths % 100n).padStart(2, '0')}`.replace(/\.?0*$/, '');
-  return formatNumber(hundredths / 100n) + fraction;
+  if (hundredths === 0n && total > 0n) return 'less than 0.01 coins';
+  if (hundredths % 100n === 0n) return formatCoins(hundredths / 100n);
+  const fraction = `.${String(hundredths % 100n).padStart(2, '0')}`.replace(/0$/, '');
+  return `${formatNumber(hundredths / 100n)}${fraction} coins`;
 }
 
-/** Formats an estimate with three significant digits. */
+/** Formats an estimate with all integer digits, and at least three significant ones. */
 function formatEstimate(value: number): string {
-  return value.toLocaleString(LOCALE, { maximumSignificantDigits: 3 });
+  return value.toLocaleString(
+    LOCALE,
+    value < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 },
+  );
 }
 
 /** Formats a probability, such as "1 in 250" or "62.5%". Only a certainty is "100%". */

@@ -1,4 +1,10 @@
-import { computeEscrow, type DrawRule, filterRules, type Prize } from '@dervanta/sdk';
+import {
+  computeEscrow,
+  type DrawRule,
+  filterRules,
+  type Prize,
+  type PrizeTier,
+} from '@dervanta/sdk';
 
 import { formatCoins, formatCount, formatShare } from './format.js';
 
@@ -15,4 +21,16 @@ export function summarizePrizes(prizes: Prize[], rules: DrawRule[] = []): string
   if (itemCount > 0) parts.push(formatCount(itemCount, 'item'));
   if (amount > 0n || parts.length === 0) parts.unshift(formatCoins(amount));
   return parts.join(' and ');
+}
+
+/** Returns what the winners of a tier get, such as "20 coins each, plus 5% of the sales, split equally". */
+export function describeTier({ winnerCount, amount, revenueSharePpm }: PrizeTier): string {
+  const parts = [];
+  if (amount > 0n || revenueSharePpm === 0)
+    parts.push(formatCoins(amount) + (winnerCount > 1 ? ' each' : ''));
+  if (revenueSharePpm > 0)
+    parts.push(
+      `${formatShare(revenueSharePpm)} of the sales${winnerCount > 1 ? ', split equally' : ''}`,
+    );
+  return parts.join(', plus ');
 }

@@ -1,11 +1,20 @@
 import { ClientError, VerificationError } from '@dervanta/sdk';
 
 /**
- * Control characters, lone surrogates, line and paragraph separators, and format characters,
- * which include every bidirectional control. The joiners U+200C and U+200D stay, because Persian
- * text and emoji sequences require them.
+ * The format characters that ordinary text requires: the tags of a subdivision flag, the joiners of
+ * Persian text and emoji sequences, the Mongolian vowel separator, and the signs that precede numbers.
  */
-const UNSAFE_CHARACTER = /(?![\u200c\u200d])[\p{Cc}\p{Cf}\p{Cs}\p{Zl}\p{Zp}]/gu;
+const REQUIRED_FORMAT =
+  /\u{1f3f4}[\u{e0030}-\u{e0039}\u{e0061}-\u{e007a}]{3,7}\u{e007f}|\u200c|\u200d|[\u0600-\u0605\u06dd\u070f\u0890\u0891\u08e2\u180e]/u;
+
+/**
+ * Control characters, lone surrogates, line and paragraph separators, and format characters,
+ * which include every bidirectional control. The first group captures a `REQUIRED_FORMAT`.
+ */
+const UNSAFE_CHARACTER = new RegExp(
+  String.raw`(${REQUIRED_FORMAT.source})|[\p{Cc}\p{Cf}\p{Cs}\p{Zl}\p{Zp}]`,
+  'gu',
+);
 
 /** The combining marks after the fourth on one letter, which would cover adjacent lines. */
 const EXCESS_MARKS = /(?<=\p{M}{4})\p{M}+/gu;
@@ -17,7 +26,9 @@ const MAX_MESSAGE_LENGTH = 600;
 
 /** Replaces each character that could hide or reorder text with U+FFFD. */
 export function sanitizeText(text: string): string {
-  return text.replace(UNSAFE_CHARACTER, '\ufffd').replace(EXCESS_MARKS, '');
+  return text
+    .replace(UNSAFE_CHARACTER, (_, format?: string) => format ?? '\ufffd')
+    .replace(EXCESS_MARKS, '');
 }
 
 /** Returns the name of an item or a draw for display. The result is never blank. */

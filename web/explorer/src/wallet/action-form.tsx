@@ -1,13 +1,13 @@
 import { type Created, type GroupStep, type Operation, type SignOptions } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
-import { useRef, useState } from 'preact/hooks';
+import { useEffect, useRef, useState } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
 import { Form } from '../components/form.js';
 import { Section } from '../components/layout.js';
 import { EmptyState } from '../components/status.js';
 import { useExplorer } from '../context.js';
-import { Confirmation, type ConfirmationProps } from './confirmation.js';
+import { Confirmation, type ConfirmationProps, interruptedDraft } from './confirmation.js';
 import type { Player } from './player.js';
 import { getProposalPath } from './proposal.js';
 
@@ -44,9 +44,18 @@ interface RequestFormProps extends CommonProps {
  */
 export function RequestForm({ createRequest, confirmLabel, ...formProps }: RequestFormProps) {
   const { client, player } = useExplorer();
-  const { route } = useLocation();
+  const { path, route } = useLocation();
   const [confirmation, setConfirmation] = useState<ConfirmationProps>();
   const editCount = useRef(0);
+  const openConfirmation = useRef(confirmation);
+  openConfirmation.current = confirmation;
+  useEffect(
+    () => () => {
+      if (openConfirmation.current && location.pathname === path)
+        interruptedDraft.value = openConfirmation.current.draft;
+    },
+    [],
+  );
 
   async function submitRequest(values: FormData) {
     const signer = player?.account.peek();
@@ -65,7 +74,7 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       player.checkKey(),
     ]);
     if (failure) throw new Error(`This would fail: ${failure.message}. Nothing was sent.`);
-    // On a phone, earlier notices would cover the confirmation.
+    interruptedDraft.value = undefined;
     await player.outbox.dismissAppliedSubmissions();
     if (editCount.current !== submittedEditCount) return;
 
@@ -73,7 +82,7 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       const repeatId = player.outbox.findRepeat(draft, account)?.id;
       const isConfirmed = await new Promise<boolean>((resolveAnswer) =>
         setConfirmation({
-          body: draft.body,
+          draft,
           account,
           quote,
           details,

@@ -1,4 +1,4 @@
-import { type ApiError, describeBody } from '@dervanta/sdk';
+import { type ApiError, describeBody, type Transaction } from '@dervanta/sdk';
 
 import { Disclosure } from '../components/form.js';
 import { Icon } from '../components/icon.js';
@@ -7,8 +7,9 @@ import { Notice, type Tone, TrustBadge } from '../components/status.js';
 import { HexValue, IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins } from '../text/format.js';
+import { interruptedDraft, useFailureMessage } from './confirmation.js';
 import type { Outbox } from './outbox.js';
-import type { Submission } from './submission-store.js';
+import { isUnresolved, type Submission, type SubmissionStore } from './submission-store.js';
 
 const APPEARANCE_BY_STATUS: Record<Submission['outcome']['status'], { tone: Tone; title: string }> =
   {
@@ -35,6 +36,11 @@ export function Activity({ outbox }: { outbox: Outbox }) {
   return (
     <aside class="activity container" aria-label="Your transactions">
       <ul class="stack narrow" aria-live="polite">
+        {interruptedDraft.value && (
+          <li>
+            <InterruptionNotice draft={interruptedDraft.value} />
+          </li>
+        )}
         {outbox.orphanedSubmissions.value.map(({ id, chainId, transaction: { body } }) => (
           <li key={id}>
             <Notice
@@ -42,9 +48,7 @@ export function Activity({ outbox }: { outbox: Outbox }) {
               title="Outcome unknown"
               action={<DismissButton onDismiss={() => outbox.dismissOrphanedSubmission(id)} />}
             >
-              <p>
-                <BodySummary body={body} />
-              </p>
+              <BodySummary body={body} />
               <p>
                 It may have executed before the relaunch, and cannot execute now. Look it up at an
                 archive of the previous chain before you send it again.
@@ -66,9 +70,7 @@ export function Activity({ outbox }: { outbox: Outbox }) {
           return (
             <li key={id}>
               <Notice {...APPEARANCE_BY_STATUS[outcome.status]} action={closeButton}>
-                <p>
-                  <BodySummary body={transaction.body} />
-                </p>
+                <BodySummary body={transaction.body} />
                 <SubmissionDetail {...submission} canExecute={canExecute} />
               </Notice>
             </li>
@@ -79,7 +81,42 @@ export function Activity({ outbox }: { outbox: Outbox }) {
   );
 }
 
-function DismissButton({ onDismiss }: { onDismiss: () => Promise<void> }) {
+/** The unresolved transactions in `store`, for the start-up page, which has no connection yet. */
+export function StoredActivity({ store }: { store: SubmissionStore }) {
+  return (
+    <aside class="activity container" aria-label="Your transactions">
+      <ul class="stack narrow">
+        {store.submissions.value.filter(isUnresolved).map(({ id, transaction }) => (
+          <li key={id}>
+            <Notice {...APPEARANCE_BY_STATUS.unknown}>
+              <BodySummary body={transaction.body} />
+              <p>
+                It may have executed, or may still execute, so do not send it again. Its outcome
+                appears once a node answers.
+              </p>
+            </Notice>
+          </li>
+        ))}
+      </ul>
+    </aside>
+  );
+}
+
+function InterruptionNotice({ draft }: { draft: Transaction }) {
+  const failureMessage = useFailureMessage(draft);
+  return (
+    <Notice
+      tone="warning"
+      title="Not sent"
+      action={<DismissButton onDismiss={() => void (interruptedDraft.value = undefined)} />}
+    >
+      <BodySummary body={draft.body} />
+      <p>The page changed before you confirmed. {failureMessage} It cost nothing.</p>
+    </Notice>
+  );
+}
+
+function DismissButton({ onDismiss }: { onDismiss: () => Promise<void> | void }) {
   return (
     <button class="quiet" aria-label="Dismiss" onClick={() => void onDismiss()}>
       <Icon name="cross" />

@@ -1,13 +1,18 @@
-import { describeBody, type Quote, type TransactionBody } from '@dervanta/sdk';
+import { describeBody, type Quote, type Transaction } from '@dervanta/sdk';
+import { signal } from '@preact/signals';
 import type { ComponentChildren } from 'preact';
 import { useEffect, useRef } from 'preact/hooks';
 
+import { useQuery } from '../chain/use-query.js';
 import { Notice } from '../components/status.js';
 import { StepList } from '../components/step-list.js';
+import { useExplorer } from '../context.js';
+import { sanitizeMessage } from '../text/sanitize.js';
 import { Cost } from './cost.js';
 
 export interface ConfirmationProps {
-  body: TransactionBody;
+  /** The unsigned transaction. */
+  draft: Transaction;
   account: number;
   quote: Quote;
   /** Whether an equal transaction has executed or still may. */
@@ -18,6 +23,9 @@ export interface ConfirmationProps {
   resolveAnswer: (isConfirmed: boolean) => void;
 }
 
+/** The draft of a confirmation that lost its form when the page's record changed. */
+export const interruptedDraft = signal<Transaction | undefined>(undefined);
+
 export function RepeatNotice() {
   return (
     <Notice tone="warning" title="You already sent this">
@@ -26,9 +34,16 @@ export function RepeatNotice() {
   );
 }
 
-/** Shows what a transaction does and costs, before it is signed. */
+/** Returns why `draft` would fail in the newest verified state, as a sentence. */
+export function useFailureMessage(draft: Transaction): string | undefined {
+  const { client } = useExplorer();
+  const query = useQuery((signal) => client.predictFailure(draft, { signal }), [draft], 'live');
+  return query.status === 'ready' ? query.value && sanitizeMessage(query.value.message) : undefined;
+}
+
+/** Shows what a transaction does and costs, before it is signed. It offers none that would fail. */
 export function Confirmation({
-  body,
+  draft,
   account,
   quote,
   isRepeat,
@@ -39,11 +54,12 @@ export function Confirmation({
   const element = useRef<HTMLDivElement>(null);
   // The container takes the focus, so a repeated Enter confirms nothing.
   useEffect(() => element.current?.focus(), []);
-  const description = describeBody(body);
+  const description = describeBody(draft.body);
+  const failureMessage = useFailureMessage(draft);
   return (
     <div
       ref={element}
-      class="confirmation stack"
+      class="confirmation decision stack"
       role="group"
       aria-label="Confirmation"
       tabIndex={-1}
@@ -53,15 +69,24 @@ export function Confirmation({
       <StepList steps={description.steps} />
       {details}
       <Cost description={description} account={account} quote={quote} />
+      {failureMessage !== undefined && (
+        <div role="alert">
+          <Notice tone="warning" title="This would fail now">
+            <p>{failureMessage} Nothing was sent.</p>
+          </Notice>
+        </div>
+      )}
       <p class="row">
         <button onClick={() => resolveAnswer(false)}>Cancel</button>
         {/* The second click of a double click was aimed at something else. */}
-        <button
-          class="primary"
-          onClick={({ detail: clickCount }) => clickCount < 2 && resolveAnswer(true)}
-        >
-          {isRepeat ? 'Repeat it' : confirmLabel}
-        </button>
+        {failureMessage === undefined && (
+          <button
+            class="primary"
+            onClick={({ detail: clickCount }) => clickCount < 2 && resolveAnswer(true)}
+          >
+            {isRepeat ? 'Repeat it' : confirmLabel}
+          </button>
+        )}
       </p>
     </div>
   );

@@ -1,28 +1,62 @@
-import type { AccountEffect } from '@dervanta/sdk';
+import type { AccountEffect, Mint, Reference, Step } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 
-import { VerifiedItem } from '../components/item.js';
+import { CollectionBadge, useCollectionTerms, VerifiedItem } from '../components/item.js';
 import { Fact } from '../components/layout.js';
-import { formatCoins } from '../text/format.js';
+import { QueryView } from '../components/query-view.js';
+import { Name, RecordLink, SignerLabel } from '../components/values.js';
+import { formatCoins, formatCount } from '../text/format.js';
 
-/** What all steps of a request together change for the visitor, without the fee. */
-export function NetResult({ effect }: { effect: AccountEffect }) {
-  const { coins, royalty, givenItems, receivedItems, listings, unlistedItems } = effect;
+/** Returns whether `effect` changes nothing. */
+export function isEmptyEffect({ coins, royalty, ...changes }: AccountEffect): boolean {
+  const isEmptyList = (value: unknown) => Array.isArray(value) && value.length === 0;
+  return coins === 0n && royalty === 0n && Object.values(changes).every(isEmptyList);
+}
+
+/** What all `steps` of a request together change for the visitor, without the fee. */
+export function NetResult({ effect, steps }: { effect: AccountEffect; steps: Step[] }) {
+  const { coins, royalty, listings, unlistedItems } = effect;
+  const renderItem = (item: number | Reference | Mint) =>
+    typeof item === 'number' ? (
+      <VerifiedItem key={item} id={item} />
+    ) : (
+      <NewItems count={1} {...item} steps={steps} />
+    );
+  const tickets = effect.tickets.map(({ draw, ticketCount }) => (
+    <p>
+      <strong>{formatCount(ticketCount, 'ticket')}</strong> in{' '}
+      <RecordLink kind="draw" index={draw} />
+    </p>
+  ));
   return (
     <dl class="facts" aria-label="Net result">
       <Fact label="You give">
-        <Holdings coins={-coins} items={givenItems} />
+        <Holdings
+          coins={-coins}
+          entries={[...effect.givenItems, ...effect.givenMints].map(renderItem)}
+        />
       </Fact>
       <Fact label="You receive">
-        <Holdings coins={coins} items={receivedItems}>
+        <Holdings
+          coins={coins}
+          entries={[
+            ...[...effect.receivedItems, ...effect.receivedMints].map(renderItem),
+            ...tickets,
+          ]}
+        >
           {royalty > 0n && (
             <p class="small">after a royalty of {formatCoins(royalty)} on your sales</p>
+          )}
+          {effect.publicSales.length > 0 && (
+            <p class="small">
+              from your public listing. If another buyer is first, that one pays you instead.
+            </p>
           )}
         </Holdings>
       </Fact>
       {listings.map(({ item, price, proceeds }) => (
-        <Fact key={item} label="You list">
-          <Holdings coins={0n} items={[item]}>
+        <Fact label="You list">
+          <Holdings entries={[renderItem(item)]}>
             <p class="small">
               Anybody can then buy it for {formatCoins(price)}, which pays you{' '}
               {formatCoins(proceeds)}.
@@ -32,7 +66,7 @@ export function NetResult({ effect }: { effect: AccountEffect }) {
       ))}
       {unlistedItems.length > 0 && (
         <Fact label="You unlist">
-          <Holdings coins={0n} items={unlistedItems} />
+          <Holdings entries={unlistedItems.map(renderItem)} />
         </Fact>
       )}
     </dl>
@@ -41,22 +75,52 @@ export function NetResult({ effect }: { effect: AccountEffect }) {
 
 /** Shows `coins` only if they are positive. */
 function Holdings({
-  coins,
-  items,
+  coins = 0n,
+  entries,
   children,
 }: {
-  coins: bigint;
-  items: number[];
+  coins?: bigint;
+  entries: ComponentChildren[];
   children?: ComponentChildren;
 }) {
   return (
     <div class="stack narrow">
       {coins > 0n && <strong>{formatCoins(coins)}</strong>}
-      {items.map((id) => (
-        <VerifiedItem key={id} id={id} />
-      ))}
-      {coins <= 0n && items.length === 0 && <strong>Nothing</strong>}
+      {entries}
+      {coins <= 0n && entries.length === 0 && <strong>Nothing</strong>}
       {children}
     </div>
+  );
+}
+
+/** The items that a step mints. They have no IDs yet, so their collection and issuer identify them. */
+function NewItems({ createdBy, count, steps }: Mint & { steps: Step[] }) {
+  const step = steps[createdBy];
+  if (!step) return null;
+  const { signer, operation } = step;
+  const collection = operation.type === 'mint_editions' ? operation.collection : undefined;
+  return (
+    <div>
+      <p>
+        <strong>{formatCount(count, 'new item')}</strong> by <SignerLabel signer={signer} />
+      </p>
+      {operation.type === 'mint_item' && <Name name={operation.name} />}
+      {typeof collection === 'number' && <CollectionName collection={collection} />}{' '}
+      {typeof collection === 'object' ? (
+        <>
+          of <RecordLink kind="collection" index={collection} />
+        </>
+      ) : (
+        <CollectionBadge collection={collection} />
+      )}
+    </div>
+  );
+}
+
+function CollectionName({ collection }: { collection: number }) {
+  return (
+    <QueryView query={useCollectionTerms(collection)}>
+      {({ name }) => <Name name={name} />}
+    </QueryView>
   );
 }

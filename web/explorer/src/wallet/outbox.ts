@@ -71,7 +71,8 @@ export class Outbox {
 
   /**
    * Returns another submission that has executed or still may, and that shares an operation of
-   * `account` with `transaction`. If that has no such operation, all steps must be equal.
+   * `account` with `transaction`. If that has no such operation, all steps must be equal. Operations
+   * on one item do not count, since a second one cannot add to the first.
    */
   findRepeat(
     transaction: Transaction,
@@ -241,5 +242,7 @@ function listRequests(transaction: Transaction, account: number): string[] {
   const description = describeBody(decodeTransaction(encodeTransaction(transaction)).body);
   const operations = listOwnOperations(description, account);
   if (operations.length === 0) return [formatValue(description.steps)];
-  return operations.map((operation) => formatValue({ ...operation, closeTimeMs: undefined }));
+  return operations
+    .filter((operation) => !('item' in operation))
+    .map((operation) => formatValue({ ...operation, closeTimeMs: undefined }));
 }

@@ -11,6 +11,8 @@ import {
 /** Time that the other parties have to sign. */
 export const PROPOSAL_VALIDITY_MS = 3_600_000;
 
+export const TAKEOVER_REASON = 'It would give somebody else control of your account.';
+
 /** The operations whose whole effect the page shows: in their summaries, and in the net result. */
 const TRADE_OPERATIONS: StepOperation['type'][] = [
   'transfer',
@@ -56,7 +58,7 @@ export function findRefusalReason(
   }
   for (const operation of listOwnOperations(description, account)) {
     if (operation.type === 'change_key' || operation.type === 'set_recovery_key') {
-      return 'It would give somebody else control of your account.';
+      return TAKEOVER_REASON;
     }
     if (!TRADE_OPERATIONS.includes(operation.type))
       return 'It does something in your name that is not a trade.';

@@ -19,9 +19,14 @@ import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import { RepeatNotice } from './confirmation.js';
 import { Cost } from './cost.js';
-import { NetResult } from './net-result.js';
+import { isEmptyEffect, NetResult } from './net-result.js';
 import type { Player } from './player.js';
-import { findRefusalReason, getProposalPath, listOwnOperations } from './proposal.js';
+import {
+  findRefusalReason,
+  getProposalPath,
+  listOwnOperations,
+  TAKEOVER_REASON,
+} from './proposal.js';
 import { formatValue } from './submission-store.js';
 
 interface SignatureFormProps {
@@ -37,17 +42,7 @@ export function SignatureForm(props: SignatureFormProps) {
   const { description, account, signer } = props;
   const refusalReason = findRefusalReason(description, account, signer.type);
   if (refusalReason !== undefined) return <Refusal>{refusalReason}</Refusal>;
-  if (signer.type === 'account' && listOwnOperations(description, account).length > 0)
-    return <TradeForm {...props} />;
-  return (
-    <ConsentForm {...props}>
-      <p>
-        {signer.type === 'key'
-          ? 'You approve this purchase with the draw’s admission key.'
-          : 'You are the sponsor: you pay the fee, and nothing else.'}
-      </p>
-    </ConsentForm>
-  );
+  return <EffectForm {...props} />;
 }
 
 function Refusal({ children }: { children: string }) {
@@ -58,8 +53,12 @@ function Refusal({ children }: { children: string }) {
   );
 }
 
-function TradeForm(props: SignatureFormProps) {
-  const [{ transaction, account }, { client, monitor }] = [props, useExplorer()];
+/** The steps of other parties can change the visitor's account too, so every role sees its effect. */
+function EffectForm(props: SignatureFormProps) {
+  const [{ transaction, description, account, signer }, { client, monitor }] = [
+    props,
+    useExplorer(),
+  ];
   const query = useQuery(
     (signal) => client.predictEffect(transaction, account, { signal }),
     [account],
@@ -73,13 +72,29 @@ function TradeForm(props: SignatureFormProps) {
           return <Refusal>It lists your item in a way that no cancellation could revoke.</Refusal>;
         if (!effect)
           return <Refusal>The site cannot compute what you would give and receive.</Refusal>;
+        if (effect.publicKey !== undefined || effect.recoveryKey !== undefined)
+          return <Refusal>{TAKEOVER_REASON}</Refusal>;
+        const isTrader =
+          signer.type === 'account' && listOwnOperations(description, account).length > 0;
+        const hasResult = isTrader || !isEmptyEffect(effect);
         return (
           <ConsentForm {...props} terms={formatValue(effect)}>
-            <p>
-              This is the result of all steps together. Check the collection and the issuer of each
-              item, since anybody can copy a name.
-            </p>
-            <NetResult effect={effect} />
+            {!isTrader && (
+              <p>
+                {signer.type === 'key'
+                  ? 'You approve this purchase with the draw’s admission key.'
+                  : `You are the sponsor: you pay the fee${hasResult ? '' : ', and nothing else'}.`}
+              </p>
+            )}
+            {hasResult && (
+              <>
+                <p>
+                  This is the result of all steps together. Check the collection and the issuer of
+                  each item, since anybody can copy a name.
+                </p>
+                <NetResult effect={effect} steps={description.steps} />
+              </>
+            )}
           </ConsentForm>
         );
       }}

@@ -1,10 +1,15 @@
 /** Forms and fields for wallet files, which the CLI also reads and writes. */
 
-import { Wallet } from '@dervanta/sdk';
+import { Wallet, WalletError } from '@dervanta/sdk';
 
 import { Field, Form } from '../components/form.js';
 import { readFile, readUntrimmedText } from '../components/form-values.js';
 import { downloadJson } from '../download.js';
+
+const REASON_BY_CODE: Partial<Record<WalletError['code'], string>> = {
+  password_required: 'needs a password',
+  incorrect_password: 'password is incorrect',
+};
 
 /** The fields for the file `label` and its password. */
 export function WalletFileFields({ label }: { label: string }) {
@@ -19,7 +24,13 @@ export function WalletFileFields({ label }: { label: string }) {
 /** Opens the wallet in the {@link WalletFileFields} with `label`. */
 export async function readWallet(values: FormData, label: string): Promise<Wallet> {
   const password = readUntrimmedText(values, `${label} password`);
-  return Wallet.importFile(await readFile(values, label).text(), password || undefined);
+  try {
+    return await Wallet.importFile(await readFile(values, label).text(), password || undefined);
+  } catch (cause) {
+    if (!(cause instanceof WalletError)) throw cause;
+    const reason = REASON_BY_CODE[cause.code] ?? 'is not a wallet file, or is damaged';
+    throw new Error(`${label} ${reason}.`, { cause });
+  }
 }
 
 interface DownloadFormProps {

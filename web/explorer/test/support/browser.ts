@@ -14,7 +14,7 @@ import { type Devnet, startDevnet } from '../../../sdk/test/support/devnet.js';
 export const EXPLORER_DIRECTORY = fileURLToPath(new URL('../../dist', import.meta.url));
 const BROWSER_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
 const BROWSER_FLAGS = ['--disable-gpu', '--disable-quic', '--disable-background-networking'];
-const ACTION_TIMEOUT_MS = 45_000;
+export const ACTION_TIMEOUT_MS = 45_000;
 const FAILED_REQUEST = /^Failed to load resource/;
 /** On a loaded machine any node can fall behind for a moment, and the SDK then asks another. */
 const BUSY_NODE = /^Failed to load resource.* status of 503/;
@@ -30,8 +30,12 @@ export interface Site {
   url: string;
 }
 
-/** Starts Chromium from `DERVANTA_CHROMIUM`, or else from the `PATH`. */
 export function launchBrowser(): Promise<Browser> {
+  return chromium.launch(getLaunchOptions());
+}
+
+/** Selects Chromium from `DERVANTA_CHROMIUM`, or else from the `PATH`. */
+export function getLaunchOptions() {
   const directories = (process.env.PATH ?? '').split(delimiter);
   const candidates = BROWSER_NAMES.flatMap((name) =>
     directories.map((directory) => join(directory, name)),
@@ -43,7 +47,7 @@ export function launchBrowser(): Promise<Browser> {
       `the PATH has none of ${BROWSER_NAMES.join(', ')}; install one, or set DERVANTA_CHROMIUM`,
     );
   }
-  return chromium.launch({ executablePath, args: BROWSER_FLAGS });
+  return { executablePath, args: BROWSER_FLAGS };
 }
 
 /** Runs a site for the tests of the calling file. Its fields are set before the first test. */

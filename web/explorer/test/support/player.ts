@@ -1,11 +1,16 @@
 /** Visitors who have an account. */
 
-import { formatAddress } from '@dervanta/sdk';
+import { encodeTransaction, formatAddress, type Transaction } from '@dervanta/sdk';
 
 import { DESKTOP, expectText, type Site, type Viewport, Visitor } from './browser.js';
 
 export function getAddress({ devnet }: Site, account: number): string {
   return formatAddress(devnet.chainId, account);
+}
+
+/** Returns the path of the link to the request `transaction`. */
+export function getRequestPath({ devnet }: Site, transaction: Transaction): string {
+  return `/sign?chain=${devnet.chainId}&transaction=${encodeTransaction(transaction)}`;
 }
 
 /** Returns a visitor whom the faucet has funded, on the wallet's page. */

@@ -1,9 +1,16 @@
 /** The net effect of a transaction on one account. */
 
+import type { Hex } from '../schema/codec.js';
 import { computeShare } from '../schema/collection.js';
-import type { Item } from '../schema/ledger.js';
+import type { Account, Item } from '../schema/ledger.js';
 import type { BodyDescription } from './group.js';
-import { type Records, Simulation } from './simulation.js';
+import { isReference, type Reference } from './references.js';
+import { describeId, type Records, Simulation } from './simulation.js';
+
+/** The `count` items that the step at the index `createdBy` mints. */
+export interface Mint extends Reference {
+  count: number;
+}
 
 /** The difference that all steps together make to one account, without the fee. */
 export interface AccountEffect {
@@ -14,15 +21,27 @@ export interface AccountEffect {
   /** The existing items that it owns only before, and only after. */
   givenItems: number[];
   receivedItems: number[];
+  /** Its publicly listed items that a step buys. Their sale is part of the effect, unless another buyer is first. */
+  publicSales: number[];
+  /** The new items that it mints and does not own afterwards. */
+  givenMints: Mint[];
+  /** The new items that it owns afterwards. */
+  receivedMints: Mint[];
+  /** Its purchases, in the order of the steps. */
+  tickets: { draw: number | Reference; ticketCount: number }[];
   /** The items that a step lists, and that it owns afterwards. `proceeds` is what a later sale pays it. */
-  listings: { item: number; price: bigint; proceeds: bigint }[];
+  listings: { item: number | Reference; price: bigint; proceeds: bigint }[];
   /** The items that it keeps, and that are no longer for sale. */
   unlistedItems: number[];
+  /** Its key afterwards, if that differs. */
+  publicKey?: Hex;
+  /** Its recovery key afterwards, if that differs. */
+  recoveryKey?: Hex | null;
 }
 
 /**
- * Returns `undefined` if the simulation fails or cannot apply every step, or if the effect depends on
- * `account` still owning an item at execution. It changes `records`.
+ * Returns `undefined` if the simulation fails or cannot apply every step, or if `account` requests a
+ * step beside the purchase of its public listing, whose proceeds could go to a later owner. It changes `records`.
  */
 export function computeEffect(
   description: BodyDescription,
@@ -33,7 +52,10 @@ export function computeEffect(
   const before = structuredClone(records);
   const simulation = new Simulation(description, records, timestampMs, stateBytePrice);
   if (simulation.findFailure(0n) || !simulation.isComplete) return undefined;
-  if (simulation.publicSellers.has(account)) return undefined;
+  const publicSales = [...simulation.publicSellerByItem]
+    .flatMap(([item, seller]) => (seller === account ? [item] : []))
+    .sort(compareNumbers);
+  if (publicSales.length > 0 && simulation.requesters.has(account)) return undefined;
   const getBalance = (state: Records) => state.account.get(account)?.balance ?? 0n;
   const isOwned = (item: Item | undefined) =>
     item?.owner.type === 'account' && item.owner.id === account;
@@ -41,13 +63,30 @@ export function computeEffect(
     coins: getBalance(records) - getBalance(before),
     royalty: simulation.royaltyBySeller.get(account) ?? 0n,
     givenItems: [],
-    receivedItems: [],
+    receivedItems: simulation.returnedPrizes.flatMap(({ item, creator }) =>
+      creator === account ? [item] : [],
+    ),
+    publicSales,
+    givenMints: [],
+    receivedMints: [],
+    tickets: simulation.purchases.flatMap(({ buyer, draw, ticketCount }) =>
+      buyer === account ? [{ draw: describeId(draw), ticketCount }] : [],
+    ),
     listings: [],
     unlistedItems: [],
+    ...compareKeys(before.account.get(account), records.account.get(account)),
   };
-  for (const [id, item] of [...records.item].sort(([left], [right]) => left - right)) {
-    const [oldItem, { price }] = [before.item.get(id), item];
-    if (isOwned(item) !== isOwned(oldItem)) {
+  // The map has the new items last, in the order of their steps.
+  const items = [...records.item].sort(([left], [right]) =>
+    left < 0 || right < 0 ? Number(left < 0) - Number(right < 0) : left - right,
+  );
+  for (const [id, item] of items) {
+    const [name, oldItem, { price }] = [describeId(id), before.item.get(id), item];
+    if (isReference(name)) {
+      const mint = { ...name, count: simulation.mintCountByItem.get(id) ?? 1 };
+      if (isOwned(item)) effect.receivedMints.push(mint);
+      else if (item.issuer === account) effect.givenMints.push(mint);
+    } else if (isOwned(item) !== isOwned(oldItem)) {
       (isOwned(item) ? effect.receivedItems : effect.givenItems).push(id);
     }
     if (!isOwned(item)) continue;
@@ -55,8 +94,25 @@ export function computeEffect(
       if (isOwned(oldItem) && oldItem?.price !== null) effect.unlistedItems.push(id);
     } else if (simulation.listedItems.has(id)) {
       const royalty = computeShare(price, simulation.getRoyaltyPpm(item, account));
-      effect.listings.push({ item: id, price, proceeds: price - royalty });
+      effect.listings.push({ item: name, price, proceeds: price - royalty });
     }
   }
+  effect.receivedItems.sort(compareNumbers);
   return effect;
+}
+
+function compareNumbers(left: number, right: number): number {
+  return left - right;
+}
+
+/** Returns the keys of `account` that differ from those of `oldAccount`. */
+function compareKeys(oldAccount: Account | undefined, account: Account | undefined) {
+  if (!oldAccount || !account) return {};
+  const [oldRecoveryKey, recoveryKey = null] = [oldAccount, account].map(
+    ({ keyChange }) => keyChange?.recoveryKey ?? null,
+  );
+  return {
+    ...(account.publicKey !== oldAccount.publicKey && { publicKey: account.publicKey }),
+    ...(recoveryKey !== oldRecoveryKey && { recoveryKey }),
+  };
 }

@@ -96,3 +96,11 @@ export function unpackReferences(operation: Operation, referenceMask: number): S
       : id,
   );
 }
+
+/** Returns `operation` with each reference replaced by the ID that `getId` returns for its step. */
+export function resolveReferences(
+  operation: StepOperation,
+  getId: (stepIndex: number) => number,
+): Operation {
+  return mapIds(operation, (id) => (isReference(id) ? getId(id.createdBy) : id)) as Operation;
+}

@@ -1,20 +1,21 @@
 /**
  * Predicts the failure of a transaction from copies of the records that it names. It misses those
- * after a step that refers to a new record, and those that depend on a buyer's earlier tickets or on
- * validators.
+ * that depend on a buyer's earlier tickets, on validators or on the limits of a block.
  */
 
 import { computeEscrow, filterRules, isDrawActive } from '../draw.js';
+import { formatCount } from '../plural.js';
 import { type Collection, computeShare } from '../schema/collection.js';
+import type { Hex } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
-import type { Account, Item } from '../schema/ledger.js';
+import { type Account, BURNED_ITEM, type Item } from '../schema/ledger.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
 import { measureReservedState } from './fees.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
 import { isCancellationSuperseded } from './listing-order.js';
-import { packReferences } from './references.js';
+import { type Reference, resolveReferences } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
 
 interface RecordByKind {
@@ -37,6 +38,16 @@ export interface SimulatedFailure {
   operationIndex: number | null;
 }
 
+/** Returns the ID of what the step at `index` creates. It is negative, so no operation can name it. */
+function getNewId(index: number): number {
+  return -1 - index;
+}
+
+/** Returns `id`, or the reference to the step that creates its record. */
+export function describeId(id: number): number | Reference {
+  return id < 0 ? { createdBy: -1 - id } : id;
+}
+
 class Rejection extends Error {
   constructor(
     readonly code: Failure,
@@ -49,11 +60,19 @@ class Rejection extends Error {
 export class Simulation {
   /** Whether {@link findFailure} has applied every step. */
   isComplete = false;
+  /** The accounts that request a step. */
+  readonly requesters = new Set<number>();
   readonly royaltyBySeller = new Map<number, bigint>();
   /** The items that a step lists. */
   readonly listedItems = new Set<number>();
-  /** The current owners of the other items that a step buys. No signature binds these sellers. */
-  readonly publicSellers = new Set<number>();
+  /** The current owner of each item that a step buys before any lists it. No signature binds this seller. */
+  readonly publicSellerByItem = new Map<number, number>();
+  /** The number of items that each new item record represents. */
+  readonly mintCountByItem = new Map<number, number>();
+  /** The prizes that a cancellation returns. The transaction does not name their records. */
+  readonly returnedPrizes: { item: number; creator: number }[] = [];
+  readonly purchases: { buyer: number; draw: number; ticketCount: number }[] = [];
+  readonly #accountByAssignedKey = new Map<Hex, number>();
   readonly #royaltyGuard = new RoyaltyGuard();
   /** For each item and account, the sequence number with which the item last left the account. */
   readonly #previousSequences = new Map<Item, Map<number, number>>();
@@ -72,10 +91,15 @@ export class Simulation {
     try {
       this.#debitCoins(this.description.payer, fee, 'insufficient_fee');
       for (const [index, step] of this.description.steps.entries()) {
-        const { operation, referenceMask } = packReferences(step.operation);
-        if (step.signer.type === 'key' || referenceMask !== 0) return undefined;
         operationIndex = index;
-        this.#applyOperation(step.signer.id, operation, version);
+        const signer =
+          step.signer.type === 'key'
+            ? this.#accountByAssignedKey.get(step.signer.publicKey)
+            : step.signer.id;
+        if (signer === undefined) return undefined;
+        this.requesters.add(signer);
+        const operation = resolveReferences(step.operation, getNewId);
+        if (!this.#applyOperation(signer, operation, getNewId(index), version)) return undefined;
         this.#checkRoyalties(version);
       }
       this.isComplete = true;
@@ -86,11 +110,25 @@ export class Simulation {
     }
   }
 
-  #applyOperation(signer: number, operation: Operation, version: number): void {
+  /** Returns `false` if the effect depends on the validators. A record that it creates gets `newId`. */
+  #applyOperation(signer: number, operation: Operation, newId: number, version: number): boolean {
     const account = this.#getRecord('account', signer);
     switch (operation.type) {
-      case 'create_account':
-        this.#debitCoins(signer, operation.amount);
+      case 'create_account': {
+        const { publicKey, amount } = operation;
+        this.#debitCoins(signer, amount);
+        this.records.account.set(newId, { publicKey, balance: amount, keyChange: null });
+        this.#accountByAssignedKey.set(publicKey, newId);
+        break;
+      }
+      case 'mint_item':
+        this.#mintItems(newId, 1, signer, { issuer: signer, name: operation.name });
+        break;
+      case 'create_collection':
+        this.records.collection.set(newId, { issuer: signer, terms: operation, mintedCount: 0 });
+        break;
+      case 'change_key':
+        this.#changeKey(signer, operation.publicKey);
         break;
       case 'transfer':
         this.#getRecord('account', operation.recipient);
@@ -121,7 +159,7 @@ export class Simulation {
         this.#buyItem(signer, operation, version);
         break;
       case 'create_draw':
-        this.#createDraw(signer, operation);
+        this.#createDraw(signer, operation, newId);
         break;
       case 'buy_tickets':
         this.#buyTickets(signer, operation);
@@ -135,11 +173,30 @@ export class Simulation {
         break;
       case 'recover_account':
         this.#checkRecoveryKey(operation.account);
+        this.#changeKey(operation.account, operation.publicKey);
         break;
       case 'mint_editions':
-        this.#mintEditions(signer, operation);
+        this.#mintEditions(signer, operation, newId);
         break;
+      case 'bond':
+      case 'exit':
+      case 'withdraw':
+      case 'submit_evidence':
+        return false;
+      default:
+        operation satisfies never;
     }
+    return true;
+  }
+
+  #changeKey(id: number, publicKey: Hex): void {
+    this.#getRecord('account', id).publicKey = publicKey;
+    this.#accountByAssignedKey.set(publicKey, id);
+  }
+
+  #mintItems(id: number, count: number, owner: number, fields: Partial<Item>): void {
+    this.records.item.set(id, { ...BURNED_ITEM, owner: { type: 'account', id: owner }, ...fields });
+    this.mintCountByItem.set(id, count);
   }
 
   #checkCancellation(owner: number, id: number): void {
@@ -162,9 +219,12 @@ export class Simulation {
       throw new Rejection('item_not_listed', `item ${id} is not for sale`);
     }
     if (item.price !== price)
-      throw new Rejection('price_mismatch', `item ${id} costs ${item.price}; price is ${price}`);
+      throw new Rejection(
+        'price_mismatch',
+        `item ${id} costs ${formatCount(item.price, 'coin')}, not the price of ${price}`,
+      );
     const seller = item.owner.id;
-    if (!this.listedItems.has(id)) this.publicSellers.add(seller);
+    if (!this.listedItems.has(id)) this.publicSellerByItem.set(id, seller);
     const royalty = computeShare(price, this.getRoyaltyPpm(item, seller));
     const sale = this.#describeSale(item, seller);
     this.#royaltyGuard.recordPurchase(sale, buyer, id, price);
@@ -176,7 +236,7 @@ export class Simulation {
     this.#creditCoins(seller, price - royalty);
   }
 
-  #createDraw(creator: number, operation: OperationOf<'create_draw'>): void {
+  #createDraw(creator: number, operation: OperationOf<'create_draw'>, id: number): void {
     const { closeTimeMs, prizes, rules = [] } = operation;
     if (closeTimeMs <= this.timestampMs) {
       throw new Rejection(
@@ -188,14 +248,26 @@ export class Simulation {
       if (prize.type === 'coins') continue;
       const item = this.#getOwnedItem(creator, prize.id);
       this.#royaltyGuard.recordPrize(this.#describeSale(item, creator));
-      // No check depends on the ID of the draw that holds an item.
-      [item.owner, item.price] = [{ type: 'draw', id: 0 }, null];
+      [item.owner, item.price] = [{ type: 'draw', id }, null];
     }
     const escrow = computeEscrow(prizes, rules);
     if (escrow > 0n || filterRules(rules, 'prize_tier').some((tier) => tier.revenueSharePpm > 0))
       this.#royaltyGuard.recordCoinPrize(creator);
     const deposit = BigInt(measureReservedState(operation)) * this.stateBytePrice;
     this.#debitCoins(creator, escrow + deposit);
+    this.records.draw.set(id, {
+      creator,
+      terms: operation,
+      ticketCount: 0,
+      purchaseCount: 0,
+      ticketListHash: '',
+      status: { type: 'open' },
+      ticketListFormat: 'tree',
+      statusHeight: 0,
+      openTimeMs: this.timestampMs,
+      deposit,
+      rules,
+    });
   }
 
   #buyTickets(buyer: number, { draw: id, ticketCount, total }: OperationOf<'buy_tickets'>): void {
@@ -205,14 +277,14 @@ export class Simulation {
     if (ticketCount > remainingCount) {
       throw new Rejection(
         'sold_out',
-        `draw ${id} has ${remainingCount} tickets left; ticketCount is ${ticketCount}`,
+        `draw ${id} has ${formatCount(remainingCount, 'ticket')} left, and the purchase needs ${ticketCount}`,
       );
     }
     const cost = draw.terms.ticketPrice * BigInt(ticketCount);
     if (total !== undefined && total !== cost) {
       throw new Rejection(
         'price_mismatch',
-        `${ticketCount} tickets of draw ${id} cost ${cost}; total is ${total}`,
+        `the price of ${formatCount(ticketCount, 'ticket')} of draw ${id} is ${formatCount(cost, 'coin')}, not the total of ${total}`,
       );
     }
     const [admission] = filterRules(draw.rules, 'admission_key');
@@ -223,14 +295,18 @@ export class Simulation {
       );
     }
     const [limit] = filterRules(draw.rules, 'account_limit');
-    if (limit && ticketCount > limit.ticketCount) {
+    const heldCount = this.purchases
+      .filter((purchase) => purchase.buyer === buyer && purchase.draw === id)
+      .reduce((sum, purchase) => sum + purchase.ticketCount, 0);
+    if (limit && heldCount + ticketCount > limit.ticketCount) {
       throw new Rejection(
         'account_limit_exceeded',
-        `draw ${id} sells an account at most ${limit.ticketCount} tickets`,
+        `draw ${id} sells an account at most ${formatCount(limit.ticketCount, 'ticket')}`,
       );
     }
     this.#debitCoins(buyer, cost);
     draw.ticketCount += ticketCount;
+    this.purchases.push({ buyer, draw: id, ticketCount });
     this.#royaltyGuard.recordTickets(draw.creator, buyer, cost);
   }
 
@@ -241,11 +317,19 @@ export class Simulation {
     this.#checkSale(id, draw);
     if (draw.ticketCount > 0)
       throw new Rejection('draw_has_tickets', `draw ${id} has sold tickets`);
+    this.#creditCoins(signer, computeEscrow(draw.terms.prizes, draw.rules) + draw.deposit);
+    for (const prize of draw.terms.prizes) {
+      if (prize.type === 'coins') continue;
+      const item = this.records.item.get(prize.id);
+      if (item) item.owner = { type: 'account', id: signer };
+      else this.returnedPrizes.push({ item: prize.id, creator: signer });
+    }
   }
 
   #mintEditions(
     signer: number,
     { collection: id, count, recipient }: OperationOf<'mint_editions'>,
+    newId: number,
   ): void {
     const collection = this.#getRecord('collection', id);
     if (collection.issuer !== signer) {
@@ -258,10 +342,12 @@ export class Simulation {
     if (count > remainingCount) {
       throw new Rejection(
         'supply_cap_exceeded',
-        `collection ${id} can mint ${remainingCount} more items; count is ${count}`,
+        `collection ${id} can mint ${formatCount(remainingCount, 'more item')}, not the count of ${count}`,
       );
     }
     this.#getRecord('account', recipient);
+    const edition = { collection: id, serial: collection.mintedCount };
+    this.#mintItems(newId, count, recipient, { issuer: signer, edition });
     collection.mintedCount += count;
   }
 
@@ -333,7 +419,7 @@ export class Simulation {
     if (account.balance < amount)
       throw new Rejection(
         code,
-        `account ${id} needs ${amount} coins, and has ${account.balance} left`,
+        `account ${id} needs ${formatCount(amount, 'coin')}, and has ${account.balance} left`,
       );
     account.balance -= amount;
   }

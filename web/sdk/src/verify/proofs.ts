@@ -2,6 +2,7 @@
 
 import { isPathValid } from '../crypto/merkle.js';
 import { VerificationError } from '../errors.js';
+import { formatCount } from '../plural.js';
 import type { LedgerSummary, MerkleRoot } from '../schema/chain.js';
 import { type Codec, encodeValue, HASH, type Hex } from '../schema/codec.js';
 import {
@@ -121,7 +122,7 @@ export function checkHeight(expected: number, actual: number): void {
 /** Fails unless a response has the `expected` number of entries. */
 export function checkEntryCount(expected: number, actual: number): void {
   if (actual !== expected) {
-    const message = `the response has ${actual} entries; expected ${expected}`;
+    const message = `the response has ${formatCount(actual, 'entry', 'entries')}; expected ${expected}`;
     throw new VerificationError('entry_count_mismatch', message);
   }
 }
