@@ -65,9 +65,9 @@ pub enum Input {
 
 /// An effect that the host carries out.
 ///
-/// The host takes actions in order, and completes [`Action::SyncSafetyLog`] before it starts the
-/// next, so that a restart cannot lose the record of a signature that has left the node. Actions
-/// that have an answer may complete at any later time.
+/// After [`Action::SyncSafetyLog`], the host holds each action that can reveal or rest on a logged
+/// signature until that sync is complete, so that a restart cannot lose the record of a signature
+/// that has left the node. Actions that have an answer may complete at any later time.
 pub enum Action {
     /// Sends a message, with no guarantee of delivery.
     Send {

@@ -15,9 +15,9 @@ pub trait NodeClock: Debug + Send + Sync {
     /// Returns the time since an arbitrary origin. It can omit a pause of the machine.
     fn get_monotonic_time(&self) -> Duration;
 
-    /// Returns the time for a state machine whose monotonic clock starts at `origin`.
-    fn read_now(&self, origin: Instant) -> Now {
-        Now { monotonic: origin.elapsed(), unix_ms: self.get_unix_time_ms() }
+    /// Reads both clocks.
+    fn read_now(&self) -> Now {
+        Now { monotonic: self.get_monotonic_time(), unix_ms: self.get_unix_time_ms() }
     }
 }
 

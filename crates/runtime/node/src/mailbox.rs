@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dervanta_consensus::{Input, is_guest};
-use dervanta_lanes::{LaneEvent, LaneRequest};
+use dervanta_lanes::LaneEvent;
 use dervanta_network::Priority;
+use dervanta_node_core::ConsensusInput;
 use dervanta_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
@@ -27,7 +28,7 @@ const GUARANTEED_FRAME_BYTES: usize = 2 * 1024;
 const RECENT_ARTIFACT_COUNT: usize = 16;
 
 /// Something for the thread to do.
-pub(crate) enum Event<I = Input> {
+pub(crate) enum Event<I = ConsensusInput> {
     Input(I),
     /// Queued undecoded, so that the bounds count the memory that is really held.
     Frame {
@@ -118,7 +119,7 @@ impl<I> Queues<I> {
     }
 }
 
-pub(crate) struct Mailbox<I = Input> {
+pub(crate) struct Mailbox<I = ConsensusInput> {
     queues: Mutex<Queues<I>>,
     /// Wakes a receiver that is a thread.
     is_not_empty: Condvar,
@@ -220,7 +221,7 @@ impl Mailbox {
         let mut queues = self.queues.lock();
         let is_urgent =
             queues.is_awaiting_batches || !matches!(event, LaneEvent::BatchVerified(..));
-        queues.local_events.push(Event::Input(Input::Lane(event)));
+        queues.local_events.push(Event::Input(ConsensusInput::Replica(Input::Lane(event))));
         drop(queues);
         if is_urgent {
             self.is_not_empty.notify_one();
@@ -235,12 +236,6 @@ impl Mailbox {
 /// The input queue of the data path.
 pub(crate) type LaneMailbox = Mailbox<dervanta_lanes::Input>;
 
-impl LaneMailbox {
-    pub fn post_request(&self, request: LaneRequest) {
-        self.post_input(dervanta_lanes::Input::Request(request));
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -249,7 +244,7 @@ mod tests {
     fn delivers_a_repeated_artifact_with_the_next_wake_up() {
         use dervanta_consensus::{Artifact, Message, Route};
 
-        use crate::wire::PeerMessage;
+        use crate::PeerMessage;
 
         let artifact = Artifact::Beacon(Default::default(), dervanta_crypto::BlsSignature([0; 48]));
         let bytes = PeerMessage::Consensus(Message::Artifact(Route::Leaf, artifact)).encode();

@@ -7,17 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use dervanta_consensus::Input;
 use dervanta_network::{Handler, Network, PeerId, Priority};
+use dervanta_node_core::{ConsensusInput, Extension, LinkOwner, PeerMessage};
 use dervanta_overlay::{BAN_DURATION, BanCause};
 use dervanta_types::ValidatorId;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use crate::extension::Extension;
 use crate::json_file::read_json_file;
 use crate::logging::log_ban;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::metrics::Metrics;
-use crate::wire::PeerMessage;
 
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -47,16 +46,9 @@ impl Handler for FrameRouter {
 
     fn handle_link_change(&self, peer: PeerId, is_connected: bool) {
         let peer = ValidatorId(peer.0);
-        self.replica.post_input(Input::LinkChanged { peer, is_connected });
+        self.replica.post_input(ConsensusInput::Replica(Input::LinkChanged { peer, is_connected }));
         self.lanes.post_input(dervanta_lanes::Input::LinkChanged { peer, is_connected });
     }
-}
-
-/// A state machine that keeps a set of peers connected.
-#[derive(Clone, Copy)]
-pub(crate) enum LinkOwner {
-    Replica,
-    DataPath,
 }
 
 #[derive(Clone)]

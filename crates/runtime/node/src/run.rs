@@ -5,21 +5,22 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
-use dervanta_chain::{ChainOptions, SubmitCallback, open_chain};
-use dervanta_consensus::{Replica, ReplicaConfig, UNREGISTERED_ID};
-use dervanta_context::{ContextBuilder, IdentitySigner, TipBuilder, find_local_id};
+use dervanta_chain::{ChainOptions, open_chain};
+use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
-use dervanta_diagnosis::Monitor;
-use dervanta_lanes::LaneRequest;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
-use dervanta_types::{Entry, Region};
+use dervanta_node_core::{
+    CoreConfig, DutyOptions, Extension, NoExtension, NodeCore, SafetyLogWriter, WIRE_VERSIONS,
+    create_submit_callback, list_peers,
+};
+use dervanta_types::Region;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
@@ -30,18 +31,13 @@ use tracing::info;
 
 use crate::NodeOptions;
 use crate::allocator::{release_free_pages_periodically, set_allocator_thresholds};
-use crate::driver::Driver;
-use crate::duties::ValidatorDuties;
-use crate::executor::{Executor, build_context};
-use crate::extension::{Extension, NoExtension};
+use crate::host::{JobPools, ThreadHost};
 use crate::index::start_index;
-use crate::key_setup::KeySetupHandle;
+use crate::key_setup_inbox::KeySetupInbox;
 use crate::keys::KeyDirectory;
-use crate::lanes::LaneDriver;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
-use crate::registry::{RegistryFollower, list_peers};
-use crate::safety_log::SafetyJournal;
+use crate::safety_log::lock_safety_log;
 use crate::sync::{restore_tip_trust, start_sync};
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
@@ -51,7 +47,6 @@ pub fn run_node(options: NodeOptions) -> Result<()> {
 
 /// Runs a node like [`run_node`], with the hooks of `extension`.
 pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Result<()> {
-    let origin = Instant::now();
     let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
     _ = setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count);
     set_allocator_thresholds();
@@ -67,7 +62,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     let keys = KeyDirectory::open(&options.key_directory)?;
     let identity = Arc::new(keys.get_identity().clone());
-    let (journal, safety) = SafetyJournal::open(&options.key_directory)?;
+    let (key_directory_lock, safety_log, safety) = lock_safety_log(&options.key_directory)?;
     keys.bind_chain(genesis.chain_id)?;
     let (mailbox, lanes) = (Arc::new(Mailbox::new()), Arc::new(LaneMailbox::new()));
 
@@ -82,22 +77,18 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         rules,
         verification_pool: admission_pool,
     };
-    let submit = create_submit_callback(lanes.clone());
+    let submit_mailbox = lanes.clone();
+    let submit = create_submit_callback(move |input| submit_mailbox.post_input(input));
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     chain.head.check_protocol_support()?;
     restore_tip_trust(&chain, &options.data_directory)?;
-    let local_id = find_local_id(&chain.head.read_state().membership, &identity);
-    let key_setup =
-        Arc::new(KeySetupHandle::new(genesis.chain_id, identity.clone(), &options.data_directory));
-    let mut contexts = ContextBuilder::new(identity.clone(), key_setup.member_keys.clone());
-    let context = build_context(&mut contexts, &chain)?;
 
     let peer_runtime = build_runtime("peers", pool_sizes.peers, 0)?;
     peer_runtime.spawn(release_free_pages_periodically());
     let network_config = Config {
         secret_key: identity.network_secret,
         network_id: genesis.chain_id.0,
-        wire_versions: crate::wire::WIRE_VERSIONS,
+        wire_versions: WIRE_VERSIONS,
         listen_address: options.listen,
         peers: list_peers(&chain.head.read_state().membership),
         seeds: options.seeds.clone(),
@@ -110,8 +101,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let network = (peer_runtime.block_on(start_network))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
     let peers = Peers::new(network, extension);
-    let mut registry = RegistryFollower::new(identity.clone(), peers.clone(), mailbox.clone());
-    registry.follow_state(&chain);
     if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }
@@ -131,97 +120,70 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         client_runtime.spawn(report_failure(server, &mailbox));
     }
 
-    let duties = Arc::new(ValidatorDuties {
-        chain_id: genesis.chain_id,
-        identity: identity.clone(),
-        signal_version: options.signal_version,
-        advertised_address: options.advertise.clone(),
-        region: options.region.map(Region),
-        submissions: Mutex::default(),
-        evidence: Mutex::default(),
+    let (executor_sender, executor_inputs) = mpsc::channel();
+    let (log_sender, log_commands) = mpsc::channel();
+    let (publisher, publications) = mpsc::channel();
+    let host = Arc::new(ThreadHost {
+        chain: chain.clone(),
+        peers,
+        mailbox,
+        lanes,
+        sync_inbox: Mailbox::new(),
+        key_setup: KeySetupInbox::default(),
+        executor: executor_sender,
+        safety_log: log_sender,
+        publisher,
+        pools: JobPools {
+            consensus: build_pool("consensus", pool_sizes.consensus, 0)?,
+            verification: build_pool("verification", pool_sizes.consensus, 0)?,
+            candidates: build_pool("candidates", 1, CLIENT_NICE_INCREMENT)?,
+        },
     });
-    duties.check_signal(&chain);
-    key_setup.start_thread(chain.clone(), peers.clone(), lanes.clone())?;
-    let mut tips = TipBuilder::new(identity.clone());
-    let tip = tips.build_tip(&chain.head.read_state());
-    let lane_driver = LaneDriver {
-        origin,
-        mailbox: lanes.clone(),
-        replica_mailbox: mailbox.clone(),
-        peers: peers.clone(),
-        duties: duties.clone(),
-        chain: chain.clone(),
-        workers: build_pool("verification", pool_sizes.consensus, 0)?,
-        candidate_workers: build_pool("candidates", 1, CLIENT_NICE_INCREMENT)?,
-    };
-    peer_runtime.spawn(lane_driver.run_data_path(tip));
-    let (block_sender, block_receiver) = mpsc::channel();
-    let executor = Arc::new(Mutex::new(Executor {
-        chain: chain.clone(),
-        writer,
-        contexts,
-        tips,
-        key_setup: key_setup.clone(),
-        registry,
-        duties: duties.clone(),
-        mailbox: mailbox.clone(),
+    let config = CoreConfig {
+        identity: identity.clone(),
+        data_directory: (&options.data_directory).into(),
+        duties: DutyOptions {
+            advertised_address: options.advertise.clone(),
+            region: options.region.map(Region),
+            signal_version: options.signal_version,
+        },
         pinned_block: options.get_pinned_block(),
-        required_checkpoints: Arc::default(),
-        lanes: lanes.clone(),
-    }));
-    let sync_inbox =
-        start_sync(&options, &genesis, identity.clone(), peers.clone(), executor.clone())?;
-    let (failure_mailbox, thread_executor) = (mailbox.clone(), executor.clone());
-    std::thread::Builder::new().name("executor".into()).spawn(move || {
-        if let Err(error) = Executor::execute_blocks(&thread_executor, &block_receiver) {
-            failure_mailbox.post_event(Event::Failure(error));
-        }
+        seed: Hash(rand::random()),
+    };
+    let NodeCore { consensus, lanes, executor, key_setup } =
+        NodeCore::start(config, (chain, writer), safety, host.clone(), |inputs| Box::new(inputs))?;
+    // Between two blocks, the synchronization thread may take the lock.
+    let executor = Arc::new(Mutex::new(executor));
+    start_sync(&options, &genesis, identity, &host, executor.clone())?;
+    peer_runtime.spawn(host.clone().run_data_path(lanes));
+    host.spawn_thread("key-setup", |host| host.run_key_setup(key_setup))?;
+    host.spawn_thread("publisher", |host| host.run_publisher(publications))?;
+    host.spawn_thread("safety-log", move |host| {
+        let _lock = key_directory_lock;
+        host.run_safety_log(SafetyLogWriter::new(safety_log), log_commands)
+    })?;
+    let thread_executor = executor.clone();
+    host.spawn_thread("executor", move |_| {
+        executor_inputs.into_iter().try_for_each(|input| thread_executor.lock().handle_input(input))
     })?;
 
+    let replica = consensus.get_replica();
     info!(
         event = "started",
         version = env!("CARGO_PKG_VERSION"),
         chain_id = %genesis.chain_id,
-        validator = (local_id != UNREGISTERED_ID).then_some(local_id.0),
-        height = context.get_height().0,
+        validator = Some(replica.get_local_id().0).filter(|&id| id != UNREGISTERED_ID.0),
+        height = replica.get_height().0,
         listen = %options.listen,
         "started"
     );
-    let config = ReplicaConfig {
-        chain_id: genesis.chain_id,
-        local_id,
-        signer: Box::new(IdentitySigner(identity)),
-        seed: Hash(rand::random()),
-    };
-    peers.extension.attach_executor(Box::new(move |block| executor.lock().execute_block(block)));
-    peers.extension.start_replica(&config, &context);
-    let driver = Driver {
-        replica: Replica::new(config, safety, context, chain.head.get_clock().read_now(origin)),
-        origin,
-        journal,
-        mailbox,
-        lanes,
-        sync_inbox,
-        monitor: Monitor::new(&genesis.header.parameters, Hash(rand::random())),
-        peers,
-        chain,
-        duties,
-        key_setup,
-        executor: block_sender,
-        workers: build_pool("consensus", pool_sizes.consensus, 0)?,
-    };
-    let result = driver.drive_replica();
+    host.peers
+        .extension
+        .attach_executor(Box::new(move |block| executor.lock().execute_block(block)));
+    let result = host.run_consensus(consensus);
     client_runtime.shutdown_background();
     peer_runtime.shutdown_background();
     result
-}
-
-fn create_submit_callback(lanes: Arc<LaneMailbox>) -> SubmitCallback {
-    Box::new(move |transactions| {
-        let entries =
-            transactions.into_iter().map(|(id, transaction)| (id, Entry::Account(transaction)));
-        lanes.post_request(LaneRequest::Submit(entries.collect()));
-    })
 }
 
 fn build_pool(name: &'static str, thread_count: usize, nice_increment: i32) -> Result<ThreadPool> {

@@ -1,77 +1,14 @@
-//! The safety log on disk: loading, appending, compaction and explicit recovery.
+//! The safety log of a key directory, and the operator's commands on it.
 
 use std::path::Path;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::Result;
 use dervanta_consensus::{SafetyRecord, SafetyState};
+use dervanta_node_core::open_safety_log;
 use dervanta_storage::{DirectoryLock, LogOrigin, OpenedSafetyLog, SafetyLog, StoragePath};
-use dervanta_types::encoding::{decode_versioned, encode_versioned};
-use dervanta_types::{Height, View};
-use tracing::warn;
+use dervanta_types::encoding::encode_versioned;
 
 use crate::keys::KeyDirectory;
-
-/// The log is rewritten once it exceeds both this size and [`COMPACTION_FACTOR`] times its size
-/// after the last rewrite.
-const MIN_COMPACTION_BYTES: u64 = 128 * 1024;
-const COMPACTION_FACTOR: u64 = 5;
-/// The log is also rewritten after this many heights, whatever its size. A backup that is written
-/// over the log is recognized only if a rewrite has followed it.
-const MAX_COMPACTION_INTERVAL_HEIGHTS: u64 = 32;
-const MAX_QUEUED_COMMAND_COUNT: usize = 1024;
-
-enum Command {
-    Append(SafetyRecord),
-    /// Answers once every earlier record is durable.
-    Sync(SyncSender<()>),
-    /// Offers records that are equivalent to all earlier ones, at the newest certified height.
-    Compact(Height, Vec<SafetyRecord>),
-}
-
-/// A handle to the thread that writes the log. The replica thus goes on while a block is stored.
-pub(crate) struct SafetyJournal {
-    commands: SyncSender<Command>,
-    thread: Option<JoinHandle<Result<()>>>,
-    /// The view of the newest certificate.
-    certified_view: Option<(Height, View)>,
-    /// The value of `certified_view` at the last [`Command::Compact`].
-    compacted_view: Option<(Height, View)>,
-    /// Two processes on one log would sign conflicting votes.
-    _lock: DirectoryLock,
-}
-
-/// Opens the log at `path`, and binds it to a new file. A missing or corrupt log is replaced. It is
-/// marked incomplete unless it was intact and in the file to which it was written.
-pub fn open_safety_log(path: &StoragePath) -> Result<(SafetyLog, SafetyState)> {
-    let displayed_path = path.get_path().display();
-    let report_loss = |cause: &str| {
-        warn!(event = "safety_log_lost", path = %displayed_path, cause, "the safety log is lost");
-        (Vec::new(), None)
-    };
-    let (mut records, origin) = match SafetyLog::open(path.clone())? {
-        OpenedSafetyLog::Intact { log, records } => (records, Some(log.get_origin())),
-        OpenedSafetyLog::Missing => report_loss("the file does not exist"),
-        OpenedSafetyLog::Corrupt { cause } => report_loss(&cause),
-    };
-    if matches!(origin, Some(LogOrigin::Copy | LogOrigin::Unknown)) {
-        warn!(
-            event = "safety_log_copied",
-            path = %displayed_path,
-            "the safety log lacks the identity of its file, as a copy does, so it may lack votes"
-        );
-    }
-    if origin != Some(LogOrigin::Original) {
-        records.push(encode_versioned(&SafetyRecord::MarkedIncomplete));
-    }
-    let decoded_records: Vec<SafetyRecord> =
-        (records.iter().map(|bytes| decode_versioned(bytes)).collect::<Result<_, _>>())
-            .with_context(|| format!("cannot decode a record of {displayed_path}"))?;
-    // With a new file for each run, a backup of an earlier run is a copy even if it is written
-    // over this file.
-    Ok((SafetyLog::create(path.clone(), &records)?, SafetyState::from_records(decoded_records)))
-}
 
 /// Binds an intact log that stores no file identity to its file, because its operator has confirmed
 /// that it is current. Any other log stays unchanged.
@@ -84,92 +21,23 @@ pub fn bind_safety_log(path: &StoragePath) -> Result<()> {
     Ok(())
 }
 
-impl SafetyJournal {
-    /// Locks `key_directory`, and opens its log with [`open_safety_log`].
-    pub fn open(key_directory: &Path) -> Result<(Self, SafetyState)> {
-        let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
-        let lock = DirectoryLock::acquire(key_directory)?;
-        let (log, state) = open_safety_log(&path.into())?;
-        let (commands, receiver) = sync_channel(MAX_QUEUED_COMMAND_COUNT);
-        let builder = thread::Builder::new().name("safety-log".into());
-        let thread = Some(builder.spawn(move || run_commands(log, receiver))?);
-        Ok((
-            Self { commands, thread, certified_view: None, compacted_view: None, _lock: lock },
-            state,
-        ))
-    }
-
-    /// Queues `record`. A later call reports a failure to write it.
-    pub fn append_record(&mut self, record: &SafetyRecord) -> Result<()> {
-        if let SafetyRecord::Certificate(certificate)
-        | SafetyRecord::NotarizedCertificate(certificate, _) = record
-        {
-            self.certified_view = Some((certificate.vote.height, certificate.vote.view));
-        }
-        self.send_command(Command::Append(record.clone()))
-    }
-
-    /// Returns once every appended record is durable.
-    pub fn sync_records(&mut self) -> Result<()> {
-        let (sender, receiver) = sync_channel(1);
-        self.send_command(Command::Sync(sender))?;
-        receiver.recv().map_err(|_| self.take_failure())
-    }
-
-    /// Lets the log be rewritten after the first certificate of each view, when the disk is idle
-    /// for a round of votes. `state` reflects every appended record.
-    pub fn compact_records(&mut self, state: &SafetyState) -> Result<()> {
-        if self.compacted_view == self.certified_view {
-            return Ok(());
-        }
-        self.compacted_view = self.certified_view;
-        let (height, _) = self.certified_view.unwrap_or_default();
-        self.send_command(Command::Compact(height, state.to_records()))
-    }
-
-    fn send_command(&mut self, command: Command) -> Result<()> {
-        self.commands.send(command).map_err(|_| self.take_failure())
-    }
-
-    /// Returns the error with which the thread has ended.
-    fn take_failure(&mut self) -> anyhow::Error {
-        let error = self.thread.take().and_then(|thread| thread.join().ok()?.err());
-        error.unwrap_or_else(|| anyhow!("the thread of the safety log has ended"))
-    }
+/// Locks `key_directory`, since two processes on one log would sign conflicting votes, and opens its
+/// log with [`open_safety_log`].
+pub(crate) fn lock_safety_log(
+    key_directory: &Path,
+) -> Result<(DirectoryLock, SafetyLog, SafetyState)> {
+    let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
+    let lock = DirectoryLock::acquire(key_directory)?;
+    let (log, state) = open_safety_log(&path.into())?;
+    Ok((lock, log, state))
 }
 
-impl Drop for SafetyJournal {
-    /// Holds the directory lock until the thread has written its last record.
-    fn drop(&mut self) {
-        self.commands = sync_channel(0).0;
-        _ = self.thread.take().map(JoinHandle::join);
-    }
-}
-
-fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
-    let (mut max_size_bytes, mut compacted_height) = (MIN_COMPACTION_BYTES, Height(0));
-    for command in commands {
-        match command {
-            Command::Append(record) => {
-                log.append(&encode_versioned(&record))?;
-                // This overlaps with the notarization, so the prepare vote syncs only itself.
-                if matches!(record, SafetyRecord::Block(..)) {
-                    log.sync()?;
-                }
-            }
-            Command::Sync(sender) => _ = log.sync().map(|()| sender.send(()))?,
-            Command::Compact(height, records)
-                if log.get_size_bytes() > max_size_bytes
-                    || height.0.abs_diff(compacted_height.0) >= MAX_COMPACTION_INTERVAL_HEIGHTS =>
-            {
-                compacted_height = height;
-                log.rewrite(&records.iter().map(encode_versioned).collect::<Vec<_>>())?;
-                max_size_bytes = MIN_COMPACTION_BYTES.max(COMPACTION_FACTOR * log.get_size_bytes());
-            }
-            Command::Compact(..) => {}
-        }
-    }
-    Ok(())
+/// Durably appends `record` to a stopped node's log, and returns the state before it.
+fn append_record(key_directory: &Path, record: &SafetyRecord) -> Result<SafetyState> {
+    let (_lock, mut log, state) = lock_safety_log(key_directory)?;
+    log.append(&encode_versioned(record))?;
+    log.sync()?;
+    Ok(state)
 }
 
 /// Lets a stopped node vote on the basis of its safety log, whatever that lacks, until its next
@@ -178,10 +46,7 @@ fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
 /// The node may then repeat a height at which it has voted before, so it counts as faulty until
 /// that height is final.
 pub fn recover_safety_log(key_directory: &Path) -> Result<bool> {
-    let (mut journal, state) = SafetyJournal::open(key_directory)?;
-    journal.append_record(&SafetyRecord::Recovered)?;
-    journal.sync_records()?;
-    Ok(state.is_incomplete())
+    Ok(append_record(key_directory, &SafetyRecord::Recovered)?.is_incomplete())
 }
 
 /// Returns whether a node's safety log has been copied since it was created or last opened.
@@ -195,30 +60,10 @@ mod tests {
     use std::fs;
     use std::os::unix::fs::MetadataExt;
     use std::path::PathBuf;
-    use std::sync::Arc;
 
-    use dervanta_membership::MAX_BLOCK_BYTES;
-    use dervanta_types::*;
+    use dervanta_types::Height;
 
     use super::*;
-
-    /// Returns a block whose entries alone have the maximum size.
-    fn create_full_block() -> Block {
-        let operation = ValidatorOperation::SetAddress { address: "a".repeat(MAX_BATCH_BYTES) };
-        let body = ValidatorTransactionBody {
-            validator: ValidatorId(0),
-            signed_height: Height(1),
-            operation,
-        };
-        let signature = dervanta_crypto::Ed25519Signature([0; 64]);
-        let batch = Batch::from_entries(&[Entry::Validator(
-            ValidatorTransaction { body, signature }.into(),
-        )]);
-        let header = dervanta_block_fixture::create_header(Height(1));
-        let batch = Arc::new(batch);
-        let batches = vec![batch; MAX_BLOCK_BYTES as usize / MAX_BATCH_BYTES];
-        Block { header: Arc::new(header), batches, lane_batches: Vec::new() }
-    }
 
     /// Returns a key directory whose log holds one run, the log's path, and a path for a backup.
     fn create_used_log(directory: &Path) -> (PathBuf, PathBuf, PathBuf) {
@@ -229,14 +74,13 @@ mod tests {
     }
 
     fn sign_at_height(key_directory: &Path, height: Height) {
-        let (mut journal, state) = SafetyJournal::open(key_directory).unwrap();
-        assert!(!state.is_incomplete());
-        journal.append_record(&SafetyRecord::Signed(height)).unwrap();
-        journal.sync_records().unwrap();
+        assert!(
+            !append_record(key_directory, &SafetyRecord::Signed(height)).unwrap().is_incomplete()
+        );
     }
 
     fn load_state(key_directory: &Path) -> SafetyState {
-        SafetyJournal::open(key_directory).unwrap().1
+        lock_safety_log(key_directory).unwrap().2
     }
 
     #[test]
@@ -261,30 +105,6 @@ mod tests {
             assert!(recover_safety_log(&key_directory).unwrap());
             assert!(!load_state(&key_directory).is_incomplete());
         }
-    }
-
-    #[test]
-    fn recognizes_an_old_backup_after_a_compaction_that_held_a_large_block() {
-        let directory = tempfile::tempdir().unwrap();
-        let (key_directory, log_path, backup_path) = create_used_log(directory.path());
-        let (mut journal, _) = SafetyJournal::open(&key_directory).unwrap();
-        let block = create_full_block();
-        let (signature, kind) = (block.header.beacon, VoteKind::Prepare(block.header.compute_id()));
-        let mut records = vec![SafetyRecord::Block(View(0), block)];
-        for height in (1..=1 + MAX_COMPACTION_INTERVAL_HEIGHTS).map(Height) {
-            let vote = Vote { height, view: View(0), kind };
-            let certificate = Certificate { vote, signers: Bitmap::default(), signature };
-            records.extend([SafetyRecord::Vote(vote), SafetyRecord::Certificate(certificate)]);
-            records.iter().for_each(|record| journal.append_record(record).unwrap());
-            journal.compact_records(&SafetyState::from_records(records.drain(..))).unwrap();
-            journal.sync_records().unwrap();
-            if height == Height(1) {
-                assert!(fs::copy(&log_path, &backup_path).unwrap() > MIN_COMPACTION_BYTES);
-            }
-        }
-        drop(journal);
-        fs::copy(&backup_path, &log_path).unwrap();
-        assert!(is_safety_log_copy(&key_directory).unwrap());
     }
 
     /// Erases the file identity, which the releases before protocol version 3 did not store.
@@ -437,53 +257,5 @@ mod tests {
         sign_at_height(&key_directory, Height(9));
         fs::rename(&backup_path, &log_path).unwrap();
         assert!(!load_state(&key_directory).is_incomplete());
-    }
-
-    #[test]
-    fn compacts_after_the_prepare_certificate_of_view_0() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("keys");
-        KeyDirectory::create(&path).unwrap();
-        let block = create_full_block();
-        let (signature, kind) = (block.header.beacon, VoteKind::Prepare(BlockId([1; 32])));
-        let vote = Vote { height: Height(3), view: View(0), kind };
-        let certificate = Certificate { vote, signers: Bitmap::default(), signature };
-        let record = SafetyRecord::NotarizedCertificate(certificate, signature);
-
-        let (mut journal, _) = SafetyJournal::open(&path).unwrap();
-        journal.append_record(&SafetyRecord::Block(View(0), block)).unwrap();
-        journal.append_record(&record).unwrap();
-        journal.compact_records(&SafetyState::from_records([record])).unwrap();
-        journal.sync_records().unwrap();
-        let log_path = KeyDirectory::open(&path).unwrap().get_safety_log_path();
-        assert!(log_path.metadata().unwrap().len() < MIN_COMPACTION_BYTES);
-    }
-
-    #[test]
-    fn keeps_a_prepared_block_of_the_maximum_size_through_compaction_and_restart() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("keys");
-        KeyDirectory::create(&path).unwrap();
-        let block = create_full_block();
-        let vote = Vote {
-            height: Height(1),
-            view: View(0),
-            kind: VoteKind::Prepare(block.header.compute_id()),
-        };
-        let certificate =
-            Certificate { vote, signers: Bitmap::default(), signature: block.header.beacon };
-        let records = [
-            SafetyRecord::Block(View(0), block),
-            SafetyRecord::Vote(vote),
-            SafetyRecord::Certificate(certificate),
-        ];
-        let expected_state = SafetyState::from_records(records.clone());
-
-        let (mut journal, _) = SafetyJournal::open(&path).unwrap();
-        records.iter().for_each(|record| journal.append_record(record).unwrap());
-        journal.compact_records(&expected_state).unwrap();
-        journal.sync_records().unwrap();
-        drop(journal);
-        assert!(SafetyJournal::open(&path).unwrap().1.to_records() == expected_state.to_records());
     }
 }

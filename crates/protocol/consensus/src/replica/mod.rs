@@ -25,7 +25,7 @@ use std::time::Duration;
 use dervanta_lanes::LaneEvent;
 use dervanta_overlay::Retry;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Height, TransactionId, View};
+use dervanta_types::{Height, TransactionId, ValidatorId, View};
 
 pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
 use self::round::Round;
@@ -140,6 +140,11 @@ impl Replica {
     /// Returns the monotonic time of the next poll that the last one asked for.
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.env.clock.get_next_deadline()
+    }
+
+    /// Returns the local validator, or [`UNREGISTERED_ID`].
+    pub fn get_local_id(&self) -> ValidatorId {
+        self.env.local_id
     }
 
     /// Returns the height in progress.

@@ -20,7 +20,6 @@ mod worker;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -29,6 +28,7 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_context::find_local_id;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
+use dervanta_node_core::{Executor, FileStore};
 use dervanta_sync::{Fetcher, FetcherConfig, RequestQueue, TipTrust};
 use parking_lot::Mutex;
 
@@ -39,10 +39,8 @@ use self::expired_height::ExpiredHeight;
 use self::server::Server;
 use self::worker::Worker;
 use crate::NodeOptions;
-use crate::executor::Executor;
+use crate::host::ThreadHost;
 use crate::index::has_index_history;
-use crate::mailbox::{Event, Mailbox};
-use crate::peers::Peers;
 
 /// Withholds what [`start_sync`] has yet to compare with the checkpoints. Call it before the API starts.
 pub(crate) fn restore_tip_trust(chain: &Arc<Chain>, data_directory: &Path) -> Result<()> {
@@ -52,21 +50,15 @@ pub(crate) fn restore_tip_trust(chain: &Arc<Chain>, data_directory: &Path) -> Re
     height.map_or(Ok(()), |height| expired_height.record_height(height))
 }
 
-/// Starts the synchronization, scrub and gap threads, which report a failure to the executor's mailbox.
-///
-/// Returns the inbox for frames that hold a [`SyncMessage`](dervanta_sync::SyncMessage), a block's request or response, or a
-/// status that is ahead. Call it before the executor applies a block.
+/// Starts the synchronization, scrub and gap threads. Call it before the executor applies a block.
 pub(crate) fn start_sync(
     options: &NodeOptions,
     genesis: &Genesis,
     identity: Arc<Identity>,
-    peers: Peers,
+    host: &Arc<ThreadHost>,
     executor: Arc<Mutex<Executor>>,
-) -> Result<Arc<Mailbox>> {
-    let (chain, mailbox, key_setup) = {
-        let executor = executor.lock();
-        (executor.chain.clone(), executor.mailbox.clone(), executor.key_setup.clone())
-    };
+) -> Result<()> {
+    let chain = host.chain.clone();
     let config = FetcherConfig {
         height: chain.head.get_height(),
         identity_key: identity.signing_key.get_public_key(),
@@ -92,45 +84,26 @@ pub(crate) fn start_sync(
         options.key_directory.clone(),
     );
     checkpoints.check_start(find_local_id(&chain.head.read_state().membership, &identity))?;
-    let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
         chain_id: genesis.chain_id,
         identity,
         origin: Instant::now(),
-        inbox: inbox.clone(),
-        peers,
+        host: host.clone(),
         chain: chain.clone(),
         executor,
         fetcher: Fetcher::new(config),
         checkpoints,
         download: None,
         requests: RequestQueue::default(),
-        server: Server::new(chain.clone(), key_setup.store.clone()),
-        key_setup,
+        server: Server::new(chain.clone(), FileStore::new(&options.data_directory)),
     };
-    spawn_thread("sync", &mailbox, move || worker.run_until_failure())?;
+    host.spawn_thread("sync", move |_| worker.run_until_failure())?;
 
     let round_interval_ms = genesis.header.parameters.round_interval_ms;
     let snapshot_interval = options.get_snapshot_interval(&genesis.header.parameters);
     let pass_interval = Duration::from_millis(round_interval_ms.saturating_mul(snapshot_interval));
     let (scrub_chain, directory) = (chain.clone(), options.data_directory.clone());
     let scrub_storage = move || scrub::scrub_storage(&scrub_chain, &directory, pass_interval);
-    spawn_thread("scrub", &mailbox, scrub_storage)?;
-    spawn_thread("gaps", &mailbox, move || gaps::fill_gaps(&chain))?;
-    Ok(inbox)
-}
-
-/// Runs `run` on a new thread, and posts its error to `mailbox`.
-fn spawn_thread(
-    name: &str,
-    mailbox: &Arc<Mailbox>,
-    run: impl FnOnce() -> Result<()> + Send + 'static,
-) -> Result<()> {
-    let mailbox = mailbox.clone();
-    thread::Builder::new().name(name.into()).spawn(move || {
-        if let Err(error) = run() {
-            mailbox.post_event(Event::Failure(error));
-        }
-    })?;
-    Ok(())
+    host.spawn_thread("scrub", move |_| scrub_storage())?;
+    host.spawn_thread("gaps", |host| gaps::fill_gaps(&host.chain))
 }

@@ -8,6 +8,7 @@ use dervanta_chain::{Chain, ChainError};
 use dervanta_consensus::{Input, Message};
 use dervanta_context::find_local_id;
 use dervanta_membership::Identity;
+use dervanta_node_core::{ConsensusInput, Executor, KeySetupInput, PeerMessage};
 use dervanta_storage::SnapshotDownload;
 use dervanta_sync::{
     Effect, Fetcher, LocalState, Offer, PinnedBlock, RequestQueue, SyncMessage, SyncRequest,
@@ -20,11 +21,8 @@ use tracing::{info, warn};
 
 use super::checkpoint_sources::CheckpointSources;
 use super::server::{DiskRequest, Server};
-use crate::executor::Executor;
-use crate::key_setup::KeySetupHandle;
-use crate::mailbox::{Event, Mailbox};
-use crate::peers::Peers;
-use crate::wire::PeerMessage;
+use crate::host::ThreadHost;
+use crate::mailbox::Event;
 
 /// The fetcher's timeouts are seconds long, so it is polled and names no deadlines.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,8 +31,7 @@ pub(super) struct Worker {
     pub chain_id: ChainId,
     pub identity: Arc<Identity>,
     pub origin: Instant,
-    pub inbox: Arc<Mailbox>,
-    pub peers: Peers,
+    pub host: Arc<ThreadHost>,
     pub chain: Arc<Chain>,
     pub executor: Arc<Mutex<Executor>>,
     pub fetcher: Fetcher,
@@ -42,7 +39,6 @@ pub(super) struct Worker {
     pub download: Option<SnapshotDownload>,
     pub requests: RequestQueue<DiskRequest>,
     pub server: Server,
-    pub key_setup: Arc<KeySetupHandle>,
 }
 
 impl Worker {
@@ -71,7 +67,7 @@ impl Worker {
             let poll_time =
                 self.origin.elapsed() + if has_repair { Duration::ZERO } else { POLL_INTERVAL };
             let deadline = self.requests.get_next_deadline().unwrap_or(poll_time).min(poll_time);
-            for event in self.inbox.wait_for_events(self.origin + deadline) {
+            for event in self.host.sync_inbox.wait_for_events(self.origin + deadline) {
                 if let Event::Frame { peer, priority, bytes } = event
                     && let Ok(message) = PeerMessage::decode(&bytes, priority)
                 {
@@ -93,7 +89,7 @@ impl Worker {
             is_synced,
             damaged_heights,
             validators,
-            seeds: self.peers.list_seeds(),
+            seeds: self.host.peers.list_seeds(),
         }
     }
 
@@ -110,7 +106,7 @@ impl Worker {
                 self.fetcher.handle_block_response(now, peer, response);
             }
             PeerMessage::Sync(SyncMessage::Dealing(dealing)) => {
-                self.key_setup.handle_response(peer, dealing);
+                self.host.key_setup.post_input(KeySetupInput::Dealing(peer, dealing));
             }
             PeerMessage::Sync(SyncMessage::HistoryRecord(Some(record))) => {
                 self.repair_history(peer, &record)?
@@ -144,24 +140,27 @@ impl Worker {
     fn serve_request(&mut self) {
         let now = self.origin.elapsed();
         self.server.release_unused_data(now);
-        self.requests.defer_slow_peers(now, |peer| self.peers.get_unsent_bulk_bytes(peer));
+        self.requests.defer_slow_peers(now, |peer| self.host.peers.get_unsent_bulk_bytes(peer));
         let Some((peer, request)) = self.requests.pop_request(now) else { return };
         let (response, cost_bytes) = self.server.answer_request(now, request);
         self.requests.charge_response(now, peer, cost_bytes);
-        self.peers.send_message(&[peer], &response);
+        self.host.peers.send_message(&[peer], &response);
     }
 
     fn perform_effect(&mut self, effect: Effect) -> Result<()> {
         let diagnosis = &self.chain.diagnosis;
         match effect {
             Effect::SendRequest(peer, request) => {
-                self.peers.send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
+                self.host
+                    .peers
+                    .send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
             }
             Effect::RequestBlock(peer, request) => {
-                self.peers
+                self.host
+                    .peers
                     .send_message(&[peer], &PeerMessage::Consensus(Message::BlockRequest(request)));
             }
-            Effect::BanPeer(peer, cause) => self.peers.ban_peer(peer, cause),
+            Effect::BanPeer(peer, cause) => self.host.peers.ban_peer(peer, cause),
             Effect::StartDownload(Offer { height, manifest, .. }) => {
                 info!(
                     height = height.0,
@@ -184,7 +183,7 @@ impl Worker {
                 diagnosis.record_snapshot_chunk(chunk.len());
             }
             Effect::ReportFinalHeight(height) => {
-                self.executor.lock().mailbox.post_input(Input::HeightProven(height));
+                self.host.mailbox.post_input(ConsensusInput::Replica(Input::HeightProven(height)));
             }
             Effect::DiscardDownload => {
                 info!("discarding the snapshot download");

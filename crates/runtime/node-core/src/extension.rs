@@ -15,7 +15,7 @@ use crate::wire::PeerMessage;
 /// Stores and executes the next final block, without a check of its certificate or its body.
 pub type BlockExecutor = Box<dyn Fn(&FinalBlock) -> anyhow::Result<()> + Send>;
 
-/// Hooks for [`run_node_with`](crate::run_node_with). Each default changes nothing.
+/// The hooks of a [`Host`](crate::Host). Each default changes nothing.
 pub trait Extension: Send + Sync {
     /// Returns the protocol versions that the node can execute.
     fn get_rules(&self) -> Rules {
@@ -82,6 +82,6 @@ pub trait Extension: Send + Sync {
 }
 
 /// The extension of a production node.
-pub(crate) struct NoExtension;
+pub struct NoExtension;
 
 impl Extension for NoExtension {}

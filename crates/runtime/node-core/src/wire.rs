@@ -43,12 +43,12 @@ impl PeerMessage {
     }
 
     /// Returns whether `bytes` can only decode to [`PeerMessage::Lane`].
-    pub(crate) fn is_lane_frame(bytes: &[u8]) -> bool {
+    pub fn is_lane_frame(bytes: &[u8]) -> bool {
         bytes.get(1) == Some(&LANE_TAG)
     }
 
     /// Returns whether `bytes` can only decode to [`Message::Artifact`].
-    pub(crate) fn is_artifact_frame(bytes: &[u8]) -> bool {
+    pub fn is_artifact_frame(bytes: &[u8]) -> bool {
         bytes.get(1..3) == Some(&ARTIFACT_TAGS)
     }
 

@@ -1,55 +1,45 @@
-//! The thread that stores and executes final blocks, so that neither delays a vote.
+//! The component that stores and executes final blocks, so that neither delays a vote.
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
-use dervanta_consensus::{HeightContext, Input};
-use dervanta_context::{ContextBuilder, TipBuilder};
+use dervanta_consensus::Input;
 use dervanta_lanes::GroupUsage;
 use dervanta_sync::{PinnedBlock, RequiredCheckpoints};
-use dervanta_types::{Block, FinalBlock, TransactionId};
-use parking_lot::Mutex;
+use dervanta_types::{FinalBlock, TransactionId};
 use tracing::info;
 
 use crate::duties::ValidatorDuties;
-use crate::key_setup::KeySetupHandle;
-use crate::mailbox::{LaneMailbox, Mailbox};
+use crate::interface::{ExecutorInput, Host, KeySetupInput, Output};
 use crate::registry::RegistryFollower;
+use crate::state_inputs::StateInputs;
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
 
-/// What the replica hands to the executor.
-pub(crate) enum ExecutorJob {
-    Prepare(Block),
-    Execute(FinalBlock),
-}
-
-pub(crate) struct Executor {
-    pub chain: Arc<Chain>,
+/// The only component that changes the chain. After an error the node must stop.
+pub struct Executor {
+    /// The source of the other components' contexts.
+    pub inputs: Box<dyn StateInputs>,
+    /// The handle through which synchronization repairs blocks.
     pub writer: ChainWriter,
-    pub contexts: ContextBuilder,
-    pub tips: TipBuilder,
-    pub registry: RegistryFollower,
-    pub duties: Arc<ValidatorDuties>,
-    pub key_setup: Arc<KeySetupHandle>,
-    pub mailbox: Arc<Mailbox>,
-    pub pinned_block: Option<PinnedBlock>,
+    /// The checkpoints that the chain must contain.
     pub required_checkpoints: Arc<RequiredCheckpoints>,
-    pub lanes: Arc<LaneMailbox>,
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) host: Arc<dyn Host>,
+    pub(crate) registry: RegistryFollower,
+    pub(crate) duties: ValidatorDuties,
+    pub(crate) pinned_block: Option<PinnedBlock>,
 }
 
 impl Executor {
-    /// Runs `jobs` until the sender is dropped or a write fails. The replica hands over one
-    /// block at a time. Between blocks, the synchronization thread may take the lock.
-    pub fn execute_blocks(executor: &Mutex<Self>, jobs: &Receiver<ExecutorJob>) -> Result<()> {
-        for job in jobs {
-            match job {
-                ExecutorJob::Prepare(block) => executor.lock().writer.prepare_block(block),
-                ExecutorJob::Execute(block) => executor.lock().execute_block(&block)?,
-            }
+    /// Carries out `input`. The replica hands over one block at a time.
+    pub fn handle_input(&mut self, input: ExecutorInput) -> Result<()> {
+        match input {
+            ExecutorInput::Prepare(block) => self.writer.prepare_block(block),
+            ExecutorInput::Execute(block) => self.execute_block(&block)?,
+            ExecutorInput::Evidence(evidence) => self.duties.hold_evidence(evidence),
         }
         Ok(())
     }
@@ -67,6 +57,7 @@ impl Executor {
         self.execute_stored_blocks()
     }
 
+    /// Stores and executes the verified `block`, unless the chain has it.
     pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
         // The replica hands over blocks until it learns of an installed snapshot.
         if block.get_height() <= self.chain.head.get_height() {
@@ -89,7 +80,7 @@ impl Executor {
         if let Some(pinned_block) = &self.pinned_block {
             pinned_block.check_header(&block.block.header)?;
         }
-        self.lanes.post_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
+        self.post_lane_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
         let group_budget =
             GroupUsage::compute_budget(self.chain.head.read_state().get_parameters());
         let results = self.writer.apply_block(block)?.results;
@@ -101,7 +92,7 @@ impl Executor {
         if let Some(usage) =
             GroupUsage::measure_block(group_budget, transactions, &results.receipts)
         {
-            self.lanes.post_input(dervanta_lanes::Input::GroupBudgetSpent(usage));
+            self.post_lane_input(dervanta_lanes::Input::GroupBudgetSpent(usage));
         }
         self.report_progress(included_ids)?;
         let now_ms = self.chain.head.get_clock().get_unix_time_ms();
@@ -121,27 +112,22 @@ impl Executor {
     fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
         // The replica must not vote at a height whose rules the node lacks.
         self.chain.head.check_protocol_support()?;
-        let context = Box::new(build_context(&mut self.contexts, &self.chain)?);
-        self.registry.follow_state(&self.chain);
-        let tip = Box::new(self.tips.build_tip(&self.chain.head.read_state()));
-        self.lanes.post_input(dervanta_lanes::Input::Executed { tip, included_ids });
-        self.mailbox.post_input(Input::Executed(context));
-        if self.duties.needs_heartbeat(&self.chain) {
-            self.mailbox.post_input(Input::HeartbeatRequested);
+        let (state, host) = (self.chain.head.read_state(), &*self.host);
+        let context = Box::new(self.inputs.build_context(&self.chain)?);
+        self.registry.follow_state(&state, &*self.inputs, host);
+        let tip = Box::new(self.inputs.build_tip(&state));
+        self.post_lane_input(dervanta_lanes::Input::Executed { tip, included_ids });
+        host.post_replica_input(Input::Executed(context));
+        if self.duties.needs_heartbeat(&state.membership) {
+            host.post_replica_input(Input::HeartbeatRequested);
         }
-        self.duties.submit_transactions(&self.chain, &self.lanes);
-        self.key_setup.publish_state(self.chain.head.read_state().membership.clone());
-        self.contexts.prepare_next_epoch(&self.chain.head.read_state().membership);
+        self.duties.submit_transactions(&state.membership, host);
+        host.post_output(Output::KeySetup(KeySetupInput::State(state.membership.clone().into())));
+        self.inputs.prepare_next_epoch(&state);
         Ok(())
     }
-}
 
-/// Returns the context of the height after the tip of `chain`.
-pub(crate) fn build_context(builder: &mut ContextBuilder, chain: &Chain) -> Result<HeightContext> {
-    let load_polynomial = |group_id| chain.head.get_genesis().load_polynomial(group_id);
-    Ok(builder.build_context(
-        &chain.head.read_state(),
-        chain.stored.get_oldest_height(),
-        load_polynomial,
-    )?)
+    fn post_lane_input(&self, input: dervanta_lanes::Input) {
+        self.host.post_output(Output::Lanes(input));
+    }
 }

@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_chain::Chain;
+use dervanta_chain::ChainState;
 use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay};
-use dervanta_context::build_overlay;
 use dervanta_crypto::Hash;
-use dervanta_membership::{Identity, Membership, Validator, ValidatorStage, ValidatorStatus};
+use dervanta_membership::{Membership, Validator, ValidatorStage, ValidatorStatus};
 use dervanta_network::{Peer, PeerId, PeerKey};
 use dervanta_types::{Height, ValidatorId};
 use tracing::info;
 
-use crate::mailbox::Mailbox;
-use crate::peers::Peers;
+use crate::interface::{Host, Output};
+use crate::state_inputs::StateInputs;
 
 const _: () = assert!(FIRST_GUEST_ID.0 == PeerId::FIRST_GUEST.0);
 
@@ -53,10 +52,8 @@ pub fn list_peers(membership: &Membership) -> BTreeMap<PeerId, Peer> {
     validators.map(|(id, validator)| (PeerId(id.0), describe_peer(validator))).collect()
 }
 
+#[derive(Default)]
 pub(crate) struct RegistryFollower {
-    identity: Arc<Identity>,
-    peers: Peers,
-    mailbox: Arc<Mailbox>,
     /// The registry hash and the size of the address book. A departure alters only the size.
     book_version: Option<(Hash, usize)>,
     validators: Arc<[ValidatorId]>,
@@ -64,36 +61,25 @@ pub(crate) struct RegistryFollower {
 }
 
 impl RegistryFollower {
-    pub fn new(identity: Arc<Identity>, peers: Peers, mailbox: Arc<Mailbox>) -> Self {
-        Self {
-            identity,
-            peers,
-            mailbox,
-            book_version: None,
-            validators: Arc::default(),
-            overlay: None,
-        }
-    }
-
     /// Applies the chain's current state. It precedes the replica's start of the next height.
-    pub fn follow_state(&mut self, chain: &Chain) {
-        let membership = &chain.head.read_state().membership;
+    pub fn follow_state(&mut self, state: &ChainState, inputs: &dyn StateInputs, host: &dyn Host) {
+        let membership = &state.membership;
         let peer_count = iter_registered_peers(membership).count();
         let book_version = Some((membership.get_registry_hash(), peer_count));
         if std::mem::replace(&mut self.book_version, book_version) != book_version {
-            self.peers.network.set_peers(list_peers(membership));
+            host.post_output(Output::SetAddressBook(list_peers(membership)));
         }
         let validators = membership.get_validator_set(membership.get_height().get_next());
         if self.validators != *validators {
-            self.peers.set_validators(validators);
+            host.post_output(Output::SetValidators(validators.clone()));
             self.validators = validators.clone();
         }
-        let overlay = build_overlay(membership, &self.identity, self.peers.list_seeds());
+        let overlay = inputs.build_overlay(state, host.list_seeds());
         if self.overlay.as_ref().is_some_and(|previous| previous.local_id != overlay.local_id) {
             info!(validator = overlay.local_id.0, "the local identity is registered");
         }
         if self.overlay.as_ref() != Some(&overlay) {
-            self.mailbox.post_input(Input::OverlayChanged(overlay.clone()));
+            host.post_replica_input(Input::OverlayChanged(overlay.clone()));
             self.overlay = Some(overlay);
         }
     }

@@ -5,41 +5,59 @@ use std::sync::Arc;
 
 use dervanta_chain::Chain;
 use dervanta_context::find_local_id;
+use dervanta_crypto::Hash;
 use dervanta_lanes::LaneRequest;
 use dervanta_membership::{Identity, Membership};
 use dervanta_types::{
     ChainId, Entry, Evidence, Height, Region, ValidatorId, ValidatorOperation,
     ValidatorTransaction, ValidatorTransactionBody,
 };
-use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tracing::warn;
 
-use crate::mailbox::LaneMailbox;
+use crate::interface::Host;
 
 const MAX_HELD_EVIDENCE_COUNT: usize = 64;
 /// Mean number of validators that submit evidence at one height, if all hold some. A block executes
 /// only a few, and every aggregator of a row sees the same offences.
 const EVIDENCE_SUBMITTER_COUNT: usize = 64;
 
-pub(crate) struct ValidatorDuties {
-    pub chain_id: ChainId,
-    pub identity: Arc<Identity>,
+/// What a validator declares on the chain.
+#[derive(Debug, Clone, Default)]
+pub struct DutyOptions {
     /// The value of `--advertise`.
     pub advertised_address: Option<String>,
     /// The value of `--region`.
     pub region: Option<Region>,
     /// The value of `--signal-version`.
     pub signal_version: Option<u32>,
+}
+
+pub(crate) struct ValidatorDuties {
+    chain_id: ChainId,
+    identity: Arc<Identity>,
+    options: DutyOptions,
     /// What the data path holds: at most one transaction of each kind.
-    pub submissions: Mutex<Vec<ValidatorTransaction>>,
+    submissions: Vec<ValidatorTransaction>,
     /// One proof against each offender, until the chain has no use for it.
-    pub evidence: Mutex<BTreeMap<ValidatorId, Box<Evidence>>>,
+    evidence: BTreeMap<ValidatorId, Box<Evidence>>,
+    rng: ChaCha8Rng,
 }
 
 impl ValidatorDuties {
-    pub fn needs_heartbeat(&self, chain: &Chain) -> bool {
-        let membership = &chain.head.read_state().membership;
+    pub fn new(
+        chain_id: ChainId,
+        identity: Arc<Identity>,
+        options: DutyOptions,
+        seed: Hash,
+    ) -> Self {
+        let ((submissions, evidence), rng) = (Default::default(), ChaCha8Rng::from_seed(seed.0));
+        Self { chain_id, identity, options, submissions, evidence, rng }
+    }
+
+    pub fn needs_heartbeat(&self, membership: &Membership) -> bool {
         membership.needs_heartbeat(find_local_id(membership, &self.identity))
     }
 
@@ -48,7 +66,7 @@ impl ValidatorDuties {
         let membership = &chain.head.read_state().membership;
         let version = membership.get_upgrade().get_proposed_version(Height(u64::MAX)) + 1;
         if version <= chain.head.get_protocol_status().supported_version
-            && self.signal_version < Some(version)
+            && self.options.signal_version < Some(version)
             && membership.get_validator(find_local_id(membership, &self.identity)).is_some()
         {
             warn!(
@@ -63,38 +81,41 @@ impl ValidatorDuties {
 
     /// Makes the data path hold the address, region, readiness signal and evidence that the
     /// state calls for, and withdraws those that it has no use for any more.
-    pub fn submit_transactions(&self, chain: &Chain, lanes: &LaneMailbox) {
-        let membership = &chain.head.read_state().membership;
-        let mut submissions = self.submissions.lock();
+    pub fn submit_transactions(&mut self, membership: &Membership, host: &dyn Host) {
+        let evidence = self.select_evidence(membership);
         let compute_id = |held: &ValidatorTransaction| held.body.compute_id(&self.chain_id);
-        for transaction in submissions.extract_if(.., |held| !membership.is_useful(held)) {
-            lanes.post_request(LaneRequest::Withdraw(vec![compute_id(&transaction)]));
+        for transaction in self.submissions.extract_if(.., |held| !membership.is_useful(held)) {
+            host.post_lane_request(LaneRequest::Withdraw(vec![compute_id(&transaction)]));
         }
         let version = membership.get_upgrade().get_proposed_version(membership.get_height()) + 1;
         let operations = [
-            self.advertised_address
+            self.options
+                .advertised_address
                 .clone()
                 .map(|address| ValidatorOperation::SetAddress { address }),
-            self.region.map(ValidatorOperation::SetRegion),
-            (Some(version) <= self.signal_version)
+            self.options.region.map(ValidatorOperation::SetRegion),
+            (Some(version) <= self.options.signal_version)
                 .then_some(ValidatorOperation::SignalReadiness { version }),
-            self.select_evidence(membership),
+            evidence,
         ];
         for operation in operations.into_iter().flatten() {
-            if submissions.iter().all(|held| held.body.operation.get_kind() != operation.get_kind())
+            if self
+                .submissions
+                .iter()
+                .all(|held| held.body.operation.get_kind() != operation.get_kind())
             {
-                submissions.extend(self.sign_if_useful(membership, operation));
+                self.submissions.extend(self.sign_if_useful(membership, operation));
             }
         }
         // The data path drops what a block includes, even if that block did not execute it.
-        for transaction in submissions.iter() {
+        for transaction in &self.submissions {
             let entry = Entry::Validator(Box::new(transaction.clone()));
-            lanes.post_request(LaneRequest::Submit(vec![(compute_id(transaction), entry)]));
+            host.post_lane_request(LaneRequest::Submit(vec![(compute_id(transaction), entry)]));
         }
     }
 
-    pub fn hold_evidence(&self, evidence: Box<Evidence>) {
-        let mut proofs = self.evidence.lock();
+    pub fn hold_evidence(&mut self, evidence: Box<Evidence>) {
+        let proofs = &mut self.evidence;
         if proofs.len() < MAX_HELD_EVIDENCE_COUNT && !proofs.contains_key(&evidence.offender) {
             let json = serde_json::json!(evidence);
             warn!(validator = evidence.offender.0, evidence = %json, "a validator equivocated");
@@ -103,18 +124,18 @@ impl ValidatorDuties {
     }
 
     /// Returns the submission of one random proof, if this node is among the height's submitters.
-    fn select_evidence(&self, membership: &Membership) -> Option<ValidatorOperation> {
+    fn select_evidence(&mut self, membership: &Membership) -> Option<ValidatorOperation> {
         let validator_count = membership.get_validator_set(membership.get_height()).len();
-        if rand::random_range(0..validator_count) >= EVIDENCE_SUBMITTER_COUNT {
+        if self.rng.random_range(0..validator_count) >= EVIDENCE_SUBMITTER_COUNT {
             return None;
         }
         loop {
-            let evidence = self.evidence.lock().values().choose(&mut rand::rng())?.clone();
+            let evidence = self.evidence.values().choose(&mut self.rng)?.clone();
             let offender = evidence.offender;
             let operation = ValidatorOperation::SubmitEvidence(evidence);
             match self.sign_if_useful(membership, operation) {
                 Some(transaction) => return Some(transaction.body.operation),
-                None => _ = self.evidence.lock().remove(&offender),
+                None => _ = self.evidence.remove(&offender),
             }
         }
     }

@@ -3,15 +3,13 @@
 //! Every read is checked against a hash, and what is lost is fetched or computed again. Writes are
 //! durable, because all members can lose power together, and the state holds only the hashes.
 
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_membership::Group;
 use dervanta_membership::participant::GroupStore;
-use dervanta_storage::{create_directory, write_file_atomically};
+use dervanta_storage::{StoragePath, create_directory, write_file_atomically};
 use dervanta_types::GroupId;
 use dervanta_types::encoding::{decode_with_version, encode_with_version, hash_value};
 use serde::Serialize;
@@ -21,19 +19,21 @@ use tracing::warn;
 const FORMAT_VERSION: u8 = 1;
 const POLYNOMIAL_FILE_NAME: &str = "polynomial";
 
+/// The files of the groups in a data directory.
 #[derive(Clone)]
-pub(crate) struct FileStore {
-    directory: PathBuf,
+pub struct FileStore {
+    directory: StoragePath,
 }
 
 impl FileStore {
-    pub fn new(data_directory: &Path) -> Self {
-        Self { directory: data_directory.join("groups") }
+    /// Returns the store in `data_directory`.
+    pub fn new(data_directory: impl Into<StoragePath>) -> Self {
+        Self { directory: data_directory.into().join("groups") }
     }
 
     fn read_file<T: DeserializeOwned>(&self, group_id: GroupId, file_name: &str) -> Option<T> {
         let path = self.directory.join(group_id.to_string()).join(file_name);
-        decode_with_version(FORMAT_VERSION, &fs::read(path).ok()?).ok()
+        decode_with_version(FORMAT_VERSION, &path.read_file().ok()??).ok()
     }
 
     fn write_file(&self, group_id: GroupId, file_name: &str, value: &impl Serialize) {
@@ -43,7 +43,7 @@ impl FileStore {
             write_file_atomically(&path, &encode_with_version(FORMAT_VERSION, value), 0o644)
         });
         if let Err(error) = result {
-            warn!(path = %path.display(), %error, "cannot write a group file");
+            warn!(%path, %error, "cannot write a group file");
         }
     }
 }
@@ -74,12 +74,12 @@ impl GroupStore for FileStore {
     }
 
     fn retain_groups(&self, is_needed: impl Fn(GroupId) -> bool) {
-        for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
-            let group_id = entry.file_name().to_str().and_then(|name| name.parse().ok());
+        for path in self.directory.list_directory().into_iter().flatten() {
+            let group_id = path.get_path().file_name().and_then(|name| name.to_str()?.parse().ok());
             if group_id.is_some_and(|id| !is_needed(GroupId(id)))
-                && let Err(error) = fs::remove_dir_all(entry.path())
+                && let Err(error) = path.remove_directory()
             {
-                warn!(path = %entry.path().display(), %error, "cannot delete a group's files");
+                warn!(%path, %error, "cannot delete a group's files");
             }
         }
     }
@@ -87,6 +87,8 @@ impl GroupStore for FileStore {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use dervanta_crypto::dkg::{DecryptionKey, DkgParameters};
 
     use super::*;

@@ -1,0 +1,269 @@
+//! The consensus component: feeds the replica and carries out its actions.
+//!
+//! It never waits for a disk. Durability is an input, which releases the actions that rest on it.
+
+mod held_actions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_chain::Chain;
+use dervanta_consensus::{
+    Action, HeightContext, Input, Message, Now, Replica, ReplicaConfig, SafetyState,
+};
+use dervanta_diagnosis::{HostStatus, Monitor};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{FinalBlock, ValidatorId};
+use tracing::{info, warn};
+
+use self::held_actions::HeldActions;
+use crate::interface::{ConsensusInput, ExecutorInput, Host, KeySetupInput, LinkOwner, Output};
+use crate::jobs::Job;
+use crate::publication::Publication;
+use crate::safety_log::{LogTracker, SafetyLogCommand};
+use crate::wire::PeerMessage;
+
+/// The replica with the diagnosis. The host calls [`Self::poll_replica`] after any number of inputs
+/// and messages, and again at the deadline that it returns.
+pub struct ConsensusDriver {
+    chain: Arc<Chain>,
+    host: Arc<dyn Host>,
+    replica: Replica,
+    monitor: Monitor,
+    log_tracker: LogTracker,
+    held_actions: HeldActions,
+    pending_publication_count: usize,
+    /// Final blocks wait for the pending publications, since only the tip accepts its certificate.
+    held_blocks: Vec<FinalBlock>,
+    was_voting: bool,
+    was_incomplete: bool,
+}
+
+impl ConsensusDriver {
+    pub(crate) fn new(
+        chain: Arc<Chain>,
+        host: Arc<dyn Host>,
+        config: ReplicaConfig,
+        safety: SafetyState,
+        context: HeightContext,
+    ) -> Self {
+        host.get_extension().start_replica(&config, &context);
+        let monitor_seed = hash_value("dervanta/diagnosis-seed", &config.seed);
+        Self {
+            monitor: Monitor::new(&chain.head.get_genesis().header.parameters, monitor_seed),
+            replica: Replica::new(config, safety, context, chain.head.get_clock().read_now()),
+            chain,
+            host,
+            log_tracker: LogTracker::default(),
+            held_actions: HeldActions::default(),
+            pending_publication_count: 0,
+            held_blocks: Vec::new(),
+            was_voting: false,
+            was_incomplete: false,
+        }
+    }
+
+    /// Returns the replica.
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// Handles an event from another component or from the transport.
+    pub fn handle_input(&mut self, input: ConsensusInput) {
+        match input {
+            ConsensusInput::Replica(input) => self.deliver_input(input),
+            ConsensusInput::Persisted(sequence) => {
+                self.log_tracker.log_persisted_votes(sequence);
+                for action in self.held_actions.release_actions(sequence) {
+                    self.perform_action(action);
+                }
+            }
+            ConsensusInput::Published => {
+                self.pending_publication_count -= 1;
+                self.release_blocks();
+            }
+        }
+    }
+
+    /// Returns whether synchronization needs `message` too.
+    pub fn concerns_sync(&self, message: &PeerMessage) -> bool {
+        match message {
+            // A peer that can offer a snapshot above the tip is two or more heights ahead.
+            PeerMessage::Consensus(Message::Status(status)) => {
+                status.height > self.replica.get_height().get_next()
+            }
+            // Catch-up and repair each ignore what the other has requested.
+            PeerMessage::Consensus(Message::BlockResponse(_)) | PeerMessage::Sync(_) => true,
+            PeerMessage::Consensus(_) | PeerMessage::Diagnosis(_) | PeerMessage::Lane(_) => false,
+        }
+    }
+
+    /// Handles a message for the replica or the diagnosis, and ignores any other.
+    pub fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) {
+        match message {
+            PeerMessage::Lane(_) | PeerMessage::Sync(_) => {}
+            PeerMessage::Diagnosis(message) => {
+                let now = self.read_now().monotonic;
+                if let Some(response) = self.monitor.handle_message(now, peer, message) {
+                    self.host.send_message(vec![peer], PeerMessage::Diagnosis(response));
+                }
+            }
+            PeerMessage::Consensus(message) => {
+                if let Message::Status(status) = &message {
+                    self.monitor.neighbours.handle_status(peer, status.height);
+                }
+                if self.may_exchange(&message) {
+                    self.deliver_input(Input::Message(peer, message));
+                }
+            }
+        }
+    }
+
+    /// Applies the rules that are due, and returns the monotonic time of the next poll.
+    /// `observe_actions` sees the replica's actions before any is filtered or held.
+    pub fn poll_replica(
+        &mut self,
+        observe_actions: impl FnOnce(&Replica, Now, &[Action]),
+    ) -> Option<Duration> {
+        let now = self.read_now();
+        let actions = self.replica.poll_actions(now);
+        observe_actions(&self.replica, now, &actions);
+        let local_id = self.replica.get_local_id();
+        for action in self.host.get_extension().filter_actions(&self.replica, now, actions) {
+            if let Some(action) = self.held_actions.admit_action(action, local_id) {
+                self.perform_action(action);
+            }
+        }
+        if self.log_tracker.is_sync_due() {
+            self.perform_action(Action::SyncSafetyLog);
+        }
+        if let Some(command) = self.log_tracker.poll_compaction(self.replica.get_safety_state()) {
+            self.host.post_output(Output::SafetyLog(command));
+        }
+        self.publish_diagnosis(now.monotonic);
+        if !self.held_actions.is_sync_pending() {
+            self.report_participation();
+        }
+        self.host.get_extension().filter_deadline(self.replica.get_next_deadline())
+    }
+
+    fn read_now(&self) -> Now {
+        self.chain.head.get_clock().read_now()
+    }
+
+    fn deliver_input(&mut self, input: Input) {
+        if let Input::LinkChanged { peer, is_connected } = input {
+            self.monitor.neighbours.handle_link_change(peer, is_connected);
+        }
+        let now = self.read_now();
+        if let Some(input) = self.host.get_extension().filter_input(now, input) {
+            self.replica.handle_input(now, input);
+        }
+    }
+
+    /// Reports a change of what the durable safety log says about the node.
+    fn report_participation(&mut self) {
+        let is_voting = self.replica.is_voting();
+        if std::mem::replace(&mut self.was_voting, is_voting) != is_voting {
+            match is_voting {
+                true => info!("the restart fence is final; the node votes"),
+                false => info!("the node has left the validator set"),
+            }
+            self.chain.head.set_voting(is_voting);
+        }
+        let is_incomplete = self.replica.get_safety_state().is_incomplete();
+        if !std::mem::replace(&mut self.was_incomplete, is_incomplete) && is_incomplete {
+            warn!(
+                event = "safety_log_incomplete",
+                "the safety log is incomplete; the node waits for its restart fence"
+            );
+        }
+    }
+
+    /// Publishes a new diagnosis if one is due.
+    fn publish_diagnosis(&mut self, now: Duration) {
+        if !self.monitor.is_update_due(now) {
+            return;
+        }
+        let (state, shared) = (self.chain.head.read_state(), &self.chain.diagnosis);
+        let validators = state.membership.get_validator_set(state.tip.height.get_next());
+        let status = HostStatus {
+            is_synced: self.chain.head.is_synced(),
+            is_suspended: !self.chain.head.may_follow_chain(),
+            validators: validators.clone(),
+            clock: self.chain.head.read_clock(),
+            snapshot: shared.get_snapshot_progress(),
+            demand: shared.take_demand(),
+        };
+        let update = self.monitor.update_diagnosis(now, &self.replica, &status);
+        for (recipients, message) in update.messages {
+            self.host.send_message(recipients, PeerMessage::Diagnosis(message));
+        }
+        shared.publish_diagnosis(update.diagnosis, update.needs_query);
+    }
+
+    /// A node that may not follow the chain is partitioned from consensus. It still learns that peers
+    /// are ahead, and serves the blocks that it has.
+    fn may_exchange(&self, message: &Message) -> bool {
+        matches!(message, Message::Status(_) | Message::BlockRequest(_))
+            || self.chain.head.may_follow_chain()
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        let output = match action {
+            Action::Send { message, .. } if !self.may_exchange(&message) => return,
+            Action::Send { recipients, message } => {
+                Output::Send { recipients, message: PeerMessage::Consensus(message) }
+            }
+            Action::ServeBlock { peer, request } => Output::ServeBlock(peer, request),
+            Action::SetNeighbours(peers) => {
+                self.monitor.neighbours.set_peers(&peers);
+                Output::SetLinks(LinkOwner::Replica, peers)
+            }
+            Action::PrepareLinks(peers) => Output::PrepareLinks(peers),
+            Action::PrepareShareChecks(group) => {
+                Output::KeySetup(KeySetupInput::CollectedGroup(group))
+            }
+            Action::BanPeer { peer, cause } => Output::BanPeer(peer, cause),
+            Action::AppendSafetyRecord(record) => {
+                self.log_tracker.track_record(&record, self.held_actions.get_next_sequence());
+                Output::SafetyLog(SafetyLogCommand::Append(record))
+            }
+            Action::SyncSafetyLog => {
+                self.log_tracker.track_sync_request();
+                Output::SafetyLog(SafetyLogCommand::Sync(self.held_actions.request_sync()))
+            }
+            Action::VerifyBatch { height, reference, batch } => {
+                Output::Job(Job::VerifyProposerBatch(height, reference, batch))
+            }
+            Action::Lane(request) => return self.host.post_lane_request(request),
+            Action::CombineShares(job) => Output::Job(Job::CombineShares(job)),
+            Action::PrepareExecution(block) => Output::Executor(ExecutorInput::Prepare(block)),
+            Action::Execute(block) => {
+                self.held_blocks.push(block);
+                return self.release_blocks();
+            }
+            Action::ReportEvidence(evidence) => Output::Executor(ExecutorInput::Evidence(evidence)),
+            Action::PublishBeacon(height, beacon) => {
+                self.start_publication(Publication::Beacon(height, beacon))
+            }
+            Action::PublishStateCertificate(certificate) => {
+                self.start_publication(Publication::StateCertificate(certificate))
+            }
+        };
+        self.host.post_output(output);
+    }
+
+    fn start_publication(&mut self, publication: Publication) -> Output {
+        self.pending_publication_count += 1;
+        Output::Publication(publication)
+    }
+
+    fn release_blocks(&mut self) {
+        if self.pending_publication_count == 0 {
+            for block in self.held_blocks.drain(..) {
+                self.host.post_output(Output::Executor(ExecutorInput::Execute(block)));
+            }
+        }
+    }
+}
