@@ -61,7 +61,7 @@ export {
   MAX_URI_BYTES,
 } from './schema/collection.js';
 export type { Diagnosis, PauseReason, Shortfall, SyncProgress, Tally } from './schema/diagnosis.js';
-export type { ChainParameters, Genesis } from './schema/genesis.js';
+export type { ChainParameters, Genesis, PreviousChainEnd } from './schema/genesis.js';
 export { MAX_PRIZE_COUNT, MAX_WINNER_COUNT } from './schema/draw.js';
 export { MAX_NAME_BYTES } from './schema/ledger.js';
 export type {
@@ -128,6 +128,7 @@ export {
 export type { CheckpointStore } from './trust/checkpoint-store.js';
 export type { TrustOptions } from './trust/trust-root.js';
 export type { ListingFilter, NodeOptions, UnverifiedReader } from './unverified.js';
+export { PreviousChain, type PreviousChainOptions } from './previous-chain.js';
 export type { VerifiedTickets } from './verify/account-tickets.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';

@@ -221,6 +221,11 @@ impl Ledger {
         self.replay_set.get_bucket(expiry).contains_id(id)
     }
 
+    /// Returns the ascending IDs of the included transactions that have not expired.
+    pub fn list_unexpired_ids(&self) -> Vec<TransactionId> {
+        self.replay_set.list_ids()
+    }
+
     /// Returns the height of the block that included the transaction `id`, while that is in the
     /// replay set, unless the block has version 1.
     pub fn find_inclusion_height(&self, id: &TransactionId, expiry: Height) -> Option<Height> {

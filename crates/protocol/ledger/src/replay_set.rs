@@ -208,6 +208,15 @@ impl ReplaySet {
         self.id_count
     }
 
+    /// Returns the committed IDs, ascending.
+    pub fn list_ids(&self) -> Vec<TransactionId> {
+        let runs = self.buckets.iter_leaves(0).flat_map(|(_, bucket)| &bucket.runs);
+        let mut ids = Vec::with_capacity(self.id_count as usize);
+        ids.extend(runs.flat_map(|run| run.entries.iter()).map(|entry| split_entry(entry).0));
+        ids.sort_unstable();
+        ids
+    }
+
     pub fn get_bucket(&self, expiry: Height) -> BucketView<'_> {
         let runs = self.buckets.get_leaf(expiry.0).map_or(&[][..], |bucket| &bucket.runs);
         BucketView { runs, pending_ids: self.pending_ids.get(&expiry) }

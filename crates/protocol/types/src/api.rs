@@ -401,6 +401,11 @@ pub struct ReceiptResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expiry_proof: Option<ExpiryProof>,
+    /// Present if `root_height` is the last height of a stopped chain, and the transaction is neither
+    /// included nor expired there. Only an archive has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub absence_proof: Option<AbsenceProof>,
     /// Present if the status is `unknown` or `pending`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

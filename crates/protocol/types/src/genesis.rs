@@ -1,6 +1,7 @@
 //! The genesis header: everything that a light client needs, and the preimage of the chain ID.
 
 use dervanta_crypto::bls::VerifyingKey;
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
 use serde::de::Error;
 use serde::ser::SerializeStruct;
@@ -8,11 +9,33 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
-use crate::{ChainId, GroupId, Parameters, StateSummary, version1};
+use crate::{ChainId, GroupId, Height, Parameters, StateSummary, version1};
 
 /// The version of a new genesis header, which selects its format. The genesis state, and not the
 /// header, names the version of the first block.
 pub const GENESIS_VERSION: u32 = 2;
+
+/// The version of a header that has [`GenesisHeader::previous_chains`].
+pub const RELAUNCH_GENESIS_VERSION: u32 = 3;
+
+/// The end of a chain that a relaunch has replaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PreviousChain {
+    /// The replaced chain.
+    pub chain_id: ChainId,
+    /// Its history root after its last final block.
+    pub history: MerkleRoot,
+    /// Root over the ascending IDs of the transactions that it included and that had not expired.
+    pub unexpired_ids: MerkleRoot,
+}
+
+impl PreviousChain {
+    /// Returns the height of the last final block.
+    pub fn get_height(&self) -> Height {
+        Height(self.history.leaf_count)
+    }
+}
 
 /// The public key of an active group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -76,7 +99,7 @@ impl GenesisState {
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, remote = "Self")]
 pub struct GenesisHeader {
-    /// The protocol version whose format the header has. The chain starts with at least that one.
+    /// The format of the header. It is 1 only if the chain started with protocol version 1.
     pub version: u32,
     /// The initial parameters. A header of version 1 omits the later fields.
     pub parameters: Parameters,
@@ -88,6 +111,9 @@ pub struct GenesisHeader {
     pub group_keys: Vec<GroupKey>,
     /// Commitment to the initial state.
     pub state: GenesisState,
+    /// The chains that relaunches have replaced, oldest first. Only a header of version 3 has it.
+    #[serde(default)]
+    pub previous_chains: Vec<PreviousChain>,
 }
 
 impl GenesisHeader {
@@ -100,7 +126,7 @@ impl GenesisHeader {
 /// A header of version 1 keeps its original encoding, and thereby its chain ID.
 impl Serialize for GenesisHeader {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut fields = serializer.serialize_struct("GenesisHeader", 6)?;
+        let mut fields = serializer.serialize_struct("GenesisHeader", 7)?;
         fields.serialize_field("version", &self.version)?;
         match self.version {
             1 => fields
@@ -111,6 +137,9 @@ impl Serialize for GenesisHeader {
         fields.serialize_field("genesis_dealer_count", &self.genesis_dealer_count)?;
         fields.serialize_field("group_keys", &self.group_keys)?;
         fields.serialize_field("state", &self.state)?;
+        if self.version == RELAUNCH_GENESIS_VERSION {
+            fields.serialize_field("previous_chains", &self.previous_chains)?;
+        }
         fields.end()
     }
 }
@@ -118,15 +147,18 @@ impl Serialize for GenesisHeader {
 impl<'de> Deserialize<'de> for GenesisHeader {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut header = Self::deserialize(deserializer)?;
+        if header.previous_chains.is_empty() == (header.version == RELAUNCH_GENESIS_VERSION) {
+            return Err(D::Error::custom("exactly a header of version 3 has previous_chains"));
+        }
         match (header.version, header.state) {
-            (2, GenesisState::Version2(_)) => {}
+            (GENESIS_VERSION | RELAUNCH_GENESIS_VERSION, GenesisState::Version2(_)) => {}
             // The chain ID does not cover the later parameters, so the input must not set them.
             (1, GenesisState::Version1(_)) => {
                 header.parameters = (&version1::Parameters::from(&header.parameters)).into();
             }
             (version, _) => {
                 let message =
-                    format!("version is {version}; expected 1 or 2, matching the format of state");
+                    format!("version is {version}; expected 1 to 3, matching the format of state");
                 return Err(D::Error::custom(message));
             }
         }

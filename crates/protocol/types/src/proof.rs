@@ -40,6 +40,15 @@ pub struct ExpiryProof {
     pub history: LeafProof<HistoryEntry>,
 }
 
+/// Proof that an ID is not among the unexpired IDs of a [`PreviousChain`](crate::PreviousChain).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AbsenceProof {
+    /// The greatest unexpired ID below the transaction's, if there is one.
+    pub predecessor: Option<LeafProof<TransactionId>>,
+    /// The least unexpired ID above the transaction's, if there is one.
+    pub successor: Option<LeafProof<TransactionId>>,
+}
+
 /// Proof that a draw was settled, cancelled or refunded in a final block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FinishedDrawProof {

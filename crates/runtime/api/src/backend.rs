@@ -204,6 +204,7 @@ pub trait RecordSource: Send + Sync {
     fn read_tickets(
         &self,
         id: DrawId,
+        root_height: Option<Height>,
         cursor: u32,
         limit: usize,
         access: Access,
@@ -267,6 +268,14 @@ pub trait TransactionService: Send + Sync {
     fn read_receipts(
         &self,
         queries: &[ReceiptQuery],
+        access: Access,
+    ) -> ReadResult<ReceiptsResponse>;
+
+    /// Reads the status of `query`, with its proof under the history root of `root_height`.
+    fn read_receipt_at(
+        &self,
+        query: ReceiptQuery,
+        root_height: Height,
         access: Access,
     ) -> ReadResult<ReceiptsResponse>;
 

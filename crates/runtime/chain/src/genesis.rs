@@ -23,7 +23,7 @@ use dervanta_types::encoding::{
 };
 use dervanta_types::{
     AccountId, Amount, BlockId, ChainId, GENESIS_VERSION, GenesisHeader, GenesisState, GroupId,
-    Height, StateStatement,
+    Height, PreviousChain, RELAUNCH_GENESIS_VERSION, StateStatement,
 };
 use serde::de::DeserializeOwned;
 
@@ -91,6 +91,17 @@ impl Genesis {
         ledger: &Ledger,
         timestamp_ms: u64,
     ) -> Result<Self, GenesisError> {
+        let header = Self::build_header(ceremony, ledger, timestamp_ms, Vec::new());
+        Self::write_with_header(directory, ceremony, ledger, &header)
+    }
+
+    /// Performs [`Self::write`] with a `header` of [`Self::build_header`].
+    pub fn write_with_header(
+        directory: &Path,
+        ceremony: &CeremonyOutput,
+        ledger: &Ledger,
+        header: &GenesisHeader,
+    ) -> Result<Self, GenesisError> {
         let membership = &ceremony.membership;
         let account_count = ledger.get_summary().account_count;
         let mut owners = membership.iter_validators().map(|(_, validator)| validator.owner);
@@ -120,22 +131,27 @@ impl Genesis {
             )?;
         }
 
-        let header = Self::build_header(ceremony, ledger, timestamp_ms);
-        let header_bytes = serde_json::to_vec_pretty(&header).expect("the header has a JSON form");
+        let header_bytes = serde_json::to_vec_pretty(header).expect("the header has a JSON form");
         write_file_atomically(header_path, &header_bytes, FILE_MODE)?;
         Self::open(directory)
     }
 
-    /// Returns the header that [`Self::write`] writes for the same arguments.
+    /// Returns the header of a chain that replaces `previous_chains`, which may be empty.
     pub fn build_header(
         ceremony: &CeremonyOutput,
         ledger: &Ledger,
         timestamp_ms: u64,
+        previous_chains: Vec<PreviousChain>,
     ) -> GenesisHeader {
         let membership = &ceremony.membership;
         let group_keys = membership.get_group_keys();
         GenesisHeader {
-            version: GENESIS_VERSION,
+            version: if previous_chains.is_empty() {
+                GENESIS_VERSION
+            } else {
+                RELAUNCH_GENESIS_VERSION
+            },
+            previous_chains,
             parameters: ceremony.parameters.clone(),
             timestamp_ms,
             genesis_dealer_count: ceremony.dealer_count,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use dervanta_crypto::merkle::MerkleTree;
-use dervanta_ledger::{ExecutedBlock, RetiredTree};
+use dervanta_ledger::{ExecutedBlock, Ledger, RetiredTree};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
@@ -192,6 +192,8 @@ pub(super) struct RecentBlocks {
     /// The large results that were last loaded from the disk at this tip. Clients that have fallen
     /// behind ask for the same block, and each load decodes and hashes all of its receipts.
     loaded_results: Arc<Mutex<Option<Arc<IndexedResults>>>>,
+    /// The unexpired IDs at this tip, in the form of retired IDs, from their first request.
+    unexpired_ids: Arc<OnceLock<IndexedResults>>,
 }
 
 impl RecentBlocks {
@@ -201,7 +203,7 @@ impl RecentBlocks {
 
     pub fn insert_results(&mut self, results: IndexedResults) {
         let height = results.results.height;
-        self.loaded_results = Arc::default();
+        (self.loaded_results, self.unexpired_ids) = Default::default();
         let prefixes = Vec::from_iter(results.receipt_index.iter().map(|entry| entry.0.into()));
         insert_bounded(&mut self.prefixes, height, Arc::new(EliasFanoVec::from_slice(&prefixes)));
         insert_bounded(&mut self.results, height, Arc::new(results));
@@ -230,6 +232,15 @@ impl RecentBlocks {
             // The old results are freed after the lock is released.
             let _old_results = self.loaded_results.lock().replace(results.clone());
         }
+    }
+
+    /// Proves that `id` is not among the unexpired IDs of `ledger`, which is that of this tip.
+    pub fn prove_absence(&self, ledger: &Ledger, id: &TransactionId) -> Option<RetiredNeighbors> {
+        let ids = self.unexpired_ids.get_or_init(|| {
+            let retired_ids = ledger.list_unexpired_ids().into();
+            BlockResults { retired_ids, ..BlockResults::default() }.into()
+        });
+        ids.prove_neighbors(ids.search_retired_ids(id)?.err()?)
     }
 
     /// Returns whether the cached results of a block above `height` hold a receipt of `id`.

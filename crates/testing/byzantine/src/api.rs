@@ -292,11 +292,12 @@ impl RecordSource for FaultyBackend {
     fn read_tickets(
         &self,
         id: DrawId,
+        root_height: Option<Height>,
         cursor: u32,
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        let result = self.backend.records.read_tickets(id, cursor, limit, access);
+        let result = self.backend.records.read_tickets(id, root_height, cursor, limit, access);
         self.falsify_result(id.0, result, |page| {
             page.purchases.iter_mut().for_each(|purchase| purchase.buyer.0 ^= 1);
         })
@@ -390,6 +391,18 @@ impl TransactionService for FaultyBackend {
                 response.results.iter_mut().for_each(|result| self.falsify_receipt(result));
             },
         )
+    }
+
+    fn read_receipt_at(
+        &self,
+        query: ReceiptQuery,
+        root_height: Height,
+        access: Access,
+    ) -> ReadResult<ReceiptsResponse> {
+        let response = self.backend.transactions.read_receipt_at(query, root_height, access);
+        self.falsify_result(0, response, |response| {
+            response.results.iter_mut().for_each(|result| self.falsify_receipt(result));
+        })
     }
 
     fn submit_transactions(

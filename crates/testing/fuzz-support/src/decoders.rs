@@ -201,6 +201,7 @@ fn create_json_seeds() -> Vec<Vec<u8>> {
     let (height, state, ledger) = (Height(1), FIXTURE.state, &FIXTURE.ledger);
     let (id, expiry_proof) = FIXTURE.prove_expiry();
     let result = ReceiptResult {
+        absence_proof: None,
         id,
         status: TransactionStatus::Applied,
         receipt_proof: Some(FIXTURE.prove_receipt(0)),

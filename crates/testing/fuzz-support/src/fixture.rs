@@ -45,6 +45,7 @@ impl Fixture {
         let mut history = History::default();
         let verifier = Verifier::new(GenesisHeader {
             version: GENESIS_VERSION,
+            previous_chains: Vec::new(),
             parameters: Parameters::default(),
             timestamp_ms: 0,
             genesis_dealer_count: 1,

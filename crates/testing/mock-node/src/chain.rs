@@ -106,6 +106,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
     let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
         version: GENESIS_VERSION,
+        previous_chains: Vec::new(),
         parameters,
         timestamp_ms,
         genesis_dealer_count: 1,

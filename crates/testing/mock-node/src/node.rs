@@ -239,7 +239,7 @@ impl Node {
             }
             _ => TransactionStatus::Pending,
         };
-        ReceiptResult { id, status, receipt_proof, expiry_proof, cause: None }
+        ReceiptResult { id, status, receipt_proof, expiry_proof, absence_proof: None, cause: None }
     }
 
     fn read_receipts(&self, queries: &[ReceiptQuery]) -> ReceiptsResponse {

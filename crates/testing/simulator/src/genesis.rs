@@ -34,6 +34,7 @@ pub(crate) fn create_genesis(config: &SimulationConfig, ledger: Ledger) -> (Stat
         load_ceremony(&parameters, config.validator_count as u32, config.protocol_version);
     let header = GenesisHeader {
         version: GENESIS_VERSION,
+        previous_chains: Vec::new(),
         parameters,
         timestamp_ms: GENESIS_TIMESTAMP_MS,
         genesis_dealer_count: 1,

@@ -31,6 +31,14 @@ struct ProofSubject {
 }
 
 pub async fn verify_draw(options: &GlobalOptions, draw_id: DrawId) -> Result<()> {
+    if let Some(previous) = options.connect_previous_chain(None).await? {
+        let result = previous.verify_draw(draw_id, &create_progress_printer()).await?;
+        return options.print_result(&describe_draw(
+            previous.get_chain().chain_id,
+            draw_id,
+            &result,
+        ));
+    }
     let client = options.connect_client().await?;
     let result = (client.verify_draw_with_progress(draw_id, &create_progress_printer()).await)
         .map_err(|error| add_state_height(&client, error))?;
@@ -143,7 +151,8 @@ pub async fn anchor_proof_file(
         )
     };
     let root_of_trust = Some(RootOfTrust::Checkpoint);
-    let description = write_proof(&client, subject.draw_id, text, output_path, root_of_trust)?;
+    let description =
+        write_proof(subject.chain_id, subject.draw_id, text, output_path, root_of_trust)?;
     options
         .print_result(&merge_objects(description, json!({ "checkpoint": checkpoint.to_string() })))
 }
@@ -155,15 +164,20 @@ pub async fn export_draw(
     account: Option<AccountId>,
     output_path: Option<&Path>,
 ) -> Result<()> {
-    let client = options.connect_client().await?;
-    let proof = (client.export_draw(draw_id, &create_progress_printer()).await)
-        .map_err(|error| add_state_height(&client, error))?;
+    let on_progress = create_progress_printer();
+    let (proof, root_of_trust) =
+        if let Some(previous) = options.connect_previous_chain(None).await? {
+            (previous.export_draw(draw_id, &on_progress).await?, Some(RootOfTrust::ChainId))
+        } else {
+            let client = options.connect_client().await?;
+            let proof = (client.export_draw(draw_id, &on_progress).await)
+                .map_err(|error| add_state_height(&client, error))?;
+            let root_of_trust =
+                proof.find_root_of_trust(options.read_checkpoint()?, get_unix_time_ms());
+            (proof, root_of_trust.ok())
+        };
     let text = match account {
         Some(account) => {
-            ensure!(
-                proof.closed_anchor.is_none(),
-                "draw {draw_id} has no certified settlement, so its proof needs every ticket; omit --account"
-            );
             let player_proof = proof.create_player_proof(account).with_context(|| {
                 format!("draw {draw_id} has protocol version 1, so its proof needs every ticket; omit --account")
             })?;
@@ -178,14 +192,12 @@ pub async fn export_draw(
     let Some(path) = output_path else {
         return print_line(text);
     };
-    let checkpoint = options.read_checkpoint()?;
-    let root_of_trust = proof.find_root_of_trust(checkpoint, get_unix_time_ms()).ok();
-    options.print_result(&write_proof(&client, draw_id, text, path, root_of_trust)?)
+    options.print_result(&write_proof(proof.chain_id, draw_id, text, path, root_of_trust)?)
 }
 
 /// Writes the proof `text` of `draw_id` to `path`, and describes the file.
 fn write_proof(
-    client: &Client,
+    chain_id: ChainId,
     draw_id: DrawId,
     mut text: String,
     path: &Path,
@@ -195,7 +207,7 @@ fn write_proof(
     write_output_file::<ProofSubject>(path, &text, DrawProof::MAX_FILE_BYTES)?;
     Ok(json!({
         "draw": draw_id,
-        "chain_id": client.get_chain_id(),
+        "chain_id": chain_id,
         "file": path.to_string_lossy(),
         "size_bytes": text.len(),
         "root_of_trust": root_of_trust,

@@ -38,6 +38,11 @@ pub enum Failure {
     Refused(ApiError),
     #[error("the transaction expired without effect; it is safe to repeat the command")]
     Expired,
+    #[error(
+        "the previous chain never included a transaction with this ID and exactly this expiry; \
+         `resend` proves that from the transaction itself"
+    )]
+    Absent,
     #[error("the transaction is applied; do not repeat the command")]
     LostResult,
     #[error("the history has {0} violations")]
@@ -95,7 +100,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
         | (_, Some(InvalidOperation(_) | WouldFail(_) | WouldBeRefused(_))) => (6, "refused"),
         (Some(Failure::Expired), _) => (7, "expired"),
         (Some(Failure::LostResult), _) => (12, "applied"),
-        (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
+        (Some(Failure::Absent), _) | (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
         (Some(Failure::Violations(_) | Failure::Schedules(_)), _) => (9, "violations"),
         _ => (1, "error"),
     }

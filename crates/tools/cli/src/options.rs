@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result};
-use dervanta_client::{Client, ClientConfig, EndpointUrl, get_default_checkpoint_directory};
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{
+    Client, ClientConfig, EndpointUrl, PreviousChainClient, get_default_checkpoint_directory,
+};
 use dervanta_devnet::DevnetManifest;
 use dervanta_node::{CheckpointFile, CheckpointOption};
 use dervanta_types::{ChainId, Checkpoint, ParseCheckpointError};
@@ -21,6 +23,9 @@ pub struct GlobalOptions {
     // It has no parser, because clap would quote a refused value with its password.
     #[arg(value_delimiter = ',', hide_env_values = true)]
     endpoint: Vec<String>,
+    /// An archive of the chain before a relaunch, for `receipt`, `resend`, `draw verify` and `draw export`
+    #[arg(long, global = true, value_name = "URL", value_delimiter = ',')]
+    previous_endpoint: Vec<String>,
     /// Chain ID against which every answer is verified
     #[arg(long, global = true, env = "DERVANTA_CHAIN_ID", value_name = "HEX")]
     chain_id: Option<ChainId>,
@@ -89,6 +94,31 @@ impl GlobalOptions {
     }
 
     pub async fn connect_client(&self) -> Result<Client> {
+        ensure!(
+            self.previous_endpoint.is_empty(),
+            "only `receipt`, `resend`, `draw verify` and `draw export` take --previous-endpoint"
+        );
+        self.connect_current_chain().await
+    }
+
+    /// Connects to the replaced chain `chain_id`, or else the last one, if --previous-endpoint is set.
+    pub async fn connect_previous_chain(
+        &self,
+        chain_id: Option<ChainId>,
+    ) -> Result<Option<PreviousChainClient>> {
+        if self.previous_endpoint.is_empty() {
+            return Ok(None);
+        }
+        let client = self.connect_current_chain().await?;
+        Ok(Some(
+            client
+                .connect_previous_chain(self.previous_endpoint.clone(), chain_id)
+                .await
+                .context("--previous-endpoint")?,
+        ))
+    }
+
+    async fn connect_current_chain(&self) -> Result<Client> {
         let endpoints = self.resolve_endpoints()?;
         let chain_id = self.require_chain_id()?;
         let manifest = self.read_manifest()?;

@@ -128,11 +128,22 @@ pub struct ResendOptions {
 
 impl ResendOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        if let Some(previous) = options.connect_previous_chain(self.transaction.0).await? {
+            let (chain_id, Transaction { body, .. }) = self.transaction;
+            let id = body.compute_id(&chain_id.context("--previous-endpoint needs CHAIN_ID:HEX")?);
+            let outcome = match previous.get_receipt(id, body.expiry).await? {
+                Some(receipt) => describe_receipt(receipt.height, receipt.value),
+                None => (json!({ "status": "expired" }), Some(Failure::Expired)),
+            };
+            return print_outcome(options, json!({ "id": id, "expiry": body.expiry }), outcome);
+        }
         let (client, (signed_chain_id, transaction)) =
             (options.connect_client().await?, self.transaction);
         let chain_id = client.get_chain_id();
         if let Some(actual) = signed_chain_id.filter(|&actual| actual != chain_id) {
-            bail!("the transaction belongs to chain {actual}; expected {chain_id}");
+            bail!(
+                "the transaction belongs to chain {actual}; expected {chain_id}. After a relaunch, --previous-endpoint proves its outcome"
+            );
         }
         let (outcome, cause) = self.wait.wait_for_outcome(options, &client, &transaction).await;
         // Bytes of another chain, such as the one before a relaunch, expire here under another ID.
@@ -161,6 +172,15 @@ pub struct ReceiptOptions {
 
 impl ReceiptOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        if let Some(previous) = options.connect_previous_chain(None).await? {
+            let expiry = self.expiry.context("--previous-endpoint needs --expiry")?;
+            let outcome = match previous.get_receipt(self.id, expiry).await? {
+                Some(receipt) => describe_receipt(receipt.height, receipt.value),
+                None => (json!({ "status": "absent" }), Some(Failure::Absent)),
+            };
+            let key = json!({ "id": self.id, "chain_id": previous.get_chain().chain_id });
+            return print_outcome(options, key, outcome);
+        }
         let (client, key) = (options.connect_client().await?, json!({ "id": self.id }));
         let error = match client.get_receipt_with_fee(self.id, self.expiry).await {
             Ok(receipt) => {

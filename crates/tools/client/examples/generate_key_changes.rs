@@ -53,6 +53,7 @@ fn main() {
     let mut keys: Vec<_> = (0..group_count).map(derive_group_key).collect();
     let genesis = GenesisHeader {
         version: GENESIS_VERSION,
+        previous_chains: Vec::new(),
         timestamp_ms: clock::get_unix_time_ms() + VALIDITY_MS - tip_height.0 * round_interval_ms,
         genesis_dealer_count: 1,
         group_keys: keys.clone(),

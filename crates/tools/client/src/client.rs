@@ -62,6 +62,13 @@ impl Client {
     /// Downloads the genesis header that hashes to `config.chain_id`. Fails if every root of trust
     /// is older than the evidence period.
     pub async fn connect(config: ClientConfig) -> Result<Self, ClientError> {
+        let client = Self::connect_without_keys(config).await?;
+        client.select_root().await?;
+        Ok(client)
+    }
+
+    /// Performs [`Self::connect`] for reads that need no unexpired group key.
+    pub(crate) async fn connect_without_keys(config: ClientConfig) -> Result<Self, ClientError> {
         let endpoints = Endpoints::new(&config)?;
         let expected = config.chain_id;
         let verifier = endpoints
@@ -81,7 +88,7 @@ impl Client {
             .as_ref()
             .map(|directory| Arc::new(HeightStore::new(directory, &expected)));
         let mut client = match verifier.get_genesis().version {
-            1..=GENESIS_VERSION => Ok(Self {
+            1..=RELAUNCH_GENESIS_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),
@@ -103,7 +110,6 @@ impl Client {
         client.stored_height = (client.height_store.as_ref())
             .and_then(|store| store.load_height(min_timestamp_ms))
             .unwrap_or(Height(0));
-        client.select_root().await?;
         Ok(client)
     }
 

@@ -39,7 +39,7 @@ pub enum VerificationError {
     WrongLeaf { record_index: u64, leaf_index: u64 },
     #[error("the receipt belongs to transaction {actual}; expected {expected}")]
     WrongTransaction { expected: TransactionId, actual: TransactionId },
-    #[error("the expiry proof does not exclude transaction {0} from the retired IDs")]
+    #[error("the proof does not exclude transaction {0} from the included IDs")]
     ExclusionNotProven(TransactionId),
     #[error("the response has {actual} entries; expected {expected}")]
     EntryCountMismatch { expected: usize, actual: usize },
@@ -66,7 +66,7 @@ pub enum VerificationError {
          is neither verified nor forged; verify it with a current checkpoint and an archive node"
     )]
     NotAnchored,
-    #[error("protocol version {0} is not supported; expected {GENESIS_VERSION}")]
+    #[error("genesis version {0} is not supported; expected at most {RELAUNCH_GENESIS_VERSION}")]
     UnsupportedVersion(u32),
 }
 
@@ -188,7 +188,9 @@ impl PredictedFailure {
 pub enum ClientError {
     #[error("endpoints is empty")]
     NoEndpoints,
-    #[error("protocol version {0} is not supported; expected {GENESIS_VERSION}")]
+    #[error("the genesis of chain {0} does not list the requested previous chain")]
+    NoPreviousChain(ChainId),
+    #[error("genesis version {0} is not supported; expected at most {RELAUNCH_GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("no endpoint gave a usable answer in {attempt_count} attempts; {endpoint}: {error}")]
     Exhausted { attempt_count: usize, endpoint: String, error: NodeError },

@@ -43,6 +43,7 @@ mod pacing;
 mod past_accounts;
 mod pending_listings;
 mod precheck;
+mod previous_chain;
 mod read;
 mod send;
 mod signer;
@@ -76,6 +77,7 @@ pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};
+pub use previous_chain::PreviousChainClient;
 pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer, SigningError, is_listing, is_signed_by_key, list_missing_signers};
 pub use signing_height::{

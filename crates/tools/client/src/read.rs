@@ -329,7 +329,10 @@ async fn fetch_receipt(
 /// Only a search of every block that may include the transaction yields [`NodeError::NoReceipt`].
 /// One that may have missed a block counts as `pruned`, so that the read looks for an archive among
 /// all endpoints.
-fn explain_missing_receipt(query: ReceiptQuery, response: &ReceiptsResponse) -> NodeError {
+pub(crate) fn explain_missing_receipt(
+    query: ReceiptQuery,
+    response: &ReceiptsResponse,
+) -> NodeError {
     use ErrorCode::{NotFinal, Pruned};
 
     let answer = response.results.first().map(|result| (result.status, result.cause));

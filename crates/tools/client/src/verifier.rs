@@ -196,16 +196,7 @@ impl Verifier {
         id: &TransactionId,
         proof: &ReceiptProof,
     ) -> Result<(Height, Outcome), Error> {
-        let Receipt { transaction_id, outcome, .. } = proof.receipt.leaf;
-        if transaction_id != *id {
-            return Err(Error::WrongTransaction { expected: *id, actual: transaction_id });
-        }
-        let height = verify_history(state.get_history_root(), &proof.history)?;
-        let LeafProof { leaf, path } = &proof.receipt;
-        if !path.verify_leaf(leaf.compute_leaf_hash(), &proof.history.leaf.receipt_root) {
-            return Err(Error::InvalidPath("receipt"));
-        }
-        Ok((height, outcome))
+        verify_receipt(state.get_history_root(), id, proof)
     }
 
     /// Checks that the transaction `id` was never included and no longer can be.
@@ -218,19 +209,7 @@ impl Verifier {
         expiry: Height,
         proof: &ExpiryProof,
     ) -> Result<(), Error> {
-        let height = verify_history(state.get_history_root(), &proof.history)?;
-        check_height(expiry, height)?;
-        let root = &proof.history.leaf.retired_root;
-        let (predecessor, successor) = (proof.predecessor.as_ref(), proof.successor.as_ref());
-        for neighbor in predecessor.into_iter().chain(successor) {
-            verify_leaf("retired ID", neighbor, root)?;
-        }
-        // The retired IDs ascend, so `id` is absent if it sorts between two adjacent leaves.
-        let is_adjacent = predecessor.map_or(0, |proof| proof.path.leaf_index + 1)
-            == successor.map_or(root.leaf_count, |proof| proof.path.leaf_index);
-        let is_between = predecessor.is_none_or(|proof| proof.leaf < *id)
-            && successor.is_none_or(|proof| *id < proof.leaf);
-        if is_adjacent && is_between { Ok(()) } else { Err(Error::ExclusionNotProven(*id)) }
+        verify_expiry(state.get_history_root(), id, expiry, proof)
     }
 
     fn is_certificate_valid(&self, group: &GroupKey, certificate: &StateCertificate) -> bool {
@@ -288,6 +267,56 @@ pub(crate) fn verify_history(
 ) -> Result<Height, Error> {
     verify_leaf("history entry", proof, history_root)?;
     Ok(Height(proof.path.leaf_index).get_next())
+}
+
+pub(crate) fn verify_receipt(
+    history_root: &MerkleRoot,
+    id: &TransactionId,
+    proof: &ReceiptProof,
+) -> Result<(Height, Outcome), Error> {
+    let Receipt { transaction_id, outcome, .. } = proof.receipt.leaf;
+    if transaction_id != *id {
+        return Err(Error::WrongTransaction { expected: *id, actual: transaction_id });
+    }
+    let height = verify_history(history_root, &proof.history)?;
+    let LeafProof { leaf, path } = &proof.receipt;
+    if !path.verify_leaf(leaf.compute_leaf_hash(), &proof.history.leaf.receipt_root) {
+        return Err(Error::InvalidPath("receipt"));
+    }
+    Ok((height, outcome))
+}
+
+pub(crate) fn verify_expiry(
+    history_root: &MerkleRoot,
+    id: &TransactionId,
+    expiry: Height,
+    proof: &ExpiryProof,
+) -> Result<(), Error> {
+    check_height(expiry, verify_history(history_root, &proof.history)?)?;
+    verify_exclusion(
+        &proof.history.leaf.retired_root,
+        id,
+        proof.predecessor.as_ref(),
+        proof.successor.as_ref(),
+    )
+}
+
+/// Checks that `id` is not among the ascending IDs under `root`.
+pub(crate) fn verify_exclusion(
+    root: &MerkleRoot,
+    id: &TransactionId,
+    predecessor: Option<&LeafProof<TransactionId>>,
+    successor: Option<&LeafProof<TransactionId>>,
+) -> Result<(), Error> {
+    for neighbor in predecessor.into_iter().chain(successor) {
+        verify_leaf("retired ID", neighbor, root)?;
+    }
+    // The IDs ascend, so `id` is absent if it sorts between two adjacent leaves.
+    let is_adjacent = predecessor.map_or(0, |proof| proof.path.leaf_index + 1)
+        == successor.map_or(root.leaf_count, |proof| proof.path.leaf_index);
+    let is_between = predecessor.is_none_or(|proof| proof.leaf < *id)
+        && successor.is_none_or(|proof| *id < proof.leaf);
+    if is_adjacent && is_between { Ok(()) } else { Err(Error::ExclusionNotProven(*id)) }
 }
 
 pub(crate) fn verify_finished_draw(

@@ -50,6 +50,7 @@ impl TestChain {
             vec![GroupKey { group_id: GroupId(0), public_key: group_key.get_public_key() }];
         let header = GenesisHeader {
             version: GENESIS_VERSION,
+            previous_chains: Vec::new(),
             parameters,
             timestamp_ms: GENESIS_TIME_MS,
             genesis_dealer_count: 1,

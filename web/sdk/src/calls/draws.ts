@@ -19,10 +19,12 @@ import { type DrawOptions, getBeaconHeight, verifyTickets, verifyWinners } from 
 import {
   checkClaims,
   checkFacts,
+  hasFinalRoot,
   openAnchor,
   openClosedAnchor,
   openDrawProof,
   openPlayerProof,
+  verifyDrawProof,
 } from '../verify/draw-proof.js';
 import { type Verified, verifyHistory } from '../verify/proofs.js';
 import { getBeacon } from './beacons.js';
@@ -54,7 +56,9 @@ export async function verifyDraw(reader: Reader, drawId: number, options: DrawOp
 }
 
 export async function verifyDrawProofOnline(reader: Reader, text: string, options: DrawOptions) {
-  const proof = openDrawProof(reader.view.keys.chainId, text);
+  const { chainId } = reader.view.keys;
+  const proof = openDrawProof(chainId, text);
+  if (hasFinalRoot(chainId, proof)) return verifyDrawProof(text, { ...options, chainId });
   const facts = proof.closedAnchor
     ? await confirmClosedDraw(reader, proof, proof.closedAnchor, options)
     : await confirmDraw(reader, proof, options);
@@ -121,7 +125,7 @@ export async function verifyPlayerProofOnline(
   options: CallOptions,
 ): Promise<VerifiedTickets> {
   const { proof, claims } = openPlayerProof(reader.view.keys.chainId, text);
-  await confirmDraw(reader, proof, options);
+  if (!hasFinalRoot(reader.view.keys.chainId, proof)) await confirmDraw(reader, proof, options);
   return verifyAccountResult(claims);
 }
 
@@ -130,12 +134,17 @@ function isFinished({ status }: Draw): boolean {
 }
 
 /** Returns the beacon of `height` that decides the verified `draw`. */
-async function getDrawBeacon(reader: Reader, draw: Draw, height: number, options: CallOptions) {
+export async function getDrawBeacon(
+  reader: Reader,
+  draw: Draw,
+  height: number,
+  options: CallOptions,
+) {
   return verifyPreviousBeacon(draw) ?? (await getBeacon(reader, height, options));
 }
 
 /** Returns the verified ticket list of the verified `draw`, whose sales have ended. */
-function downloadTickets(
+export function downloadTickets(
   reader: Reader,
   drawId: number,
   draw: Draw,

@@ -5,7 +5,7 @@ import { ClientError, type DervantaError, VerificationError } from '../errors.js
 import type { Endpoints, ReadOptions } from '../network/endpoints.js';
 import type { Attempt } from '../reads/attempt.js';
 import { fetchRecord, type RecordLookup } from '../reads/records.js';
-import type { CertifiedState, StateStatement } from '../schema/chain.js';
+import type { CertifiedState, StateStatement, MerkleRoot } from '../schema/chain.js';
 import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import type { Table } from '../schema/proofs.js';
@@ -26,6 +26,7 @@ export class Reader {
   constructor(
     readonly view: ChainView,
     readonly endpoints: Endpoints,
+    readonly finalRoot?: MerkleRoot,
   ) {
     this.closeTimes = new CloseTimes(view.keys.genesis.parameters);
     view.readState = (minHeight) => this.getState({}, minHeight);
@@ -37,7 +38,7 @@ export class Reader {
 
   readWithFailover<T>(read: (attempt: Attempt) => Promise<T>, options: ReadOptions): Promise<T> {
     return this.endpoints.readWithFailover(
-      (node, signal) => read({ view: this.view, node, signal }),
+      (node, signal) => read({ view: this.view, node, signal, finalRoot: this.finalRoot }),
       options,
     );
   }

@@ -2,6 +2,7 @@
 
 import type { ChainView } from '../chain-view.js';
 import type { NodeClient } from '../network/node-client.js';
+import type { MerkleRoot } from '../schema/chain.js';
 
 /** Number of requests that one read has in flight. Browsers open six HTTP/1.1 connections to a host. */
 export const CONCURRENT_REQUEST_COUNT = 4;
@@ -11,4 +12,6 @@ export interface Attempt {
   view: ChainView;
   node: NodeClient;
   signal: AbortSignal;
+  /** The trusted last history root of a replaced chain. Without it, a certified state supplies the root. */
+  finalRoot?: MerkleRoot;
 }

@@ -5,7 +5,7 @@ import { requireField } from '../errors.js';
 import type { NodeRequest } from '../network/node-client.js';
 import { MAX_PAGE_SIZE } from '../paged-list.js';
 import { BEACON, type Beacon } from '../schema/chain.js';
-import { checkObject, type Codec, type Hex, retainJson } from '../schema/codec.js';
+import { checkObject, type Codec, defineRecord, type Hex, retainJson } from '../schema/codec.js';
 import { PURCHASES_PER_LEAF } from '../schema/draw.js';
 import {
   FINISHED_DRAW_PROOF,
@@ -49,21 +49,38 @@ async function fetchHistoryProof<Proof>(
   return { ...value, json };
 }
 
+/** Returns an unverified proof with the trusted root that it must lead to. */
+export async function fetchProofWithRoot<Proof>(
+  attempt: Attempt,
+  codec: Codec<Proof>,
+  path: string,
+) {
+  const { node, signal, finalRoot } = attempt;
+  if (!finalRoot) {
+    const { state, proof } = await fetchHistoryProof(attempt, codec, path);
+    return { root: state.summary.history, proof };
+  }
+  const request = { path, query: { root_height: finalRoot.leafCount } };
+  const { proof } = await node.fetchJson(
+    defineRecord<{ proof: Proof }>({ proof: codec }),
+    request,
+    signal,
+  );
+  return { root: finalRoot, proof };
+}
+
 /** Returns the verified history entry of `height`, with its path to the history root of that height. */
 export async function fetchHistoryEntry(
   attempt: Attempt,
   height: number,
 ): Promise<LeafProof<HistoryLeaf>> {
-  const { state, proof } = await fetchHistoryProof(
+  const { root, proof } = await fetchProofWithRoot(
     attempt,
     HISTORY_PROOF,
     `history/blocks/${height}`,
   );
-  checkHeight(height, verifyHistory(state.summary.history, proof));
-  return {
-    leaf: proof.leaf,
-    path: removeRightSiblings(proof.path, state.summary.history.leafCount),
-  };
+  checkHeight(height, verifyHistory(root, proof));
+  return { leaf: proof.leaf, path: removeRightSiblings(proof.path, root.leafCount) };
 }
 
 async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<HistoryLeaf['block']> {

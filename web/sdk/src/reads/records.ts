@@ -95,14 +95,20 @@ export async function fetchAccountsByKey(
  * Pages must be full, so the certified `purchaseCount` bounds the memory and the request count.
  */
 export async function* fetchTicketPages(
-  { view, node, signal }: Attempt,
+  { view, node, signal, finalRoot }: Attempt,
   drawId: number,
   draw: Draw,
 ): AsyncGenerator<Purchase[]> {
   const fetchPage = async (cursor: number) => {
     const limit = Math.min(TICKET_PAGE_SIZE, draw.purchaseCount - cursor);
     // The list of a closed draw never changes, so a node that is not synced may serve it.
-    const query = { ...view.getReadQuery(), allow_stale: true, cursor, limit };
+    const query = {
+      ...view.getReadQuery(),
+      allow_stale: true,
+      cursor,
+      limit,
+      root_height: finalRoot?.leafCount,
+    };
     const { purchases } = await node.fetchJson(
       TICKET_PAGE,
       { path: `draws/${drawId}/tickets`, query },

@@ -135,6 +135,8 @@ const DRAW_ANCHOR = defineClosedRecord({
   /** `null` at height 1, whose inputs are in the genesis header. */
   beacon: defineOptional(BEACON_PROOF),
   certification: defineOptional(defineRecord({ keyPath: KEY_PATH, state: CERTIFIED_STATE })),
+  /** The genesis of a later chain, which lists `historyRoot` as the end of the draw's chain. */
+  successor: defineOptional(CLOSED_GENESIS),
 });
 
 /** The paths from a closed draw and from its beacon to one certified state. */

@@ -7,6 +7,7 @@ import {
   LEDGER_TABLE_FIELDS,
   type LedgerTables,
   MERKLE_ROOT,
+  type MerkleRoot,
   STATE_SUMMARY,
 } from './chain.js';
 import {
@@ -24,8 +25,9 @@ import {
   U64,
 } from './codec.js';
 
-/** The newest protocol version that this SDK supports. */
-export const PROTOCOL_VERSION = 2;
+/** The newest format of a header, which only a relaunched chain has. */
+const RELAUNCH_GENESIS_VERSION = 3;
+const MAX_PREVIOUS_CHAIN_COUNT = 1000;
 
 /** Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights. */
 export interface ChainParameters {
@@ -53,9 +55,18 @@ export interface ChainParameters {
   extension?: Record<string, number>;
 }
 
+/** The end of a chain that a relaunch has replaced. */
+export interface PreviousChainEnd {
+  chainId: Hex;
+  /** The history root after the last final block. */
+  history: MerkleRoot;
+  /** Root over the ascending IDs of the included transactions that had not expired. */
+  unexpiredIds: MerkleRoot;
+}
+
 /** The preimage of a chain ID. */
 export interface Genesis {
-  /** The protocol version with which the chain started. */
+  /** The format of the header. It is 1 only if the chain started with protocol version 1. */
   version: number;
   parameters: ChainParameters;
   timestampMs: number;
@@ -63,6 +74,8 @@ export interface Genesis {
   groupKeys: GroupKey[];
   /** The state summary, which has further fields that depend on `version`. */
   state: { ledger: LedgerTables; membershipHash: Hex };
+  /** The chains that relaunches have replaced, oldest first. Only a header of version 3 has it. */
+  previousChains?: PreviousChainEnd[];
 }
 
 const VERSION_1_PARAMETER_FIELDS = {
@@ -94,20 +107,19 @@ const VERSION_1_SUMMARY = defineRecord({
   membershipHash: HASH,
 });
 
-function defineGenesis(parameters: Codec<ChainParameters>, state: Codec<Genesis['state']>) {
-  return defineRecord<Genesis>({
+function listGenesisFields(parameters: Codec<ChainParameters>, state: Codec<Genesis['state']>) {
+  return {
     version: U32,
     parameters,
     timestampMs: U53,
     genesisDealerCount: U32,
     groupKeys: GROUP_KEYS,
     state,
-  });
+  };
 }
 
-const VERSION_1_GENESIS = defineGenesis(
-  defineRecord(VERSION_1_PARAMETER_FIELDS),
-  VERSION_1_SUMMARY,
+const VERSION_1_GENESIS = defineRecord(
+  listGenesisFields(defineRecord(VERSION_1_PARAMETER_FIELDS), VERSION_1_SUMMARY),
 );
 const BASE_PARAMETERS = defineRecord<Omit<ChainParameters, 'extension'>>({
   ...VERSION_1_PARAMETER_FIELDS,
@@ -148,11 +160,23 @@ const PARAMETERS: Codec<ChainParameters> = {
     return { ...base, upgradeNoticePeriod, extension };
   },
 };
-const VERSION_2_GENESIS = defineGenesis(PARAMETERS, STATE_SUMMARY);
-const VERSION_FIELD = defineRecord({ version: defineInteger(1, PROTOCOL_VERSION) });
+const VERSION_2_FIELDS = listGenesisFields(PARAMETERS, STATE_SUMMARY);
+const VERSION_2_GENESIS = defineRecord(VERSION_2_FIELDS);
+const PREVIOUS_CHAIN_END = defineRecord<PreviousChainEnd>({
+  chainId: HASH,
+  history: MERKLE_ROOT,
+  unexpiredIds: MERKLE_ROOT,
+});
+const VERSION_3_GENESIS = defineRecord({
+  ...VERSION_2_FIELDS,
+  previousChains: defineList(PREVIOUS_CHAIN_END, MAX_PREVIOUS_CHAIN_COUNT, 1),
+});
+const VERSION_FIELD = defineRecord({ version: defineInteger(1, RELAUNCH_GENESIS_VERSION) });
 
 function selectCodec(genesis: unknown): Codec<Genesis> {
-  return VERSION_FIELD.parse(genesis).version === 1 ? VERSION_1_GENESIS : VERSION_2_GENESIS;
+  const { version } = VERSION_FIELD.parse(genesis);
+  if (version === RELAUNCH_GENESIS_VERSION) return VERSION_3_GENESIS;
+  return version === 1 ? VERSION_1_GENESIS : VERSION_2_GENESIS;
 }
 
 export const GENESIS: Codec<Genesis> = {

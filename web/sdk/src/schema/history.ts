@@ -116,9 +116,14 @@ export interface ExpiryProof {
   history: LeafProof<HistoryLeaf>;
 }
 
-export const EXPIRY_PROOF = defineRecord<ExpiryProof>({
+const NEIGHBOR_FIELDS = {
   predecessor: defineOptional(defineLeafProof(HASH)),
   successor: defineOptional(defineLeafProof(HASH)),
+};
+
+export const ABSENCE_PROOF = defineRecord(NEIGHBOR_FIELDS);
+export const EXPIRY_PROOF = defineRecord<ExpiryProof>({
+  ...NEIGHBOR_FIELDS,
   history: HISTORY_PROOF,
 });
 

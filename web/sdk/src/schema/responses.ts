@@ -11,7 +11,7 @@ import {
   TEXT,
   U53,
 } from './codec.js';
-import { EXPIRY_PROOF, RECEIPT_PROOF } from './history.js';
+import { ABSENCE_PROOF, EXPIRY_PROOF, RECEIPT_PROOF } from './history.js';
 import { PURCHASE } from './draw.js';
 import { defineLeafProof, type Table } from './proofs.js';
 
@@ -77,6 +77,7 @@ const RECEIPT_RESULT = defineRecord({
   status: TRANSACTION_STATUS,
   receiptProof: defineOptional(RECEIPT_PROOF),
   expiryProof: defineOptional(EXPIRY_PROOF),
+  absenceProof: defineOptional(ABSENCE_PROOF),
   /** Why the node has found no receipt. A node of an earlier release states none. */
   cause: defineOptional(defineString(64)),
 });

@@ -43,7 +43,7 @@ import {
   verifyTickets,
   verifyWinners,
 } from './draw.js';
-import { checkGenesis } from './genesis.js';
+import { checkGenesis, computeChainId } from './genesis.js';
 import { checkHeight, verifyFinishedDraw, verifyRecord } from './proofs.js';
 import {
   checkCertificate,
@@ -72,7 +72,8 @@ export async function verifyDrawProof(
   checkOptions(options, DRAW_PROOF_OPTION_KEYS);
   const checkpoint = convertCheckpointOption(options.checkpoint);
   options.onProgress?.({ stage: 'record' });
-  const proof = openDrawProof(checkArgument('chainId', HASH, options.chainId), text);
+  const chainId = checkArgument('chainId', HASH, options.chainId);
+  const proof = openDrawProof(chainId, text);
   const { anchor, closedAnchor } = proof;
   if (closedAnchor) {
     const { state, keyPath } = closedAnchor;
@@ -95,6 +96,7 @@ export async function verifyDrawProof(
   const facts = { height: anchor.historyRoot.leafCount, state: null, draw, beacon };
   checkFacts(proof, facts);
   const result = await checkClaims(proof, facts, options);
+  if (hasFinalRoot(chainId, proof)) return result;
   return { ...result, state: await confirmAnchor(proof, anchor, checkpoint, options.signal) };
 }
 
@@ -105,20 +107,18 @@ export async function verifyPlayerProof(
 ): Promise<VerifiedTickets> {
   checkOptions(options, DRAW_PROOF_OPTION_KEYS);
   const checkpoint = convertCheckpointOption(options.checkpoint);
-  const { proof, claims } = openPlayerProof(
-    checkArgument('chainId', HASH, options.chainId),
-    text,
-    options,
-  );
+  const chainId = checkArgument('chainId', HASH, options.chainId);
+  const { proof, claims } = openPlayerProof(chainId, text, options);
   // An unconfirmed record could claim more prizes than any draw has.
-  await confirmAnchor(proof, proof.anchor, checkpoint, options.signal);
+  if (!hasFinalRoot(chainId, proof))
+    await confirmAnchor(proof, proof.anchor, checkpoint, options.signal);
   return verifyAccountResult(claims);
 }
 
 /** Parses a player's proof, and checks it up to its history root, which is not confirmed yet. */
 export function openPlayerProof(chainId: Hex, text: string, options: DrawOptions = {}) {
   const proof = parsePlayerProof(text);
-  for (const id of [chainId, proof.chainId]) checkGenesis(id, proof.genesis);
+  checkChain(chainId, proof);
   const { drawId, account, anchor } = proof;
   const { draw, beacon } = openAnchor(proof, anchor, options);
   const tickets = verifyAccountPurchases(draw, account, proof.leaves);
@@ -186,8 +186,28 @@ function verifyDrawBeacon(
 /** Parses the proof `text`, and checks that it belongs to the chain `chainId`. */
 export function openDrawProof(chainId: Hex, text: string): DrawProof {
   const proof = parseDrawProof(text);
-  for (const id of [chainId, proof.chainId]) checkGenesis(id, proof.genesis);
+  checkChain(chainId, proof);
   return proof;
+}
+
+/** Returns whether the genesis of `trustedChainId` lists the file's history root as the end of its chain. */
+export function hasFinalRoot(
+  trustedChainId: Hex,
+  { chainId, anchor }: Pick<DrawProof, 'chainId' | 'anchor'>,
+): boolean {
+  if (!anchor?.successor || computeChainId(anchor.successor) !== trustedChainId) return false;
+  return (anchor.successor.previousChains ?? []).some(
+    (end) => end.chainId === chainId && areRootsEqual(end.history, anchor.historyRoot),
+  );
+}
+
+/** Fails unless `proof` belongs to the chain `trustedChainId`, or to one that it has replaced. */
+function checkChain(
+  trustedChainId: Hex,
+  proof: Pick<DrawProof, 'chainId' | 'anchor' | 'genesis'>,
+): void {
+  if (!hasFinalRoot(trustedChainId, proof)) checkGenesis(trustedChainId, proof.genesis);
+  checkGenesis(proof.chainId, proof.genesis);
 }
 
 function checkStatedBeacon(stated: Beacon, expected: Beacon): void {

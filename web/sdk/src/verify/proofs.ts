@@ -93,20 +93,28 @@ export function verifyExpiry(
   historyRoot: MerkleRoot,
   id: Hex,
   expiry: number,
-  { predecessor, successor, history }: ExpiryProof,
+  { history, ...neighbors }: ExpiryProof,
 ): void {
   checkHeight(expiry, verifyHistory(historyRoot, history));
-  const root = history.leaf.retiredRoot;
+  verifyExclusion(history.leaf.retiredRoot, id, neighbors);
+}
+
+/** Checks that `id` is not among the ascending IDs under `root`. */
+export function verifyExclusion(
+  root: MerkleRoot,
+  id: Hex,
+  { predecessor, successor }: Omit<ExpiryProof, 'history'>,
+): void {
   for (const neighbor of [predecessor, successor]) {
     if (neighbor) verifyLeaf('retired ID', HASH, neighbor, root);
   }
-  // The retired IDs ascend, so `id` is absent if it sorts between two adjacent leaves. Lowercase
+  // The IDs ascend, so `id` is absent if it sorts between two adjacent leaves. Lowercase
   // hex strings of equal length sort like their bytes.
   const isAdjacent =
     (predecessor?.path.leafIndex ?? -1) + 1 === (successor?.path.leafIndex ?? root.leafCount);
   const isBetween = (!predecessor || predecessor.leaf < id) && (!successor || id < successor.leaf);
   if (!isAdjacent || !isBetween) {
-    const message = `the expiry proof does not exclude transaction ${id} from the retired IDs`;
+    const message = `the proof does not exclude transaction ${id} from the included IDs`;
     throw new VerificationError('exclusion_not_proven', message);
   }
 }

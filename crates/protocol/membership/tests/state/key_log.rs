@@ -19,6 +19,7 @@ fn create_chain(evidence_period: u64) -> (TestChain, GenesisHeader) {
     let chain = TestChain::new(4, parameters.clone());
     let genesis = GenesisHeader {
         version: GENESIS_VERSION,
+        previous_chains: Vec::new(),
         parameters,
         timestamp_ms: 0,
         genesis_dealer_count: 1,

@@ -191,6 +191,8 @@ async fn get_draw(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct TicketPageOptions {
+    /// Height of a history root that the client trusts. The list then includes uncertified blocks.
+    root_height: Option<Height>,
     /// Index of the first purchase.
     #[serde(default)]
     cursor: u32,
@@ -211,12 +213,12 @@ async fn get_tickets(
     State(context): ContextState,
     PathValue(id): PathValue<DrawId>,
     QueryValue(options): QueryValue<FreshnessOptions>,
-    QueryValue(TicketPageOptions { cursor, limit }): QueryValue<TicketPageOptions>,
+    QueryValue(TicketPageOptions { cursor, limit, root_height }): QueryValue<TicketPageOptions>,
 ) -> JsonResult<TicketPage> {
     let limit = limit.unwrap_or(MAX_PAGE_SIZE);
     check_count(&context, "limit", limit, MAX_PAGE_SIZE)?;
     let page = context.read_current_state(options.into(), move |backend, access| {
-        backend.records.read_tickets(id, cursor, limit, access)
+        backend.records.read_tickets(id, root_height, cursor, limit, access)
     });
     page.await.map(Json)
 }

@@ -107,6 +107,8 @@ struct ReceiptOptions {
     /// Time for which the node waits for a provable outcome. It is capped at 30,000.
     #[serde(default)]
     wait_ms: u64,
+    /// Proves the outcome at once under the history root of this height, such as a relaunch's.
+    root_height: Option<Height>,
 }
 
 /// Returns the status of one transaction, with a proof if its outcome is final.
@@ -120,8 +122,15 @@ struct ReceiptOptions {
 async fn get_receipt(
     State(context): ContextState,
     PathValue(id): PathValue<TransactionId>,
-    QueryValue(ReceiptOptions { expiry, wait_ms }): QueryValue<ReceiptOptions>,
+    QueryValue(ReceiptOptions { expiry, wait_ms, root_height }): QueryValue<ReceiptOptions>,
 ) -> JsonResult<ReceiptsResponse> {
-    let request = ReceiptsRequest { queries: vec![ReceiptQuery { id, expiry }], wait_ms };
+    let query = ReceiptQuery { id, expiry };
+    if let Some(root_height) = root_height {
+        let response = context.run_read(move |backend, access| {
+            backend.transactions.read_receipt_at(query, root_height, access)
+        });
+        return response.await.map(Json);
+    }
+    let request = ReceiptsRequest { queries: vec![query], wait_ms };
     context.poll_receipts(request).await.map(Json)
 }

@@ -56,14 +56,7 @@ impl ProofService {
         root_height: Option<Height>,
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
-        // The client has its own proof of the root of `root_height`, such as a checkpoint.
-        let (state, basis) = match root_height {
-            Some(_) => self.head.read_state_with_basis(),
-            None => self
-                .head
-                .read_visible_state_with_basis()
-                .map(|(visible, basis)| (visible.state, basis))?,
-        };
+        let (state, basis) = self.select_state(root_height)?;
         let record = match self.read_draw_record(&state, id, access, prove_list_element) {
             // A block that the node lacks may have created the draw.
             Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {

@@ -12,11 +12,15 @@ mod views;
 
 use std::sync::Arc;
 
+use dervanta_types::Height;
+use dervanta_types::api::ApiError;
+
 pub(crate) use self::finished_draws::DroppedDraws;
 use self::validator_owners::ValidatorOwners;
 use self::version1_keys::Version1Keys;
+use crate::ChainState;
 use crate::genesis::Genesis;
-use crate::head::ChainHead;
+use crate::head::{AnswerBasis, ChainHead};
 use crate::mempool::Mempool;
 use crate::stored_chain::StoredChain;
 
@@ -32,6 +36,18 @@ pub(crate) struct ProofService {
 }
 
 impl ProofService {
+    /// Returns the visible state, or the executed tip for a client that has its own proof of the
+    /// history root of `root_height`, such as a checkpoint.
+    fn select_state(
+        &self,
+        root_height: Option<Height>,
+    ) -> Result<(Arc<ChainState>, AnswerBasis), ApiError> {
+        if root_height.is_some() {
+            return Ok(self.head.read_state_with_basis());
+        }
+        self.head.read_visible_state_with_basis().map(|(visible, basis)| (visible.state, basis))
+    }
+
     pub fn new(
         stored: Arc<StoredChain>,
         mempool: Arc<Mempool>,

@@ -8,6 +8,7 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 
 use super::ProofService;
+use crate::head::check_finality;
 use crate::recent::{IndexedResults, RECENT_BLOCK_COUNT, RecentBlocks, RetiredNeighbors};
 use crate::stored_chain::{RecordCondition, StoredChain};
 
@@ -63,28 +64,36 @@ impl TransactionService for ProofService {
     ) -> ReadResult<ReceiptsResponse> {
         // It is read first, so that the search covers its height.
         let certified_state = self.head.get_newest_certified_state();
-        let findings = self.find_outcomes(queries, access)?;
         let root_height = certified_state.map_or(Height(0), |state| state.get_height());
-        let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
-        let (reader, mut proofs) = (self.stored.open_history(access), BTreeMap::new());
-        for &height in heights.range(..=root_height) {
-            let proof = match reader.prove_entry(height, root_height) {
-                Ok(proof) => Ok(proof),
-                Err(ReadError::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
-                    Err(UnknownCause::Pruned)
-                }
-                Err(ReadError::Api(_)) => Err(UnknownCause::Unavailable),
-                Err(error) => return Err(error),
-            };
-            proofs.insert(height, proof);
-        }
-        let results: Vec<_> = (queries.iter().zip(findings))
-            .map(|(query, finding)| build_result(query, finding, &proofs))
-            .collect();
+        let results = self.prove_outcomes(queries, root_height, access)?;
         let has_proof = (results.iter())
             .any(|result| result.receipt_proof.is_some() || result.expiry_proof.is_some());
         let certified_state = certified_state.filter(|_| has_proof);
         Ok(ReceiptsResponse { height: root_height, state: certified_state, results })
+    }
+
+    fn read_receipt_at(
+        &self,
+        query: ReceiptQuery,
+        root_height: Height,
+        access: Access,
+    ) -> ReadResult<ReceiptsResponse> {
+        let state = self.head.read_state();
+        check_finality(root_height, state.tip.height)?;
+        let mut results = self.prove_outcomes(&[query], root_height, access)?;
+        // The tree takes a sort of all unexpired IDs, which a node must not repeat for each block.
+        let is_stopped_archive =
+            root_height == state.tip.height && self.stored.is_archive() && !self.head.is_synced();
+        if is_stopped_archive
+            && query.expiry > Some(root_height)
+            && results[0].cause == Some(UnknownCause::NotIncluded)
+        {
+            access.require_disk()?;
+            let neighbors = state.recent.prove_absence(&state.ledger, &query.id);
+            results[0].absence_proof =
+                neighbors.map(|[predecessor, successor]| AbsenceProof { predecessor, successor });
+        }
+        Ok(ReceiptsResponse { height: root_height, state: None, results })
     }
 
     fn submit_transactions(
@@ -105,6 +114,32 @@ impl TransactionService for ProofService {
 }
 
 impl ProofService {
+    /// Proves the outcomes of `queries` under the history root of `root_height`.
+    fn prove_outcomes(
+        &self,
+        queries: &[ReceiptQuery],
+        root_height: Height,
+        access: Access,
+    ) -> ReadResult<Vec<ReceiptResult>> {
+        let findings = self.find_outcomes(queries, access)?;
+        let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
+        let (reader, mut proofs) = (self.stored.open_history(access), BTreeMap::new());
+        for &height in heights.range(..=root_height) {
+            let proof = match reader.prove_entry(height, root_height) {
+                Ok(proof) => Ok(proof),
+                Err(ReadError::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
+                    Err(UnknownCause::Pruned)
+                }
+                Err(ReadError::Api(_)) => Err(UnknownCause::Unavailable),
+                Err(error) => return Err(error),
+            };
+            proofs.insert(height, proof);
+        }
+        Ok((queries.iter().zip(findings))
+            .map(|(query, finding)| build_result(query, finding, &proofs))
+            .collect())
+    }
+
     /// Searches the blocks up to the executed tip, and returns one finding for each query.
     fn find_outcomes(&self, queries: &[ReceiptQuery], access: Access) -> ReadResult<Vec<Finding>> {
         let (state, pending) = self.mempool.lock_pending();
@@ -140,7 +175,14 @@ fn build_result(
     proofs: &BTreeMap<Height, Result<LeafProof<HistoryEntry>, UnknownCause>>,
 ) -> ReceiptResult {
     let status = finding.get_status();
-    let result = ReceiptResult { id, status, receipt_proof: None, expiry_proof: None, cause: None };
+    let result = ReceiptResult {
+        id,
+        status,
+        receipt_proof: None,
+        expiry_proof: None,
+        absence_proof: None,
+        cause: None,
+    };
     let history = finding.get_height().and_then(|height| proofs.get(&height).cloned());
     let cause = match (finding, history) {
         (Finding::Included(_, receipt), Some(Ok(history))) => {

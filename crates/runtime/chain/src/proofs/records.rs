@@ -79,11 +79,12 @@ impl RecordSource for ProofService {
     fn read_tickets(
         &self,
         id: DrawId,
+        root_height: Option<Height>,
         cursor: u32,
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        self.load_ticket_page(id, cursor, limit, access)
+        self.load_ticket_page(id, root_height, cursor, limit, access)
     }
 
     fn read_draw(

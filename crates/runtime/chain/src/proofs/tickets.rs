@@ -10,11 +10,12 @@ impl ProofService {
     pub(crate) fn load_ticket_page(
         &self,
         id: DrawId,
+        root_height: Option<Height>,
         cursor: u32,
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        let state = self.head.read_visible_state()?;
+        let (state, _) = self.select_state(root_height)?;
         let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);

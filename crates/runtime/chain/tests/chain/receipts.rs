@@ -15,7 +15,7 @@ fn check_leaf<T: Serialize>(proof: &LeafProof<T>, root: &dervanta_crypto::merkle
 
 /// Checks every proof against the response's state, and returns the statuses.
 fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
-    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause } in &response.results {
+    for ReceiptResult { id, status, receipt_proof, expiry_proof, cause, .. } in &response.results {
         match status {
             Pending => assert_eq!(*cause, Some(UnknownCause::NotIncluded)),
             _ => assert_eq!(cause.is_some(), *status == Unknown),

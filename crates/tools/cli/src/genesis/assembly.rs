@@ -101,10 +101,15 @@ impl Assembly {
         let inputs = &verified_plan.plan.inputs;
         check_parameters(&options.parameters, &inputs.parameters)?;
         let bonded_coins = verified_plan.ceremony.compute_bonded_coins();
+        let mut previous_chains = Vec::new();
         let ledger = match &inputs.predecessor {
-            Some(predecessor) => (options.previous_chain.load_state()?)
-                .context("the plan is a relaunch; pass --previous-genesis instead of --allocation")?
-                .build_ledger(&inputs.registrations, &inputs.parameters, predecessor)?,
+            Some(predecessor) => {
+                let previous = (options.previous_chain.load_state()?).context(
+                    "the plan is a relaunch; pass --previous-genesis instead of --allocation",
+                )?;
+                previous_chains = previous.list_previous_chains();
+                previous.build_ledger(&inputs.registrations, &inputs.parameters, predecessor)?
+            }
             None => read_allocation(
                 options
                     .allocation
@@ -123,7 +128,12 @@ impl Assembly {
         let finish_ceremony = |version| {
             let ceremony =
                 verified_plan.ceremony.clone().finish_with_version(groups.clone(), version)?;
-            let header = Genesis::build_header(&ceremony, &ledger, verified_plan.plan.timestamp_ms);
+            let header = Genesis::build_header(
+                &ceremony,
+                &ledger,
+                verified_plan.plan.timestamp_ms,
+                previous_chains.clone(),
+            );
             anyhow::Ok((ceremony, header))
         };
         let (ceremony, header) = finish_ceremony(PROTOCOL_VERSION)?;
@@ -162,7 +172,7 @@ impl Assembly {
     /// Writes the genesis, or checks the one that `directory` holds.
     fn write_genesis(&self, directory: &Path) -> Result<Value> {
         let Self { ceremony, ledger, header, protocol_version } = self;
-        let genesis = match Genesis::write(directory, ceremony, ledger, header.timestamp_ms) {
+        let genesis = match Genesis::write_with_header(directory, ceremony, ledger, header) {
             Err(GenesisError::AlreadyExists { .. }) => Genesis::open(directory)?,
             result => result?,
         };

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{ChainState, load_final_state, load_next_beacon};
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_ledger::Ledger;
+use dervanta_ledger::{Ledger, RetiredTree};
 use dervanta_types::{
-    AccountId, Amount, ChainId, Height, Parameters, PreviousBeacon, ValidatorId, ValidatorStage,
+    AccountId, Amount, ChainId, Height, Parameters, PreviousBeacon, PreviousChain, ValidatorId,
+    ValidatorStage,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -41,9 +42,14 @@ impl PreviousChainOptions {
             "--previous-data-directory {} is not the data directory of a node",
             directory.display()
         );
-        let state = load_final_state(&Genesis::open(genesis)?, directory)?;
+        let genesis = Genesis::open(genesis)?;
+        let state = load_final_state(&genesis, directory)?;
         let stored_beacon = load_next_beacon(directory, &state)?;
-        Ok(Some(PreviousState { state, stored_beacon }))
+        Ok(Some(PreviousState {
+            state,
+            stored_beacon,
+            earlier_chains: genesis.header.previous_chains,
+        }))
     }
 }
 
@@ -81,6 +87,8 @@ pub struct PreviousState {
     state: ChainState,
     /// The beacon of the height after the tip, if the data directory holds it.
     stored_beacon: Option<BlsSignature>,
+    /// The chains that the previous one has replaced.
+    earlier_chains: Vec<PreviousChain>,
 }
 
 impl PreviousState {
@@ -187,6 +195,21 @@ impl PreviousState {
             beacon: state.describe_next_beacon(signature),
         });
         Ok(state.ledger.create_successor(next_beacon.as_ref(), refunds, parameters)?)
+    }
+
+    /// Returns the chains that the new genesis commits to.
+    pub fn list_previous_chains(&self) -> Vec<PreviousChain> {
+        let state = &self.state;
+        let unexpired_ids =
+            RetiredTree::from_ids(&state.ledger.list_unexpired_ids().into()).get_root();
+        let chain = PreviousChain {
+            chain_id: state.chain_id,
+            history: state.history.get_root(),
+            unexpired_ids,
+        };
+        // A chain that ended under protocol version 1 has no history root.
+        let chain = Some(chain).filter(|chain| chain.get_height() == state.tip.height);
+        self.earlier_chains.iter().copied().chain(chain).collect()
     }
 
     pub fn describe_state(&self, predecessor: &Predecessor) -> Value {

@@ -80,6 +80,7 @@ impl Forgery {
         let key_path =
             KeyPath { start_keys: compute_list_root(&group_keys), steps: Vec::new(), group_keys };
         draw_proof.anchor = Some(DrawAnchor {
+            successor: None,
             history_root: state.summary.history,
             draw: FinishedDrawProof {
                 record: prove_list_element(&[record], 0).unwrap(),

@@ -6,8 +6,10 @@ use std::time::Duration;
 use dervanta_api::Access;
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{Chain, ChainOptions, ChainWriter, load_final_state, open_chain};
-use dervanta_client::{Client, ClientConfig};
+use dervanta_chain::{Chain, ChainOptions, ChainState, ChainWriter, load_final_state, open_chain};
+use dervanta_client::{
+    Client, ClientConfig, ClosedDrawAnchor, DrawProof, NodeClient, VerificationError,
+};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_storage::HeightLog;
 use dervanta_types::encoding::decode_versioned;
@@ -152,7 +154,7 @@ fn start_new_chain(
     workspace: &Workspace,
     devnet: &Devnet,
     chain_id: ChainId,
-) -> (impl Sized, String) {
+) -> (impl Sized + use<>, String) {
     let endpoints = devnet.get_manifest().list_api_urls()[..SURVIVOR_COUNT].to_vec();
     let nodes = Vec::from_iter(endpoints.iter().enumerate().map(|(index, url)| {
         workspace.spawn_command(&format!(
@@ -355,13 +357,13 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
     );
 }
 
-/// Sells out draw 0, and starts an archive whose last block is the first in which that draw satisfies
-/// `is_last_block`. That block has no state certificate. Returns the process, the flags of a client,
-/// the block's height and the ID and expiry of the purchase.
-async fn start_uncertified_archive(
+/// Sells out draw 0, and writes a data directory whose last block is the first in which that draw
+/// satisfies `is_last_block`. That block has no state certificate. Also returns the ID and the expiry
+/// of the purchase.
+async fn write_uncertified_chain(
     workspace: &Workspace,
     is_last_block: impl Fn(&Draw) -> bool,
-) -> (impl Sized, String, Height, (TransactionId, Height)) {
+) -> (Devnet, Arc<ChainState>, (TransactionId, Height)) {
     let operations = vec![
         (0, create_draw(5, vec![Prize::Coins(Amount(7))])),
         (1, Operation::BuyTickets { draw: DrawId(0), ticket_count: 5 }),
@@ -378,19 +380,53 @@ async fn start_uncertified_archive(
     {
         writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
     }
-    let state = chain.head.read_state();
-    drop((chain, writer));
-    let url = &devnet.get_manifest().list_api_urls()[0];
+    let header = read_next_block(&devnet, &chain).block.header;
+    chain.head.publish_beacon(header.height, header.beacon).unwrap();
+    (devnet, chain.head.read_state(), transactions[1])
+}
+
+/// Serves the directory of [`write_uncertified_chain`], and returns the process and a client's flags.
+fn start_archive(
+    workspace: &Workspace,
+    devnet: &Devnet,
+    state: &ChainState,
+) -> (impl Sized + use<>, String) {
+    let url = &devnet.get_manifest().list_api_urls()[SURVIVOR_COUNT];
     workspace.run_command("init --key-directory archive-keys");
     let node = workspace.spawn_command(&format!(
         "node --genesis old/genesis --key-directory archive-keys --threads 1 --archive \
          --data-directory old/nodes/{NODE_COUNT}/data --listen {} --api-listen {}",
-        devnet.get_peer_address(0),
+        devnet.get_peer_address(SURVIVOR_COUNT),
         url.trim_start_matches("http://")
     ));
     let flags = format!("--allow-stale --chain-id {} --endpoint {url}", state.chain_id);
     workspace.wait_for_result(&format!("account show 0 {flags}"), |_| true);
-    ((node, devnet), flags, state.tip.height, transactions[1])
+    (node, flags)
+}
+
+/// Returns the process, the flags of a client, the last height, and the purchase's ID and expiry.
+async fn start_uncertified_archive(
+    workspace: &Workspace,
+    is_last_block: impl Fn(&Draw) -> bool,
+) -> (impl Sized, String, Height, (TransactionId, Height)) {
+    let (devnet, state, purchase) = write_uncertified_chain(workspace, is_last_block).await;
+    let (node, flags) = start_archive(workspace, &devnet, &state);
+    ((node, devnet), flags, state.tip.height, purchase)
+}
+
+/// Relaunches from `previous`, and starts the new chain and the old archive. Returns the processes,
+/// the new chain ID and the flags of a client of both.
+fn relaunch_chain(
+    workspace: &Workspace,
+    devnet: &Devnet,
+    previous: &ChainState,
+) -> (impl Sized + use<>, ChainId, String) {
+    run_ceremony(workspace, devnet, previous, NODE_COUNT as usize);
+    let chain_id = Genesis::open(&workspace.get_path("genesis")).unwrap().chain_id;
+    let (archive, archive_flags) = start_archive(workspace, devnet, previous);
+    let (nodes, flags) = start_new_chain(workspace, devnet, chain_id);
+    let archive_url = archive_flags.rsplit_once(' ').unwrap().1;
+    ((archive, nodes), chain_id, format!("{flags} --previous-endpoint {archive_url}"))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -490,49 +526,112 @@ async fn lookup_accepts_the_denial_of_an_unsynced_node_only_with_allow_stale() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the proof of an uncertified settlement expires")]
-async fn known_issue_proof_of_an_uncertified_settlement_expires() {
+async fn new_chain_id_proves_the_receipts_and_the_absences_of_an_uncertified_block() {
     let workspace = Workspace::new();
-    let (_node, flags, ..) = start_uncertified_archive(&workspace, Draw::is_finished).await;
-    let (proof, checkpoint) = export_closed_draw(&workspace, &flags);
-    let expiry_ms = checkpoint.timestamp_ms + proof.genesis.get_max_key_age_ms();
-    let result = proof.verify_offline(proof.chain_id, Some(checkpoint), expiry_ms + 1, &|_| ());
-    assert!(result.is_ok(), "known issue: the proof of an uncertified settlement expires");
+    let (devnet, previous, (id, expiry)) =
+        write_uncertified_chain(&workspace, |draw| draw.status != DrawStatus::Open).await;
+    let (_nodes, _, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    let result = workspace.run_command(&format!("receipt {id} --expiry {expiry} {flags}"));
+    assert_eq!(
+        (&result["status"], &result["height"]),
+        (&json!("applied"), &json!(previous.tip.height))
+    );
+
+    let signer = devnet.get_manifest().create_signer(AccountId(1));
+    for expiry in [Height(1), previous.tip.height, previous.tip.height.get_next(), expiry] {
+        let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(1) };
+        let transaction = signer.sign_operation(&previous.chain_id, expiry, operation);
+        let bytes = hex::encode(encoding::encode(&transaction));
+        workspace.assert_failure(
+            &format!("resend {}:{bytes} {flags}", previous.chain_id),
+            r#""code":"expired""#,
+        );
+        workspace.assert_failure(&format!("resend {bytes} {flags}"), "needs CHAIN_ID:HEX");
+    }
+    let absent_id = TransactionId([0x11; 32]);
+    workspace.assert_failure(
+        &format!("receipt {absent_id} --expiry {expiry} {flags}"),
+        r#""code":"not_found""#,
+    );
+    workspace.assert_failure(&format!("account show 0 {flags}"), "take --previous-endpoint");
+
+    // A faulty archive answers with the true absence proof of another ID, or of another expiry.
+    let (flags, archive_url) = flags.rsplit_once(' ').unwrap();
+    for (old_text, new_text) in
+        [(id.to_string(), absent_id.to_string()), (format!("expiry={expiry}"), "expiry=1".into())]
+    {
+        let client = dervanta_client::create_http_client_builder().build().unwrap();
+        let archive_url = archive_url.to_owned();
+        let handle_request = move |uri: axum::http::Uri| async move {
+            let url = format!("{archive_url}{uri}").replace(&old_text, &new_text);
+            client.get(url).send().await.unwrap().text().await.unwrap()
+        };
+        let url = start_server(axum::Router::new().fallback(handle_request)).await;
+        workspace.assert_failure(
+            &format!("receipt {id} --expiry {expiry} {flags} {url}"),
+            r#""code":"verification_failed""#,
+        );
+    }
 }
 
-/// Writes `proof.json` for draw 0, and returns its content with the checkpoint of its state.
-fn export_closed_draw(
-    workspace: &Workspace,
-    flags: &str,
-) -> (dervanta_client::DrawProof, dervanta_types::Checkpoint) {
-    let result = workspace.run_command(&format!("draw export 0 --output proof.json {flags}"));
-    assert_eq!(result["root_of_trust"], "chain_id");
-    let bytes = std::fs::read(workspace.get_path("proof.json")).unwrap();
-    let proof: dervanta_client::DrawProof = serde_json::from_slice(&bytes).unwrap();
-    let state = proof.closed_anchor.as_ref().unwrap().state;
-    let checkpoint = dervanta_types::Checkpoint::from_state(
-        &proof.chain_id,
-        &state.certificate.statement,
-        &state.summary,
-    );
-    (proof, checkpoint)
+fn read_proof(workspace: &Workspace) -> DrawProof {
+    serde_json::from_slice(&std::fs::read(workspace.get_path("proof.json")).unwrap()).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn draw_settled_in_an_uncertified_last_block_has_a_proof_file() {
+async fn proof_of_an_uncertified_settlement_never_expires() {
     let workspace = Workspace::new();
-    let (_node, flags, ..) = start_uncertified_archive(&workspace, Draw::is_finished).await;
-    let (mut proof, checkpoint) = export_closed_draw(&workspace, &flags);
-    let command = format!("draw verify --file proof.json --chain-id {}", proof.chain_id);
-    assert_eq!(workspace.run_command(&command)["winners"][0]["account"], 1);
+    let (devnet, previous, _) = write_uncertified_chain(&workspace, Draw::is_finished).await;
+    let (_nodes, chain_id, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    workspace.run_command(&format!("draw export 0 --output proof.json {flags}"));
+    workspace.run_command(&format!("draw export 0 --account 1 --output tickets.json {flags}"));
+    for command in [format!("0 {flags}"), format!("--file proof.json --chain-id {chain_id}")] {
+        let result = workspace.run_command(&format!("draw verify {command}"));
+        assert_eq!(
+            (&result["winners"][0]["account"], &result["settled"]),
+            (&json!(1), &json!(true))
+        );
+    }
+    let tickets =
+        workspace.run_command(&format!("draw tickets --file tickets.json --chain-id {chain_id}"));
+    assert_eq!(tickets["result"], "won");
 
-    proof.closed_anchor.as_mut().unwrap().key_path = None;
+    let verify =
+        |proof: &DrawProof, chain_id| proof.verify_offline(chain_id, None, u64::MAX, &|_| ());
+    let mut proof = read_proof(&workspace);
+    verify(&proof, chain_id).unwrap();
+    assert_eq!(verify(&proof, previous.chain_id), Err(VerificationError::NotAnchored));
+    proof.anchor.as_mut().unwrap().successor.as_mut().unwrap().timestamp_ms += 1;
+    assert!(matches!(verify(&proof, chain_id), Err(VerificationError::ChainIdMismatch { .. })));
+}
+
+/// Protocol version 3 exported such a file if the settling block had no state certificate.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_archive_confirms_a_proof_file_with_a_closed_anchor() {
+    let workspace = Workspace::new();
+    let (_node, flags, height, _) = start_uncertified_archive(&workspace, Draw::is_finished).await;
+    let node = NodeClient::new(flags.rsplit_once(' ').unwrap().1);
+    let options = api::ReadOptions { min_height: Height(0), allow_stale: true, proof: true };
+    let api::ProvenRecord { state, record } =
+        node.get_draw(DrawId(0), options).await.unwrap().proof.unwrap();
+    let history = node.get_history_entry(state.get_height(), None).await.unwrap().proof;
+    let beacon = Some(BeaconProof { history, headers: Vec::new() });
+    let genesis = node.get_genesis().await.unwrap();
+    let proof = json!({
+        "version": 2,
+        "chain_id": genesis.compute_chain_id(),
+        "draw_id": 0,
+        "winners": node.get_winners(DrawId(0)).await.unwrap().winners,
+        "genesis": genesis,
+        "closed_anchor": ClosedDrawAnchor { state, record, beacon, key_path: None },
+        "beacon": node.get_beacon(height).await.unwrap(),
+        "purchases": [[1, 5]],
+    });
+    std::fs::write(workspace.get_path("proof.json"), proof.to_string()).unwrap();
     assert_eq!(
-        proof.clone().verify_winners(proof.chain_id, Some(checkpoint), &|_| ()),
-        Err(dervanta_client::VerificationError::NotAnchored)
+        read_proof(&workspace).verify_winners(genesis.compute_chain_id(), None, &|_| ()),
+        Err(VerificationError::NotAnchored)
     );
-    std::fs::write(workspace.get_path("unsigned.json"), serde_json::to_vec(&proof).unwrap())
-        .unwrap();
-    let result = workspace.run_command(&format!("draw verify --file unsigned.json {flags}"));
+    let result = workspace.run_command(&format!("draw verify --file proof.json {flags}"));
     assert_eq!(result["winners"][0]["account"], 1);
 }

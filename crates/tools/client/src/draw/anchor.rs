@@ -9,7 +9,7 @@ use super::{
 };
 use crate::history::get_root_height;
 use crate::keys::ShortPathCounter;
-use crate::verifier::{verify_finished_draw, verify_record};
+use crate::verifier::verify_finished_draw;
 use crate::{
     Client, ClientError, NodeClient, NodeError, VerificationError, Verified, VerifiedBeacon,
 };
@@ -21,7 +21,7 @@ fn get_settling_height(previous: Option<&PreviousBeacon>, beacon: &api::BeaconRe
 
 impl Client {
     /// Verifies a draw, and returns a proof of it. If the draw is only closed, it waits for the
-    /// block that settles it. After `read_timeout`, it proves the closed record instead.
+    /// block that settles it.
     ///
     /// The proof's certification starts at the configured checkpoint, or else at genesis. If both
     /// have expired, it has none.
@@ -41,6 +41,9 @@ impl Client {
         proof: &DrawProof,
         on_progress: ProgressObserver<'_>,
     ) -> Result<VerifiedDraw, ClientError> {
+        if let Some(result) = proof.verify_with_successor(self.get_chain_id(), on_progress) {
+            return Ok(result?);
+        }
         proof.check_chain_id(self.get_chain_id())?;
         if let Some(anchor) = &proof.closed_anchor {
             let (Verified { height, value: draw }, beacon) =
@@ -57,6 +60,9 @@ impl Client {
         &self,
         proof: &PlayerProof,
     ) -> Result<VerifiedTickets, ClientError> {
+        if proof.anchor.is_final_root(self.get_chain_id(), proof.chain_id) {
+            return Ok(proof.verify_contents(proof.chain_id)?.0);
+        }
         Ok(self.confirm_player_proof(proof).await?.0)
     }
 
@@ -147,6 +153,7 @@ impl Client {
         checkpoint: &Checkpoint,
         on_progress: ProgressObserver<'_>,
     ) -> Result<DrawProof, ClientError> {
+        proof.check_chain_id(self.get_chain_id())?;
         let draw = self.verify_draw_proof(proof, on_progress).await?;
         let height = get_settling_height(draw.draw.get_previous_beacon(), &draw.beacon);
         let root = self.get_anchor_root(proof.draw_id, height, checkpoint).await?;
@@ -186,35 +193,11 @@ impl Client {
         draw: VerifiedDraw,
         root: Option<MerkleRoot>,
     ) -> Result<DrawProof, ClientError> {
-        let mut closed_anchor = None;
         if matches!(draw.draw.status, DrawStatus::Closed { .. }) {
-            match self.wait_for_settlement(draw_id, self.config.read_timeout).await {
-                Ok(_) => {}
-                Err(ClientError::DrawNotSettled { .. }) if root.is_none() => {
-                    let short_paths = ShortPathCounter::default();
-                    let fetch_anchor =
-                        |node| self.fetch_closed_anchor(node, draw_id, &draw.beacon, &short_paths);
-                    closed_anchor = self.endpoints.read_with_failover(fetch_anchor).await?;
-                }
-                Err(error) => return Err(error),
-            }
+            self.wait_for_settlement(draw_id, self.config.read_timeout).await?;
         }
-        let anchor = match closed_anchor {
-            Some(_) => None,
-            None => Some(self.get_anchor(draw_id, &draw.beacon, root).await?),
-        };
-        Ok(DrawProof {
-            version: DrawProof::VERSION,
-            chain_id: self.get_chain_id(),
-            draw_id,
-            winners: draw.winners,
-            genesis: self.get_genesis().clone(),
-            anchor,
-            closed_anchor,
-            version1_draw: None,
-            beacon: (*draw.beacon).clone(),
-            purchases: draw.purchases,
-        })
+        let anchor = self.get_anchor(draw_id, &draw.beacon, root).await?;
+        Ok(DrawProof::new(self.get_genesis().clone(), draw_id, draw, anchor))
     }
 
     async fn get_anchor(
@@ -232,43 +215,6 @@ impl Client {
         let roots = [self.config.checkpoint, Some(Checkpoint::from_genesis(self.get_genesis()))];
         let now_ms = self.verifier.get_time_ms();
         roots.into_iter().flatten().find(|root| !root.is_expired(self.get_genesis(), now_ms))
-    }
-
-    /// Returns the verified paths to the newest certified state of `node`, or `None` if the draw is
-    /// finished in that state.
-    async fn fetch_closed_anchor(
-        &self,
-        node: &NodeClient,
-        draw_id: DrawId,
-        beacon: &VerifiedBeacon,
-        short_paths: &ShortPathCounter,
-    ) -> Result<Option<Box<ClosedDrawAnchor>>, NodeError> {
-        let options = self.get_read_options();
-        let api::ProvenRecord { state, record } = node
-            .get_draw(draw_id, options)
-            .await?
-            .proof
-            .ok_or(VerificationError::MissingField("proof"))?;
-        let verified_state = self.accept_current_state(node, &state, options).await?;
-        if verify_record(verified_state.get_summary(), draw_id.0, &record)?.is_finished() {
-            return Ok(None);
-        }
-        let root = state.summary.history;
-        let (_, beacon_proof) =
-            self.fetch_beacon_proof(node, beacon.height, Some(root)).await?.unzip();
-        self.verifier.verify_beacon_under_root(
-            &root,
-            beacon.height,
-            beacon,
-            beacon_proof.as_ref(),
-        )?;
-        let key_path = match self.find_public_root() {
-            Some(start) => {
-                Some(self.fetch_certification(node, start, state, short_paths).await?.key_path)
-            }
-            None => None,
-        };
-        Ok(Some(Box::new(ClosedDrawAnchor { state, record, beacon: beacon_proof, key_path })))
     }
 
     /// Returns the verified paths to `root`, or else to the newest certified state of `node`.
@@ -301,6 +247,12 @@ impl Client {
             }
             None => None,
         };
-        Ok(DrawAnchor { history_root, draw: response.proof, beacon: beacon_proof, certification })
+        Ok(DrawAnchor {
+            history_root,
+            draw: response.proof,
+            beacon: beacon_proof,
+            certification,
+            successor: None,
+        })
     }
 }

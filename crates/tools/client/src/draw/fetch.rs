@@ -33,7 +33,7 @@ impl Client {
         let (Verified { height, value: draw }, beacon_height) =
             self.retry_draw_read(read_draw).await?;
         let beacon = self.get_draw_beacon(&draw, beacon_height).await?;
-        let purchases = self.download_tickets(draw_id, &draw, on_progress).await?;
+        let purchases = self.download_tickets(draw_id, &draw, None, on_progress).await?;
         let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;
         Ok(VerifiedDraw { height, draw, purchases, beacon, winners })
     }
@@ -51,10 +51,11 @@ impl Client {
     }
 
     /// Returns the verified ticket list of the verified `draw`, whose sales have ended.
-    pub(super) async fn download_tickets(
+    pub(crate) async fn download_tickets(
         &self,
         draw_id: DrawId,
         draw: &Draw,
+        root_height: Option<Height>,
         on_progress: ProgressObserver<'_>,
     ) -> Result<Vec<Purchase>, ClientError> {
         // Each page has its own timeout, so the time for the whole list grows with their number.
@@ -62,7 +63,9 @@ impl Client {
         let transfer_time = self.config.request_timeout.saturating_mul(page_count);
         let read_timeout = self.config.read_timeout.saturating_add(transfer_time);
         (self.endpoints)
-            .read_within(read_timeout, |node| self.fetch_tickets(node, draw_id, draw, on_progress))
+            .read_within(read_timeout, |node| {
+                self.fetch_tickets(node, draw_id, draw, root_height, on_progress)
+            })
             .await
     }
 
@@ -73,6 +76,7 @@ impl Client {
         node: &NodeClient,
         draw_id: DrawId,
         draw: &Draw,
+        root_height: Option<Height>,
         on_progress: ProgressObserver<'_>,
     ) -> Result<Vec<Purchase>, NodeError> {
         // The list of a closed draw never changes, so a node that is not synced may serve it.
@@ -81,7 +85,9 @@ impl Client {
         let mut pages = stream::iter((0..draw.purchase_count).step_by(MAX_PAGE_SIZE))
             .map(|cursor| async move {
                 let expected_count = MAX_PAGE_SIZE.min(total_count - cursor as usize);
-                let page = node.get_tickets(draw_id, cursor, expected_count, options).await?;
+                let page = node
+                    .get_tickets_at(draw_id, root_height, cursor, expected_count, options)
+                    .await?;
                 check_entry_count(expected_count, page.purchases.len())?;
                 Ok::<_, NodeError>(page.purchases)
             })

@@ -93,7 +93,7 @@ impl Verifier {
 
 /// Returns the winners of the verified `draw`, whose `purchases` have passed
 /// [`Verifier::verify_tickets`], unless they differ from its settled ones.
-fn recompute_winners(
+pub(crate) fn recompute_winners(
     draw_id: DrawId,
     draw: &Draw,
     purchases: &[Purchase],
@@ -115,7 +115,7 @@ fn recompute_winners(
 
 /// Returns the height of the beacon that decides `draw`, or `None` if none does. With
 /// [`Draw::get_previous_beacon`], it is a height of the previous chain.
-fn get_beacon_height(draw: &Draw) -> Option<Height> {
+pub(crate) fn get_beacon_height(draw: &Draw) -> Option<Height> {
     match draw.status {
         DrawStatus::Closed { closing_height } | DrawStatus::Settled { closing_height, .. } => {
             let previous = draw.get_previous_beacon();

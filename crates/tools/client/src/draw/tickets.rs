@@ -138,7 +138,7 @@ impl Client {
         if tickets.is_complete || is_decided && draw.purchase_count as usize > MAX_PAGE_SIZE {
             return Ok(tickets);
         }
-        let purchases = self.download_tickets(draw_id, &draw, &|_| ()).await?;
+        let purchases = self.download_tickets(draw_id, &draw, None, &|_| ()).await?;
         let ranges = (TicketLeaf::default().append_purchases(purchases))
             .flat_map(|leaf| Vec::from_iter(leaf.iter_tickets(account)))
             .collect();

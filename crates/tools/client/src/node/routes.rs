@@ -126,7 +126,20 @@ impl NodeClient {
         limit: usize,
         options: ReadOptions,
     ) -> Result<TicketPage, NodeError> {
-        let query = format!("cursor={cursor}&limit={limit}&{}", format_query(options));
+        self.get_tickets_at(draw, None, cursor, limit, options).await
+    }
+
+    /// `GET /v1/draws/{index}/tickets?root_height=H`
+    pub(crate) async fn get_tickets_at(
+        &self,
+        draw: DrawId,
+        root_height: Option<Height>,
+        cursor: u32,
+        limit: usize,
+        options: ReadOptions,
+    ) -> Result<TicketPage, NodeError> {
+        let root = root_height.map(|height| format!("&root_height={height}")).unwrap_or_default();
+        let query = format!("cursor={cursor}&limit={limit}&{}{root}", format_query(options));
         self.get_json(&format!("/v1/draws/{draw}/tickets?{query}")).await
     }
 
@@ -200,6 +213,16 @@ impl NodeClient {
     ) -> Result<ReceiptsResponse, NodeError> {
         let parameters = query.expiry.map(|expiry| format!("?expiry={expiry}")).unwrap_or_default();
         self.get_json(&format!("/v1/receipts/{}{parameters}", query.id)).await
+    }
+
+    /// `GET /v1/receipts/{id}?root_height=H`
+    pub(crate) async fn get_receipt_at(
+        &self,
+        query: ReceiptQuery,
+        root_height: Height,
+    ) -> Result<ReceiptsResponse, NodeError> {
+        let expiry = query.expiry.map(|expiry| format!("&expiry={expiry}")).unwrap_or_default();
+        self.get_json(&format!("/v1/receipts/{}?root_height={root_height}{expiry}", query.id)).await
     }
 
     /// `POST /v1/receipts`

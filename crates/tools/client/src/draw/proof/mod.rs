@@ -32,7 +32,7 @@ pub struct DrawProof {
     pub genesis: GenesisHeader,
     /// The link to a history root; `None` in a file of version 1, or with `closed_anchor`.
     pub anchor: Option<DrawAnchor>,
-    /// Replaces `anchor` if the settling block had no state certificate at the export.
+    /// Replaces `anchor` in a file that protocol version 3 exported without a certified settlement.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub closed_anchor: Option<Box<ClosedDrawAnchor>>,
     /// The creator and the terms that a file of version 1 states.
@@ -58,13 +58,16 @@ pub struct DrawAnchor {
     pub beacon: Option<BeaconProof>,
     /// A certified state with that root.
     pub certification: Option<Certification>,
+    /// The genesis of a later chain, which lists that root as the end of the draw's chain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub successor: Option<Box<GenesisHeader>>,
 }
 
 /// The root of trust that confirms a [`DrawAnchor`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RootOfTrust {
-    /// The genesis keys, which have not expired.
+    /// The genesis: its unexpired keys, or its record of a previous chain.
     ChainId,
     /// The verifier's checkpoint.
     Checkpoint,
@@ -75,6 +78,26 @@ impl DrawProof {
     pub const VERSION: u32 = 2;
     /// Maximum size of a proof file. A purchase takes 6 to 24 bytes before any indentation.
     pub const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
+
+    pub(crate) fn new(
+        genesis: GenesisHeader,
+        draw_id: DrawId,
+        draw: VerifiedDraw,
+        anchor: DrawAnchor,
+    ) -> Self {
+        Self {
+            version: Self::VERSION,
+            chain_id: genesis.compute_chain_id(),
+            draw_id,
+            winners: draw.winners,
+            genesis,
+            anchor: Some(anchor),
+            closed_anchor: None,
+            version1_draw: None,
+            beacon: (*draw.beacon).clone(),
+            purchases: draw.purchases,
+        }
+    }
 
     /// Verifies the proof on the chain `chain_id`, without a node.
     ///
@@ -100,6 +123,9 @@ impl DrawProof {
         now_ms: u64,
         on_progress: ProgressObserver,
     ) -> Result<(VerifiedDraw, RootOfTrust), Error> {
+        if let Some(result) = self.verify_with_successor(chain_id, on_progress) {
+            return Ok((result?, RootOfTrust::ChainId));
+        }
         self.check_chain_id(chain_id)?;
         if let Some(anchor) = &self.closed_anchor {
             let verifier = Verifier::new(self.genesis.clone());
@@ -111,6 +137,20 @@ impl DrawProof {
         let anchor = self.anchor.as_ref().ok_or(Error::NotAnchored)?;
         let draw = self.verify_contents(anchor, on_progress)?;
         Ok((draw, anchor.find_root_of_trust(&self.genesis, trusted_checkpoint, now_ms)?))
+    }
+
+    /// Verifies the proof if the genesis of `chain_id` lists its history root.
+    pub(super) fn verify_with_successor(
+        &self,
+        chain_id: ChainId,
+        on_progress: ProgressObserver,
+    ) -> Option<Result<VerifiedDraw, Error>> {
+        let anchor =
+            self.anchor.as_ref().filter(|anchor| anchor.is_final_root(chain_id, self.chain_id))?;
+        Some(
+            self.check_chain_id(self.chain_id)
+                .and_then(|()| self.verify_contents(anchor, on_progress)),
+        )
     }
 
     /// Returns the root of trust that confirms `closed_anchor` or `anchor` at the time `now_ms`. The
@@ -197,6 +237,17 @@ impl DrawProof {
 }
 
 impl DrawAnchor {
+    /// Returns whether the genesis of `trusted_chain_id` states that `chain_id` ended with `history_root`.
+    pub(super) fn is_final_root(&self, trusted_chain_id: ChainId, chain_id: ChainId) -> bool {
+        self.successor.as_ref().is_some_and(|genesis| {
+            genesis.compute_chain_id() == trusted_chain_id
+                && genesis
+                    .previous_chains
+                    .iter()
+                    .any(|chain| (chain.chain_id, chain.history) == (chain_id, self.history_root))
+        })
+    }
+
     /// Returns the timestamp of the block that closed the draw, unless that block has protocol
     /// version 1 or precedes a relaunch. It is proven once the proof with this anchor has been
     /// verified.

@@ -140,6 +140,7 @@ fn describe_draw_case(chain: &MockChain) -> Value {
         winners: select_winners(&beacon.randomness, DRAW_ID, &purchases, 2),
         genesis: chain.genesis.clone(),
         anchor: Some(DrawAnchor {
+            successor: None,
             history_root: state.summary.history,
             draw: chain.prove_finished_draw(DRAW_ID, None).unwrap(),
             beacon: Some(BeaconProof {
@@ -304,6 +305,7 @@ fn describe_relaunched_draw(
     let beacon = draw.get_previous_beacon().map_or(&chain.beacons[0], |previous| &previous.beacon);
     let (beacon, purchases) = (beacon.clone(), chain.get_purchases(DRAW_ID));
     let anchor = DrawAnchor {
+        successor: None,
         history_root: chain.get_state().summary.history,
         draw: chain.prove_finished_draw(DRAW_ID, None).unwrap(),
         beacon: beacon_proof,

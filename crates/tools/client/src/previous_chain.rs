@@ -1,0 +1,179 @@
+//! Verified reads of a chain that a relaunch has replaced.
+//!
+//! The new genesis commits to the old chain's final roots, so these proofs need no signature and never
+//! expire. They include a last block that has no state certificate.
+
+use dervanta_types::api::ReceiptQuery;
+use dervanta_types::*;
+
+use crate::draw::{get_beacon_height, recompute_winners};
+use crate::read::{check_entry_count, explain_missing_receipt};
+use crate::verifier::{verify_exclusion, verify_expiry, verify_finished_draw, verify_receipt};
+use crate::{
+    Client, ClientConfig, ClientError, DrawAnchor, DrawProof, NodeClient, NodeError,
+    ProgressObserver, Verified, VerifiedBeacon, VerifiedDraw,
+};
+
+/// Access to a replaced chain through its untrusted archives.
+pub struct PreviousChainClient {
+    client: Client,
+    chain: PreviousChain,
+    successor: GenesisHeader,
+}
+
+impl Client {
+    /// Connects to `endpoints`, which are archives of the replaced chain `chain_id`, or else of the
+    /// chain that the last relaunch replaced.
+    pub async fn connect_previous_chain(
+        &self,
+        endpoints: Vec<String>,
+        chain_id: Option<ChainId>,
+    ) -> Result<PreviousChainClient, ClientError> {
+        let successor = self.get_genesis().clone();
+        let chain = *(successor.previous_chains.iter())
+            .rfind(|chain| chain_id.is_none_or(|chain_id| chain_id == chain.chain_id))
+            .ok_or(ClientError::NoPreviousChain(self.get_chain_id()))?;
+        let config = ClientConfig {
+            checkpoint_directory: None,
+            observer: self.config.observer.clone(),
+            request_timeout: self.config.request_timeout,
+            read_timeout: self.config.read_timeout,
+            ..ClientConfig::new(endpoints, chain.chain_id)
+        };
+        Ok(PreviousChainClient {
+            client: Self::connect_without_keys(config).await?,
+            chain,
+            successor,
+        })
+    }
+}
+
+impl PreviousChainClient {
+    /// Returns the ID and the final roots of the replaced chain.
+    pub fn get_chain(&self) -> &PreviousChain {
+        &self.chain
+    }
+
+    /// Returns the receipt of the transaction `id` with the height of its block, or `None` if it is
+    /// proven that the chain never included it.
+    ///
+    /// `expiry` must come from the transaction's body, because any other height also excludes the ID.
+    pub async fn get_receipt(
+        &self,
+        id: TransactionId,
+        expiry: Height,
+    ) -> Result<Option<Verified<Receipt>>, ClientError> {
+        if expiry == Height(0) {
+            return Ok(None);
+        }
+        self.client.endpoints.read_with_failover(|node| self.fetch_receipt(node, id, expiry)).await
+    }
+
+    async fn fetch_receipt(
+        &self,
+        node: &NodeClient,
+        id: TransactionId,
+        expiry: Height,
+    ) -> Result<Option<Verified<Receipt>>, NodeError> {
+        let (chain, query) = (&self.chain, ReceiptQuery { id, expiry: Some(expiry) });
+        let response = node.get_receipt_at(query, chain.get_height()).await?;
+        check_entry_count(1, response.results.len())?;
+        let result = &response.results[0];
+        if let Some(proof) = &result.receipt_proof {
+            let (height, _) = verify_receipt(&chain.history, &id, proof)?;
+            return Ok(Some(Verified { height, value: proof.receipt.leaf.clone() }));
+        }
+        match (&result.expiry_proof, &result.absence_proof) {
+            (Some(proof), _) => verify_expiry(&chain.history, &id, expiry, proof)?,
+            // An included ID leaves the unexpired IDs at its expiry.
+            (None, Some(AbsenceProof { predecessor, successor }))
+                if expiry > chain.get_height() =>
+            {
+                verify_exclusion(
+                    &chain.unexpired_ids,
+                    &id,
+                    predecessor.as_ref(),
+                    successor.as_ref(),
+                )?;
+            }
+            (None, _) => return Err(explain_missing_receipt(query, &response)),
+        }
+        Ok(None)
+    }
+
+    /// Returns the record of a draw that was settled, cancelled or refunded before the relaunch.
+    pub async fn get_draw(&self, draw_id: DrawId) -> Result<Draw, ClientError> {
+        Ok(self.prove_draw(draw_id).await?.record.leaf.draw)
+    }
+
+    /// Verifies a draw that was settled before the relaunch, and returns a proof that the new chain ID
+    /// verifies offline at any later time.
+    pub async fn export_draw(
+        &self,
+        draw_id: DrawId,
+        on_progress: ProgressObserver<'_>,
+    ) -> Result<DrawProof, ClientError> {
+        let (draw, anchor) = self.verify_anchored_draw(draw_id, on_progress).await?;
+        Ok(DrawProof::new(self.client.get_genesis().clone(), draw_id, draw, anchor))
+    }
+
+    /// Recomputes the winners of a draw that was settled before the relaunch.
+    pub async fn verify_draw(
+        &self,
+        draw_id: DrawId,
+        on_progress: ProgressObserver<'_>,
+    ) -> Result<VerifiedDraw, ClientError> {
+        Ok(self.verify_anchored_draw(draw_id, on_progress).await?.0)
+    }
+
+    async fn verify_anchored_draw(
+        &self,
+        draw_id: DrawId,
+        on_progress: ProgressObserver<'_>,
+    ) -> Result<(VerifiedDraw, DrawAnchor), ClientError> {
+        let (client, height) = (&self.client, self.chain.get_height());
+        let proof = self.prove_draw(draw_id).await?;
+        let draw = proof.record.leaf.draw.clone();
+        let beacon_height = get_beacon_height(&draw)
+            .ok_or_else(|| ClientError::DrawNotClosed(draw_id, draw.status.clone()))?;
+        let (beacon, beacon_proof) = match draw.get_previous_beacon() {
+            Some(previous) => (client.verifier.verify_previous_beacon(previous)?, None),
+            None => client.read_history(|node| self.fetch_beacon(node, beacon_height)).await?,
+        };
+        let purchases = client.download_tickets(draw_id, &draw, Some(height), on_progress).await?;
+        let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;
+        let anchor = DrawAnchor {
+            history_root: self.chain.history,
+            draw: proof,
+            beacon: beacon_proof,
+            certification: None,
+            successor: Some(Box::new(self.successor.clone())),
+        };
+        Ok((VerifiedDraw { height, draw, purchases, beacon, winners }, anchor))
+    }
+
+    async fn prove_draw(&self, draw_id: DrawId) -> Result<FinishedDrawProof, ClientError> {
+        (self.client.endpoints)
+            .read_with_failover(|node| async move {
+                let proof =
+                    node.get_finished_draw(draw_id, Some(self.chain.get_height())).await?.proof;
+                verify_finished_draw(&self.chain.history, draw_id, &proof)?;
+                Ok(proof)
+            })
+            .await
+    }
+
+    async fn fetch_beacon(
+        &self,
+        node: &NodeClient,
+        height: Height,
+    ) -> Result<(VerifiedBeacon, Option<BeaconProof>), NodeError> {
+        let (client, root) = (&self.client, self.chain.history);
+        let beacon = node.get_beacon(height).await?;
+        let (_, proof) = client.fetch_beacon_proof(node, height, Some(root)).await?.unzip();
+        Ok((
+            client.verifier.verify_beacon_under_root(&root, height, &beacon, proof.as_ref())?,
+            proof,
+        ))
+    }
+}

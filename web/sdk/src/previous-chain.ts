@@ -1,0 +1,138 @@
+/** Verified reads of a chain that a relaunch has replaced. */
+
+import { downloadTickets, getDrawBeacon } from './calls/draws.js';
+import { Reader } from './calls/reader.js';
+import { ChainView } from './chain-view.js';
+import { ClientError, requireField } from './errors.js';
+import { type EndpointOptions, Endpoints } from './network/endpoints.js';
+import { fetchGenesis } from './reads/genesis.js';
+import { fetchProofWithRoot } from './reads/history.js';
+import { checkArgument, HASH, type Hex, U53 } from './schema/codec.js';
+import type { Draw } from './schema/draw.js';
+import type { Genesis, PreviousChainEnd } from './schema/genesis.js';
+import { FINISHED_DRAW_PROOF } from './schema/history.js';
+import { RECEIPTS_RESPONSE } from './schema/responses.js';
+import type { CallOptions } from './timing.js';
+import { TrustRoot } from './trust/trust-root.js';
+import { checkOptions, copyOptions } from './unknown-keys.js';
+import {
+  type DrawOptions,
+  getBeaconHeight,
+  type VerifiedDraw,
+  verifyWinners,
+} from './verify/draw.js';
+import {
+  type VerifiedReceipt,
+  verifyExclusion,
+  verifyExpiry,
+  verifyFinishedDraw,
+  verifyReceipt,
+} from './verify/proofs.js';
+
+/** Settings of a {@link PreviousChain}, whose `endpoints` are archives of the replaced chain. */
+export interface PreviousChainOptions extends EndpointOptions, CallOptions {
+  /** The replaced chain. Default: the one that the last relaunch replaced. */
+  chainId?: Hex;
+}
+
+const OPTION_KEYS = {
+  chainId: true,
+  endpoints: true,
+  requestTimeoutMs: true,
+  readTimeoutMs: true,
+  hedgeDelayMs: true,
+  onEndpointError: true,
+} as const;
+
+/**
+ * Access to a replaced chain. The new genesis commits to its final roots, so these proofs never expire,
+ * and include a last block that has no state certificate.
+ */
+export class PreviousChain {
+  readonly #reader: Reader;
+  readonly #end: PreviousChainEnd;
+
+  private constructor(reader: Reader, end: PreviousChainEnd) {
+    this.#reader = reader;
+    this.#end = end;
+  }
+
+  /** Connects to a chain that the verified `successor` lists, such as `client.genesis`. */
+  static async connect(successor: Genesis, options: PreviousChainOptions): Promise<PreviousChain> {
+    options = copyOptions(options, OPTION_KEYS);
+    const chainId =
+      options.chainId === undefined ? undefined : checkArgument('chainId', HASH, options.chainId);
+    const end = successor.previousChains
+      ?.filter((end) => !chainId || end.chainId === chainId)
+      .at(-1);
+    if (!end)
+      throw new ClientError('not_found', 'the genesis does not list the requested previous chain');
+    const endpoints = new Endpoints(options);
+    const { genesis } = await endpoints.readWithFailover(
+      (node, signal) => fetchGenesis(end.chainId, node, signal),
+      { signal: options.signal },
+    );
+    const keys = new TrustRoot(end.chainId, genesis, { checkpointStore: null });
+    const view = new ChainView(keys, { allowStale: true }, Promise.resolve(undefined));
+    return new PreviousChain(new Reader(view, endpoints, end.history), end);
+  }
+
+  /** The ID of the replaced chain. */
+  get chainId(): Hex {
+    return this.#end.chainId;
+  }
+
+  /**
+   * Returns the outcome of the transaction `id`, or `null` if it is proven that the chain never included
+   * it. `expiry` must come from the transaction's body, because any other height also excludes the ID.
+   */
+  async getReceipt(
+    id: Hex,
+    expiry: number,
+    options: CallOptions = {},
+  ): Promise<VerifiedReceipt | null> {
+    checkOptions(options, {});
+    id = checkArgument('id', HASH, id);
+    if (checkArgument('expiry', U53, expiry) === 0) return null;
+    const { history, unexpiredIds } = this.#end;
+    return this.#reader.readWithFailover(async ({ node, signal }) => {
+      const request = { path: `receipts/${id}`, query: { expiry, root_height: history.leafCount } };
+      const [result] = (await node.fetchJson(RECEIPTS_RESPONSE, request, signal)).results;
+      if (result?.receiptProof) return verifyReceipt(history, id, result.receiptProof);
+      // An included ID leaves the unexpired IDs at its expiry.
+      if (expiry > history.leafCount)
+        verifyExclusion(unexpiredIds, id, requireField(result?.absenceProof, 'absence proof'));
+      else verifyExpiry(history, id, expiry, requireField(result?.expiryProof, 'expiry proof'));
+      return null;
+    }, options);
+  }
+
+  /** Returns the record of a draw that was settled, cancelled or refunded before the relaunch. */
+  async getDraw(drawId: number, options: CallOptions = {}): Promise<Draw> {
+    checkOptions(options, {});
+    const path = `history/draws/${checkArgument('drawId', U53, drawId)}`;
+    return this.#reader.readWithFailover(async (attempt) => {
+      const { root, proof } = await fetchProofWithRoot(attempt, FINISHED_DRAW_PROOF, path);
+      return verifyFinishedDraw(root, drawId, proof);
+    }, options);
+  }
+
+  /** Recomputes the winners of a draw that was settled before the relaunch. */
+  async verifyDraw(drawId: number, options: DrawOptions = {}): Promise<VerifiedDraw> {
+    checkOptions(options, { onProgress: true });
+    const { signal } = options;
+    const draw = await this.getDraw(drawId, { signal });
+    const beacon = await getDrawBeacon(this.#reader, draw, getBeaconHeight(drawId, draw), {
+      signal,
+    });
+    const tickets = await downloadTickets(this.#reader, drawId, draw, options);
+    return verifyWinners({
+      drawId,
+      height: this.#end.history.leafCount,
+      state: null,
+      draw,
+      beacon,
+      tickets,
+    });
+  }
+}
