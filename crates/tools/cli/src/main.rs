@@ -37,6 +37,7 @@ mod signing;
 mod statement;
 mod status;
 mod testnet;
+mod thread_limit;
 mod transaction;
 mod transaction_description;
 mod transaction_effects;
@@ -48,7 +49,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::{ContextKind, ContextValue};
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use dervanta_devnet::{DevnetOptions, run_devnet};
 use dervanta_faults::FaultOptions;
 use dervanta_load::{
@@ -154,11 +155,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, options } = parse_arguments();
+    let Arguments { command, mut options } = parse_arguments();
+    options.remove_blank_endpoints();
+    thread_limit::explain_panics();
     if !matches!(command, Command::Node(_)) {
         start_logging(LogFormat::Text);
     }
-    match run_command(command, &options) {
+    match run_command(command, &options).map_err(thread_limit::explain_error) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // A node's threads log until the process exits. The lock is reentrant and is never
@@ -171,7 +174,8 @@ fn main() -> ExitCode {
 
 /// Exits after a usage error. A terminal does not show a carriage return in the refused value.
 fn parse_arguments() -> Arguments {
-    Arguments::try_parse().unwrap_or_else(|error| {
+    let matches = ignore_blank_variables(Arguments::command()).try_get_matches();
+    matches.and_then(|matches| Arguments::from_arg_matches(&matches)).unwrap_or_else(|error| {
         if let Some(ContextValue::String(value)) = error.get(ContextKind::InvalidValue)
             && value.contains('\r')
         {
@@ -180,6 +184,17 @@ fn parse_arguments() -> Arguments {
             );
         }
         error.exit()
+    })
+}
+
+/// Containers and service files set the variable of an unused option to an empty value.
+fn ignore_blank_variables(command: clap::Command) -> clap::Command {
+    let is_blank = |name| std::env::var(name).is_ok_and(|value| value.trim().is_empty());
+    command.mut_subcommands(ignore_blank_variables).mut_args(|argument| {
+        match argument.get_env().map(ToOwned::to_owned).is_some_and(is_blank) {
+            true => argument.env(None),
+            false => argument,
+        }
     })
 }
 

@@ -39,7 +39,7 @@ impl NodeCommand {
         let result = result.map_err(|error| match log_format {
             LogFormat::Text => error,
             LogFormat::Json => {
-                log_node_failure(&error);
+                log_node_failure(&crate::thread_limit::explain_error(error));
                 LoggedError.into()
             }
         });

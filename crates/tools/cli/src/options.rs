@@ -64,6 +64,11 @@ pub struct GlobalOptions {
 }
 
 impl GlobalOptions {
+    /// Drops the empty elements of a list such as `$PRIMARY,$SECONDARY`.
+    pub fn remove_blank_endpoints(&mut self) {
+        self.endpoint.retain(|url| !url.trim().is_empty());
+    }
+
     pub fn read_manifest(&self) -> Result<Option<DevnetManifest>> {
         self.devnet.as_deref().map(DevnetManifest::read).transpose()
     }

@@ -55,7 +55,10 @@ pub fn find_free_base_port(node_count: u16) -> Result<u16> {
 }
 
 fn read_port_range() -> Result<Range<u16>> {
-    let Ok(text) = env::var(PORT_RANGE_VARIABLE) else { return Ok(DEFAULT_PORT_RANGE) };
+    let text = env::var(PORT_RANGE_VARIABLE).unwrap_or_default();
+    if text.trim().is_empty() {
+        return Ok(DEFAULT_PORT_RANGE);
+    }
     (text.split_once('-'))
         .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
         .filter(|range| range.start > 0 && !range.is_empty())

@@ -257,3 +257,24 @@ fn run_with_input(fixture: &Fixture, arguments: &str, input: &str) -> std::proce
     drop(writer);
     fixture.create_command(arguments).stdin(reader).output().unwrap()
 }
+
+#[test]
+fn treats_blank_variables_and_endpoints_as_unset() {
+    let fixture = Fixture::new();
+    let help = String::from_utf8(fixture.run_command("--help", 0).stdout).unwrap();
+    let names = help.split(|character: char| !character.is_ascii_uppercase() && character != '_');
+    let names = Vec::from_iter(names.filter(|name| name.starts_with("DERVANTA_")));
+    assert!(names.len() >= 9, "{names:?}");
+    let url = fixture.start_node(dervanta_mock_node::Fault::Honest);
+    let chain_id = fixture.chain.lock().chain_id;
+    for value in ["", " "] {
+        for arguments in [
+            "wallet show".to_owned(),
+            format!("account show 0 --chain-id {chain_id} --endpoint ,{url},"),
+        ] {
+            let mut command = fixture.create_command(&arguments);
+            let output = command.envs(names.iter().map(|name| (name, value))).output().unwrap();
+            assert!(output.status.success(), "{arguments}: {output:?}");
+        }
+    }
+}
