@@ -83,6 +83,7 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
             detail = diagnosis.message,
             "the chain is paused"
         ),
+        NodeState::Other => {}
         NodeState::Disconnected => {
             warn!(
                 event = "disconnected",

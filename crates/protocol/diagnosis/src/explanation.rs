@@ -35,7 +35,7 @@ fn describe_state(diagnosis: &DiagnosisResponse) -> String {
         NodeState::Disconnected => {
             format!("None of the node's {neighbour_count} neighbours is connected.")
         }
-        NodeState::Syncing => describe_sync(diagnosis),
+        NodeState::Syncing | NodeState::Other => describe_sync(diagnosis),
         NodeState::Paused => {
             let age_seconds = diagnosis.block_age_ms / 1000;
             let start = match height.0 {
@@ -78,7 +78,7 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         Some(PauseReason::BlockDownload) => {
             return format!("Block {height} is final, but this node has not received it.");
         }
-        Some(PauseReason::LocalWork) | None => {
+        Some(PauseReason::LocalWork | PauseReason::Other) | None => {
             return "This node waits for a disk write or for the execution of a block.".to_owned();
         }
         Some(PauseReason::Commit) => {
@@ -116,7 +116,10 @@ fn describe_shortfall(shortfall: &Shortfall) -> String {
 fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
     let cause = match diagnosis.participation {
         _ if diagnosis.checkpoint_required => "it needs a current checkpoint",
-        Participation::Voting | Participation::Fallback | Participation::Observer => return None,
+        Participation::Voting
+        | Participation::Fallback
+        | Participation::Observer
+        | Participation::Other => return None,
         Participation::AwaitingFence => "its restart fence is not final",
         Participation::IncompleteLog => "its safety log is incomplete",
     };

@@ -327,6 +327,9 @@ fn select_signers(
         PauseReason::Prepare => Some(&signatures.prepare),
         PauseReason::Commit => Some(&signatures.commit),
         PauseReason::Skip => Some(&signatures.skip),
-        PauseReason::Proposal | PauseReason::BlockDownload | PauseReason::LocalWork => None,
+        PauseReason::Proposal
+        | PauseReason::BlockDownload
+        | PauseReason::LocalWork
+        | PauseReason::Other => None,
     }
 }

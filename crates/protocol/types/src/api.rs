@@ -60,6 +60,9 @@ pub enum ErrorCode {
     HeightNotReached,
     /// 503: the node holds no certified state yet, or is repairing the data.
     Unavailable,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// Body of every error response.
@@ -318,10 +321,11 @@ pub enum TransactionStatus {
     Failed,
     /// Never included, and past its expiry.
     Expired,
-    /// The node cannot tell.
-    Unknown,
     /// The node did not accept the transaction.
     Refused,
+    /// The node cannot tell. A client reads any value that a later release has added as this.
+    #[serde(other)]
+    Unknown,
 }
 
 /// The answer for one submitted transaction.
@@ -384,6 +388,9 @@ pub enum UnknownCause {
     Pruned,
     /// A record that the search needs is damaged or missing at this node. Ask another node.
     Unavailable,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// The answer for one [`ReceiptQuery`].
@@ -421,4 +428,23 @@ pub struct ReceiptsResponse {
     pub state: Option<CertifiedState>,
     /// One result for each query, in order.
     pub results: Vec<ReceiptResult>,
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn reads_the_status_and_the_error_code_of_a_later_release() {
+        let error = json!({ "code": "added_code", "message": "the cause", "height": 3 });
+        let result: SubmitResult =
+            from_value(json!({ "status": "added", "error": error })).unwrap();
+        let expected_error = ApiError::new(ErrorCode::Other, "the cause".into(), Height(3));
+        assert_eq!(
+            (result.status, result.error),
+            (TransactionStatus::Unknown, Some(expected_error))
+        );
+    }
 }

@@ -37,4 +37,7 @@ pub enum BalanceCause {
     Genesis,
     /// In a statement: the balance before its first height.
     OpeningBalance,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }

@@ -59,6 +59,9 @@ pub enum NodeState {
     Syncing,
     /// It has no recent block and no connected neighbour.
     Disconnected,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// A step of a height that has not completed.
@@ -81,6 +84,9 @@ pub enum PauseReason {
     BlockDownload,
     /// This node's own work: a disk write or the execution of a block.
     LocalWork,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// Whether a node votes, or why it does not.
@@ -99,6 +105,9 @@ pub enum Participation {
     /// It is not in the validator set.
     #[default]
     Observer,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// A threshold signature or a certificate that does not exist yet.
@@ -157,6 +166,9 @@ pub enum SyncStage {
     SnapshotDownload,
     /// It verifies and installs the snapshot.
     SnapshotVerification,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// The download of one snapshot.

@@ -247,6 +247,9 @@ pub enum TicketResult {
     Lost,
     /// The draw sold fewer tickets than its minimum, and their price was returned.
     Refunded,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// The way in which an item changed its owner.
@@ -259,6 +262,9 @@ pub enum TradeKind {
     Transfer,
     /// The new owner won it in a draw of the previous owner.
     Prize,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// One change of an item's owner.

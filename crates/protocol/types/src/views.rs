@@ -57,6 +57,9 @@ pub enum ValidatorStage {
     Slashed,
     /// Its owner has taken the bond back.
     Withdrawn,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// The state of one validator.
@@ -117,6 +120,9 @@ pub enum ExitWaitReason {
     TooFewValidators,
     /// The validator has yet to join the set.
     PendingJoin,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// The stage of a group's life cycle after its DKG.
@@ -129,6 +135,9 @@ pub enum GroupStage {
     Active,
     /// It is no longer selected.
     Retired,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// A group that has qualified and was not discarded.
@@ -174,6 +183,9 @@ pub enum DkgPhase {
     Report,
     /// Nothing. The report deadline has passed, and complaints still await their verdict.
     Judge,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
 }
 
 /// A DKG in progress.

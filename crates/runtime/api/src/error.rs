@@ -38,6 +38,7 @@ pub(crate) fn get_http_status(code: ErrorCode) -> StatusCode {
         Pruned => StatusCode::GONE,
         BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Other => StatusCode::INTERNAL_SERVER_ERROR,
         NotIndexed => StatusCode::NOT_IMPLEMENTED,
         NotSynced | HeightNotReached | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
     }

@@ -26,6 +26,7 @@ pub fn create_http_client_builder() -> reqwest::ClientBuilder {
         // An untrusted node must not direct requests to another host.
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy()
+        .user_agent(concat!("dervanta/", env!("CARGO_PKG_VERSION")))
         .tls_backend_preconfigured(tls_config)
 }
 

@@ -43,7 +43,7 @@ impl Mesh {
             let config = Config {
                 secret_key,
                 network_id: [0; 32],
-                wire_versions: 2..=2,
+                wire_version: 4,
                 seeds: Vec::new(),
                 listen_address: ([127, 0, 0, 1], 0).into(),
                 peers: Default::default(),

@@ -1,6 +1,6 @@
 //! What the caller provides: the configuration and the event handler.
 
-use std::{collections::BTreeMap, net::SocketAddr, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 
@@ -13,8 +13,8 @@ pub struct Config {
     pub secret_key: [u8; 32],
     /// A handshake succeeds only between nodes with the same `network_id`.
     pub network_id: [u8; 32],
-    /// The message formats that the caller supports. Two nodes use the highest that both have.
-    pub wire_versions: RangeInclusive<u8>,
+    /// The caller's message format. A handshake succeeds only with a peer that supports it.
+    pub wire_version: u8,
     /// The address on which to accept connections.
     pub listen_address: SocketAddr,
     /// The registered peers, with IDs below [`PeerId::FIRST_SEED`]. The key of this node is never

@@ -1,6 +1,6 @@
 //! Reasons that a handshake or a connection fails.
 
-use std::{io, ops::RangeInclusive, time::Duration};
+use std::{io, time::Duration};
 
 use crate::{PeerId, PeerKey, Priority};
 
@@ -21,8 +21,14 @@ pub(crate) enum ConnectionError {
     NoPublicAddress(String),
     #[error("{0:?} is banned, is the local key, or exceeds the guest limits")]
     RefusedKey(PeerKey),
-    #[error("the peer has the wire versions {remote:?}, and this node has {local:?}")]
-    NoCommonVersion { local: RangeInclusive<u8>, remote: RangeInclusive<u8> },
+    #[error(
+        "the peer has wire version {remote}, and this node has {local}; update the peer's release"
+    )]
+    OutdatedPeer { local: u8, remote: u8 },
+    #[error(
+        "the peer needs wire version {remote}, and this node has {local}; update this node's release"
+    )]
+    OutdatedNode { local: u8, remote: u8 },
     #[error("record length {length} exceeds the maximum of {max_length}")]
     OversizedRecord { length: usize, max_length: usize },
     #[error("frame of length {length} has an invalid header")]

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::error::ConnectionError;
 use crate::record::{RecordStream, TAG_BYTES};
 use crate::resolver::resolve_peer;
-use crate::session::{Payload, Remote, Session};
+use crate::session::{Incarnation, Payload, Remote, Session};
 use crate::shared::Shared;
 use crate::socket::{configure_stream, connect_socket};
 use crate::{PeerId, PeerKey};
@@ -55,14 +55,14 @@ pub(crate) async fn dial_peer(
         let round_trip = start_time.elapsed();
         let mut payload = Payload::default();
         noise.read_message(&response, &mut payload)?;
-        let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
+        let incarnation = check_payload(shared, &socket, payload)?;
 
         let mut cipher = noise.into_transport_mode()?;
         let mut confirmation = [0; TAG_BYTES];
         cipher.write_message(&[], &mut confirmation)?;
         socket.write_all(&confirmation).await?;
 
-        let remote = Remote { id, key: peer.key, incarnation, wire_version, is_initiator: false };
+        let remote = Remote { id, key: peer.key, incarnation, is_initiator: false };
         Ok(Session { stream: RecordStream::new(socket, cipher), remote, round_trip })
     })
     .await
@@ -93,7 +93,7 @@ pub(crate) async fn accept_peer(
         let start_time = Instant::now();
         socket.write_all(&response).await?;
         // The response comes first, so that the initiator also learns why the connection fails.
-        let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
+        let incarnation = check_payload(shared, &socket, payload)?;
 
         let mut cipher = noise.into_transport_mode()?;
         let mut confirmation = [0; TAG_BYTES];
@@ -102,11 +102,23 @@ pub(crate) async fn accept_peer(
 
         shared.add_inbound_session(key, address, |id| Session {
             stream: RecordStream::new(socket, cipher),
-            remote: Remote { id, key, incarnation, wire_version, is_initiator: true },
+            remote: Remote { id, key, incarnation, is_initiator: true },
             round_trip: start_time.elapsed(),
         })
     })
     .await
+}
+
+/// Warns of a peer with another wire version, because only an operator can resolve that.
+fn check_payload(
+    shared: &Shared,
+    socket: &TcpStream,
+    payload: Payload,
+) -> Result<Incarnation, ConnectionError> {
+    let address = socket.peer_addr()?;
+    shared.identity.check_payload(payload).inspect_err(|error| {
+        tracing::warn!(event = "wire_version_mismatch", %address, "{error}");
+    })
 }
 
 async fn apply_timeout<T>(

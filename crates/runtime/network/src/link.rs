@@ -128,14 +128,7 @@ impl Link {
         if self.active.as_ref().is_some_and(|old| old.remote.incarnation != remote.incarnation) {
             self.take_active();
         }
-        let mut inbox = self.inbox.lock();
-        // A peer that has returned to an older release would ban the sender of a newer message.
-        if inbox.wire_version > Some(remote.wire_version) {
-            inbox.drop_messages(&self.shared.counters);
-        }
-        inbox.queue.restart_partial_messages();
-        inbox.wire_version = Some(remote.wire_version);
-        drop(inbox);
+        self.inbox.lock().queue.restart_partial_messages();
         match self.active.replace(connection) {
             Some(previous) => self.close_connection(previous, now),
             None => self.shared.handler.handle_link_change(self.peer, true),

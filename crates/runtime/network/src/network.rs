@@ -68,7 +68,7 @@ impl Network {
     /// the next dial fails, or if `peer` is unknown, banned or this node. If the limit on all queues
     /// is reached, the peers with the oldest messages lose their queues and connections.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
-        self.queue_message(peer, priority, message, None, None);
+        self.queue_message(peer, priority, message, None);
     }
 
     /// Like [`send`](Self::send), but also drops `message` if its transmission has not started
@@ -80,19 +80,7 @@ impl Network {
         message: Bytes,
         lifetime: Duration,
     ) {
-        self.queue_message(peer, priority, message, Instant::now().checked_add(lifetime), None);
-    }
-
-    /// Like [`send`](Self::send), but drops `message` unless both the newest connection to `peer`
-    /// and the one that transmits it have at least `min_wire_version`.
-    pub fn send_versioned_message(
-        &self,
-        peer: PeerId,
-        priority: Priority,
-        message: Bytes,
-        min_wire_version: u8,
-    ) {
-        self.queue_message(peer, priority, message, None, Some(min_wire_version));
+        self.queue_message(peer, priority, message, Instant::now().checked_add(lifetime));
     }
 
     fn queue_message(
@@ -101,7 +89,6 @@ impl Network {
         priority: Priority,
         message: Bytes,
         expiry: Option<Instant>,
-        min_wire_version: Option<u8>,
     ) {
         let push_message = |inbox: &mut Inbox| {
             let budget = match (peer.is_guest(), inbox.is_persistent) {
@@ -111,7 +98,7 @@ impl Network {
             };
             let expired_count = inbox.queue.remove_expired_messages(priority, Instant::now());
             self.shared.counters.dropped_messages.add(expired_count);
-            (!inbox.is_banned() && inbox.wire_version >= min_wire_version)
+            (!inbox.is_banned())
                 .then(|| inbox.queue.push_message(priority, message.clone(), expiry, budget))
         };
         loop {
@@ -135,11 +122,6 @@ impl Network {
         if let Some(evicted_peer) = self.shared.reassembly_budget.grant_bulk_pool(peer) {
             self.shared.update_link(evicted_peer, |_| ());
         }
-    }
-
-    /// Returns the wire version of the newest connection to `peer`, if its link has had one.
-    pub fn get_wire_version(&self, peer: PeerId) -> Option<u8> {
-        self.shared.read_link(peer, |inbox| inbox.wire_version)?
     }
 
     /// Returns the current ID of each seed.

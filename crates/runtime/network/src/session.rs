@@ -1,6 +1,5 @@
 //! The inputs and the result of a handshake.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use snow::Builder;
@@ -40,14 +39,9 @@ pub(crate) struct NoiseIdentity {
 }
 
 impl NoiseIdentity {
-    pub fn new(
-        secret_key: [u8; 32],
-        network_id: [u8; 32],
-        wire_versions: &RangeInclusive<u8>,
-    ) -> Self {
+    pub fn new(secret_key: [u8; 32], network_id: [u8; 32], wire_version: u8) -> Self {
         let mut payload: Payload = rand::random();
-        payload[size_of::<Incarnation>()..]
-            .copy_from_slice(&[*wire_versions.start(), *wire_versions.end()]);
+        payload[size_of::<Incarnation>()..].fill(wire_version);
         Self {
             key: derive_peer_key(&secret_key),
             secret_key: Zeroizing::new(secret_key),
@@ -56,19 +50,16 @@ impl NoiseIdentity {
         }
     }
 
-    /// Returns the incarnation in a peer's `payload`, and the highest wire version of both ends.
-    pub fn negotiate_version(
-        &self,
-        payload: Payload,
-    ) -> Result<(Incarnation, u8), ConnectionError> {
-        let [.., local_min, local_max] = self.payload;
-        let [incarnation @ .., remote_min, remote_max] = payload;
-        let wire_version = local_max.min(remote_max);
-        if wire_version < local_min.max(remote_min) {
-            let (local, remote) = (local_min..=local_max, remote_min..=remote_max);
-            return Err(ConnectionError::NoCommonVersion { local, remote });
+    /// Returns the incarnation in a peer's `payload`, if that peer supports the local wire version.
+    pub fn check_payload(&self, payload: Payload) -> Result<Incarnation, ConnectionError> {
+        let [.., local] = self.payload;
+        match payload {
+            [.., remote] if remote < local => Err(ConnectionError::OutdatedPeer { local, remote }),
+            [.., remote, _] if remote > local => {
+                Err(ConnectionError::OutdatedNode { local, remote })
+            }
+            [incarnation @ .., _, _] => Ok(incarnation),
         }
-        Ok((incarnation, wire_version))
     }
 
     pub fn create_builder(&self) -> Result<Builder<'_>, snow::Error> {
@@ -84,7 +75,6 @@ pub(crate) struct Remote {
     pub id: PeerId,
     pub key: PeerKey,
     pub incarnation: Incarnation,
-    pub wire_version: u8,
     pub is_initiator: bool,
 }
 
@@ -94,4 +84,18 @@ pub(crate) struct Session {
     pub remote: Remote,
     /// Time from this end's handshake message to the peer's next one.
     pub round_trip: Duration,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_a_range_with_the_local_wire_version_or_names_the_outdated_end() {
+        let identity = NoiseIdentity::new([1; 32], [2; 32], 4);
+        let check_range = |min, max| identity.check_payload([7, 7, 7, 7, 7, 7, 7, 7, min, max]);
+        assert_eq!(check_range(4, 5).unwrap(), [7; 8]);
+        assert!(check_range(2, 3).unwrap_err().to_string().ends_with("update the peer's release"));
+        assert!(check_range(5, 6).unwrap_err().to_string().ends_with("update this node's release"));
+    }
 }

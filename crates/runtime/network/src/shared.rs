@@ -38,8 +38,6 @@ pub(crate) struct Inbox {
     key: Option<PeerKey>,
     pub queue: SendQueue,
     pub sessions: Vec<Session>,
-    /// The result of the newest handshake.
-    pub wire_version: Option<u8>,
     pub banned_until: Option<Instant>,
     pub is_persistent: bool,
     pub is_blocked: bool,
@@ -130,11 +128,7 @@ impl Shared {
     ) -> Self {
         let queue_budget = QueueBudget::for_registered_peers();
         let shared = Self {
-            identity: NoiseIdentity::new(
-                config.secret_key,
-                config.network_id,
-                &config.wire_versions,
-            ),
+            identity: NoiseIdentity::new(config.secret_key, config.network_id, config.wire_version),
             timeouts,
             probe_factor: AtomicU32::new(1),
             handler,

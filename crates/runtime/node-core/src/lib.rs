@@ -33,4 +33,4 @@ pub use publication::Publication;
 pub use registry::{describe_peer, list_peers};
 pub use safety_log::{SafetyLogCommand, SafetyLogWriter, open_safety_log};
 pub use state_inputs::{IdentityInputs, StateInputs};
-pub use wire::{PeerMessage, WIRE_VERSIONS};
+pub use wire::{PeerMessage, WIRE_VERSION};

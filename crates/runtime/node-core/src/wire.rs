@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use dervanta_sync::SyncMessage;
 
-/// The formats of [`PeerMessage`] that this release can send and receive.
-pub const WIRE_VERSIONS: std::ops::RangeInclusive<u8> =
-    PeerMessage::FORMAT_VERSION..=PeerMessage::FORMAT_VERSION;
+/// The format of [`PeerMessage`].
+pub const WIRE_VERSION: u8 = PeerMessage::FORMAT_VERSION;
 
 /// A message between two nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ mod sync;
 
 pub use dervanta_network::parse_address;
 pub use dervanta_node_core::{
-    BlockExecutor, Extension, PeerMessage, WIRE_VERSIONS, describe_peer, list_peers,
+    BlockExecutor, Extension, PeerMessage, WIRE_VERSION, describe_peer, list_peers,
 };
 
 pub use checkpoint_option::{CheckpointFile, CheckpointOption};

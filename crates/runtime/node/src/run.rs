@@ -17,7 +17,7 @@ use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
 use dervanta_node_core::{
-    CoreConfig, DutyOptions, Extension, NoExtension, NodeCore, SafetyLogWriter, WIRE_VERSIONS,
+    CoreConfig, DutyOptions, Extension, NoExtension, NodeCore, SafetyLogWriter, WIRE_VERSION,
     create_submit_callback, list_peers,
 };
 use dervanta_types::Region;
@@ -88,7 +88,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let network_config = Config {
         secret_key: identity.network_secret,
         network_id: genesis.chain_id.0,
-        wire_versions: WIRE_VERSIONS,
+        wire_version: WIRE_VERSION,
         listen_address: options.listen,
         peers: list_peers(&chain.head.read_state().membership),
         seeds: options.seeds.clone(),

@@ -10,7 +10,7 @@ use dervanta_consensus::{Message, Status};
 use dervanta_crypto::hash_bytes;
 use dervanta_network::{Config, Handler, Network, PeerId, Priority};
 use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{NodeOptions, PeerMessage, WIRE_VERSIONS, list_peers};
+use dervanta_node::{NodeOptions, PeerMessage, WIRE_VERSION, list_peers};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
 use dervanta_sync::{ChunkId, Offers, SyncMessage, SyncRequest};
 use dervanta_transfer::BlockRequest;
@@ -62,7 +62,7 @@ pub fn run_sync_peer(options: &NodeOptions, fault: SyncFault) -> Result<()> {
     let config = Config {
         secret_key: KeyDirectory::open(&options.key_directory)?.get_identity().network_secret,
         network_id: genesis.chain_id.0,
-        wire_versions: WIRE_VERSIONS,
+        wire_version: WIRE_VERSION,
         listen_address: options.listen,
         peers: list_peers(&genesis.load_membership()?),
         seeds: Vec::new(),

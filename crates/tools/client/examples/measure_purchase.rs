@@ -21,7 +21,7 @@ fn record_stage(stage: &'static str) {
 fn record_exchange(exchange: &Exchange) {
     match exchange.path.as_str() {
         _ if exchange.status.is_err() => {}
-        "/v1/genesis" => record_stage("genesis"),
+        path if path.starts_with("/v1/genesis") => record_stage("genesis"),
         "/v1/transactions" => record_stage("submission"),
         "/v1/receipts" => _ = END_TIMES_MS.lock().insert("wait", get_unix_time_ms()),
         _ => {}

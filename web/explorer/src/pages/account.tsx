@@ -29,6 +29,7 @@ const APPEARANCE_BY_RESULT: Record<TicketEntry['result'], { tone: Tone; label: s
   won: { tone: 'success', label: 'Won' },
   lost: { tone: 'neutral', label: 'Lost' },
   refunded: { tone: 'warning', label: 'Refunded' },
+  other: { tone: 'neutral', label: 'Other' },
 };
 
 export function AccountPage({ index }: { index: number }) {

@@ -3,7 +3,7 @@
 import type { NodeClient } from '../network/node-client.js';
 import type { CertifiedState } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
-import { GENESIS, type Genesis } from '../schema/genesis.js';
+import { GENESIS, GENESIS_QUERY, type Genesis } from '../schema/genesis.js';
 import { STATE_RESPONSE } from '../schema/responses.js';
 import { Deadline } from '../timing.js';
 import { checkGenesis } from '../verify/genesis.js';
@@ -23,7 +23,7 @@ export async function fetchGenesis(
   node: NodeClient,
   signal: AbortSignal,
 ): Promise<{ genesis: Genesis; prefetch: Promise<PrefetchedState | undefined> }> {
-  const response = node.fetchJson(GENESIS, { path: 'genesis' }, signal);
+  const response = node.fetchJson(GENESIS, { path: 'genesis', query: GENESIS_QUERY }, signal);
   // It outlives `signal`, which aborts when the read returns.
   const deadline = new Deadline(node.timeoutMs);
   const prefetch = node

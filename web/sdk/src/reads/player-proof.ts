@@ -3,7 +3,7 @@
 import { VerificationError } from '../errors.js';
 import { BEACON, type CertifiedState } from '../schema/chain.js';
 import { defineRecord, type Parser, retainJson } from '../schema/codec.js';
-import { GENESIS } from '../schema/genesis.js';
+import { GENESIS, GENESIS_QUERY } from '../schema/genesis.js';
 import { HISTORY_PROOF } from '../schema/history.js';
 import { KEY_PATH } from '../schema/key-path.js';
 import { hasLongSteps, PARTIAL_PATH_STEP_COUNT } from '../trust/trust-root.js';
@@ -42,7 +42,7 @@ export async function fetchPlayerProof(
   const { leafCount, hash } = state.summary.history;
   const [{ chainId }, checkpoint] = [view.keys, view.keys.findPublicRoot(Date.now())];
   const [genesis, beacon, history, keyPath] = await Promise.all([
-    fetchJson(GENESIS, 'genesis'),
+    fetchJson(GENESIS, 'genesis', GENESIS_QUERY),
     previousBeacon ? Promise.resolve(previousBeacon) : fetchJson(BEACON, `beacons/${beaconHeight}`),
     !previousBeacon &&
       beaconHeight > 1 &&

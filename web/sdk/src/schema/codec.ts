@@ -216,6 +216,16 @@ export function defineEnum<const Name extends string>(names: readonly Name[]): C
   );
 }
 
+/** Defines an unverified enum. A name that a later release has added is parsed as `fallback`. */
+export function defineOpenEnum<const Name extends string, const Fallback extends string>(
+  names: readonly Name[],
+  fallback: Fallback,
+): Codec<Name | Fallback> {
+  const codec = defineEnum<Name | Fallback>([...names, fallback]);
+  const isAdded = (json: unknown) => typeof json === 'string' && !names.includes(json as Name);
+  return { ...codec, parse: (json) => (isAdded(json) ? fallback : codec.parse(json)) };
+}
+
 /** Defines a value that may be `null`. An absent JSON field is `null` too. */
 export function defineOptional<T>(codec: Codec<T>): Codec<T | null> {
   return {

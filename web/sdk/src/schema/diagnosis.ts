@@ -1,6 +1,14 @@
 /** A node's explanation of why it does not advance. None of it is verifiable. */
 
-import { defineEnum, defineList, defineOptional, defineRecord, TEXT, U32, U53 } from './codec.js';
+import {
+  defineOpenEnum,
+  defineList,
+  defineOptional,
+  defineRecord,
+  TEXT,
+  U32,
+  U53,
+} from './codec.js';
 
 const MAX_ABSENT_VALIDATOR_COUNT = 256;
 const NODE_STATES = ['running', 'paused', 'syncing', 'disconnected'] as const;
@@ -24,7 +32,7 @@ const PARTICIPATIONS = [
 const SYNC_STAGES = ['waiting', 'blocks', 'snapshot_download', 'snapshot_verification'] as const;
 
 /** A step of a height that has not completed. */
-export type PauseReason = (typeof PAUSE_REASONS)[number];
+export type PauseReason = (typeof PAUSE_REASONS)[number] | 'other';
 
 /** The signatures that collectors claim to hold. */
 export interface Tally {
@@ -51,7 +59,7 @@ export interface Shortfall {
 
 /** How far a node has caught up. */
 export interface SyncProgress {
-  stage: (typeof SYNC_STAGES)[number];
+  stage: (typeof SYNC_STAGES)[number] | 'other';
   targetHeight: number | null;
   snapshot: { height: number; receivedBytes: number; sizeBytes: number } | null;
 }
@@ -59,7 +67,7 @@ export interface SyncProgress {
 /** Whether a node advances, and why not. */
 export interface Diagnosis {
   height: number;
-  state: (typeof NODE_STATES)[number];
+  state: (typeof NODE_STATES)[number] | 'other';
   /** The other fields in English. */
   message: string;
   /** What the operator should do, if anything. */
@@ -69,7 +77,7 @@ export interface Diagnosis {
   /** Set in the state `paused`. */
   reason: PauseReason | null;
   shortfalls: Shortfall[];
-  participation: (typeof PARTICIPATIONS)[number];
+  participation: (typeof PARTICIPATIONS)[number] | 'other';
   neighbourCount: number;
   connectedNeighbourCount: number;
   /** Set in the state `syncing`. */
@@ -86,7 +94,7 @@ const TALLY = defineRecord<Tally>({
 });
 
 const SHORTFALL = defineRecord<Shortfall>({
-  step: defineEnum(PAUSE_REASONS),
+  step: defineOpenEnum(PAUSE_REASONS, 'other'),
   groupId: defineOptional(U32),
   signerCount: U32,
   requiredCount: U32,
@@ -94,21 +102,21 @@ const SHORTFALL = defineRecord<Shortfall>({
 });
 
 const SYNC_PROGRESS = defineRecord<SyncProgress>({
-  stage: defineEnum(SYNC_STAGES),
+  stage: defineOpenEnum(SYNC_STAGES, 'other'),
   targetHeight: defineOptional(U53),
   snapshot: defineOptional(defineRecord({ height: U53, receivedBytes: U53, sizeBytes: U53 })),
 });
 
 export const DIAGNOSIS = defineRecord<Diagnosis>({
   height: U53,
-  state: defineEnum(NODE_STATES),
+  state: defineOpenEnum(NODE_STATES, 'other'),
   message: TEXT,
   advice: defineOptional(TEXT),
   blockAgeMs: U53,
   view: U32,
-  reason: defineOptional(defineEnum(PAUSE_REASONS)),
+  reason: defineOptional(defineOpenEnum(PAUSE_REASONS, 'other')),
   shortfalls: defineList(SHORTFALL, PAUSE_REASONS.length),
-  participation: defineEnum(PARTICIPATIONS),
+  participation: defineOpenEnum(PARTICIPATIONS, 'other'),
   neighbourCount: U32,
   connectedNeighbourCount: U32,
   sync: defineOptional(SYNC_PROGRESS),

@@ -28,6 +28,8 @@ import {
 /** The newest format of a header, which only a relaunched chain has. */
 const RELAUNCH_GENESIS_VERSION = 3;
 const MAX_PREVIOUS_CHAIN_COUNT = 1000;
+/** Names the newest protocol version that the SDK knows, so that a node can tell it to update. */
+export const GENESIS_QUERY = { client_version: 4 };
 
 /** Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights. */
 export interface ChainParameters {

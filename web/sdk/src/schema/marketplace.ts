@@ -3,6 +3,7 @@
 import {
   type Codec,
   defineEnum,
+  defineOpenEnum,
   defineList,
   defineOptional,
   defineRecord,
@@ -33,7 +34,7 @@ export interface TicketEntry {
   height: number;
   transactionId: Hex;
   /** `open` until the draw is settled or refunded. */
-  result: 'open' | 'won' | 'lost' | 'refunded';
+  result: 'open' | 'won' | 'lost' | 'refunded' | 'other';
   prizeCount: number;
   wonCoins: bigint;
   wonItems: number[];
@@ -45,7 +46,7 @@ export const TICKET_ENTRY = defineRecord<TicketEntry>({
   ticketCount: U32,
   height: U53,
   transactionId: HASH,
-  result: defineEnum(['open', 'won', 'lost', 'refunded']),
+  result: defineOpenEnum(['open', 'won', 'lost', 'refunded'], 'other'),
   prizeCount: U32,
   wonCoins: U64,
   wonItems: defineList(U53, MAX_PRIZE_COUNT),
@@ -55,7 +56,7 @@ export const TICKET_ENTRY = defineRecord<TicketEntry>({
 export interface TradeEntry {
   height: number;
   timestampMs: number;
-  kind: 'sale' | 'transfer' | 'prize';
+  kind: 'sale' | 'transfer' | 'prize' | 'other';
   previousOwner: number;
   owner: number;
   /** In a sale: the price, and the part of it that went to the issuer. */
@@ -69,7 +70,7 @@ export interface TradeEntry {
 export const TRADE_ENTRY = defineRecord<TradeEntry>({
   height: U53,
   timestampMs: U53,
-  kind: defineEnum(['sale', 'transfer', 'prize']),
+  kind: defineOpenEnum(['sale', 'transfer', 'prize'], 'other'),
   previousOwner: U32,
   owner: U32,
   price: defineOptional(U64),

@@ -3,7 +3,7 @@
 import { CERTIFIED_STATE, type CertifiedState } from './chain.js';
 import {
   type Codec,
-  defineEnum,
+  defineOpenEnum,
   defineList,
   defineOptional,
   defineRecord,
@@ -56,14 +56,10 @@ export function defineHistoryResponse<Proof>(proof: Codec<Proof>) {
 
 export const TICKET_PAGE = defineRecord({ purchases: defineList(PURCHASE, TICKET_PAGE_SIZE) });
 
-const TRANSACTION_STATUS = defineEnum([
-  'pending',
-  'applied',
-  'failed',
-  'expired',
+const TRANSACTION_STATUS = defineOpenEnum(
+  ['pending', 'applied', 'failed', 'expired', 'unknown', 'refused'],
   'unknown',
-  'refused',
-]);
+);
 
 export const SUBMIT_RESPONSE = defineRecord({
   height: U53,
@@ -78,7 +74,7 @@ const RECEIPT_RESULT = defineRecord({
   receiptProof: defineOptional(RECEIPT_PROOF),
   expiryProof: defineOptional(EXPIRY_PROOF),
   absenceProof: defineOptional(ABSENCE_PROOF),
-  /** Why the node has found no receipt. A node of an earlier release states none. */
+  /** Why the node has found no receipt. */
   cause: defineOptional(defineString(64)),
 });
 

@@ -4,7 +4,7 @@ import { FormatError } from '../errors.js';
 import { STATE_SUMMARY } from './chain.js';
 import {
   type Codec,
-  defineEnum,
+  defineOpenEnum,
   defineList,
   defineOptional,
   defineRecord,
@@ -40,7 +40,7 @@ const BALANCE_CAUSES = [
 ] as const;
 
 /** Reason for a change of a balance. The first two carry the balance from before a statement. */
-export type BalanceCause = (typeof BALANCE_CAUSES)[number];
+export type BalanceCause = (typeof BALANCE_CAUSES)[number] | 'other';
 
 /** One change of an account's balance. */
 export interface StatementRow {
@@ -76,7 +76,7 @@ export const STATEMENT_ROW: Parser<StatementRow> = defineRecord<StatementRow>({
   height: U53,
   index: U32,
   timestampMs: U53,
-  cause: defineEnum(BALANCE_CAUSES),
+  cause: defineOpenEnum(BALANCE_CAUSES, 'other'),
   // A row is never encoded.
   amount: SIGNED_AMOUNT as Codec<bigint>,
   fee: U64,

@@ -5,7 +5,7 @@ import {
   BLS_PUBLIC_KEY,
   BOOLEAN,
   defineByteArray,
-  defineEnum,
+  defineOpenEnum,
   defineList,
   defineOptional,
   defineRecord,
@@ -123,12 +123,12 @@ const EXIT_WAIT_REASONS = [
 /** A registered validator. */
 export interface Validator {
   validator: number;
-  stage: (typeof VALIDATOR_STAGES)[number];
+  stage: (typeof VALIDATOR_STAGES)[number] | 'other';
   bond: bigint;
   joinHeight: number | null;
   exitHeight: number | null;
   /** Why a requested exit has no `exitHeight` yet. */
-  exitWaitReason: (typeof EXIT_WAIT_REASONS)[number] | null;
+  exitWaitReason: (typeof EXIT_WAIT_REASONS)[number] | 'other' | null;
   unlockHeight: number | null;
   /** Number of pending and active groups that it is a member of. */
   groupCount: number;
@@ -142,11 +142,11 @@ export interface Validator {
 
 export const VALIDATOR = defineRecord<Validator>({
   validator: U32,
-  stage: defineEnum(VALIDATOR_STAGES),
+  stage: defineOpenEnum(VALIDATOR_STAGES, 'other'),
   bond: U64,
   joinHeight: defineOptional(U53),
   exitHeight: defineOptional(U53),
-  exitWaitReason: defineOptional(defineEnum(EXIT_WAIT_REASONS)),
+  exitWaitReason: defineOptional(defineOpenEnum(EXIT_WAIT_REASONS, 'other')),
   unlockHeight: defineOptional(U53),
   groupCount: U32,
   lastSeenHeight: U53,
@@ -159,7 +159,7 @@ export const VALIDATOR = defineRecord<Validator>({
 /** A threshold group. The fields from `expiryHeight` on are `null` once it has retired. */
 export interface Group {
   groupId: number;
-  stage: 'qualified' | 'active' | 'retired';
+  stage: 'qualified' | 'active' | 'retired' | 'other';
   publicKey: Hex;
   activationHeight: number;
   retirementHeight: number | null;
@@ -173,7 +173,7 @@ export interface Group {
 
 export const GROUP = defineRecord<Group>({
   groupId: U32,
-  stage: defineEnum(['qualified', 'active', 'retired']),
+  stage: defineOpenEnum(['qualified', 'active', 'retired'], 'other'),
   publicKey: BLS_PUBLIC_KEY,
   activationHeight: U53,
   retirementHeight: defineOptional(U53),
@@ -187,7 +187,7 @@ export const GROUP = defineRecord<Group>({
 /** A distributed key generation in progress. */
 export interface Dkg {
   groupId: number;
-  phase: 'deal' | 'report' | 'judge';
+  phase: 'deal' | 'report' | 'judge' | 'other';
   startHeight: number;
   dealDeadline: number;
   reportDeadline: number;
@@ -201,7 +201,7 @@ export interface Dkg {
 
 export const DKG = defineRecord<Dkg>({
   groupId: U32,
-  phase: defineEnum(['deal', 'report', 'judge']),
+  phase: defineOpenEnum(['deal', 'report', 'judge'], 'other'),
   startHeight: U53,
   dealDeadline: U53,
   reportDeadline: U53,

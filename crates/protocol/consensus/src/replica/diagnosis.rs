@@ -119,7 +119,10 @@ impl Replica {
                 required_count: validators.get_quorum(),
                 collectors: selection?.vote_roles.collectors.list_for_attempt(COLLECTOR_ATTEMPT),
             }),
-            PauseReason::Proposal | PauseReason::BlockDownload | PauseReason::LocalWork => None,
+            PauseReason::Proposal
+            | PauseReason::BlockDownload
+            | PauseReason::LocalWork
+            | PauseReason::Other => None,
         }
     }
 

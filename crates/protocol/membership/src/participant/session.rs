@@ -108,7 +108,7 @@ impl Session {
                     setup.get_dealings().filter_map(|(index, _)| self.checks[&index].complaint);
                 Some(ValidatorOperation::Report { group_id, complaints: complaints.collect() })
             }
-            Phase::Report | Phase::Judge => None,
+            Phase::Report | Phase::Judge | Phase::Other => None,
         }
     }
 

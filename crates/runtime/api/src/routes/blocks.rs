@@ -2,12 +2,11 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
+use dervanta_types::Height;
 use dervanta_types::api::{BeaconResponse, BlockResponse, ErrorCode};
-use dervanta_types::{GenesisHeader, Height};
 use utoipa_axum::routes;
 
-use super::openapi::errors::{CapacityErrors, HeightErrors};
+use super::openapi::errors::HeightErrors;
 use super::{ApiRouter, ContextState, JsonResult};
 use crate::error::HttpResult;
 use crate::extract::PathValue;
@@ -18,21 +17,6 @@ pub(super) fn build_block_router() -> ApiRouter {
         .routes(routes!(get_beacon))
         .routes(routes!(get_block))
         .routes(routes!(get_block_body))
-}
-
-pub(super) fn build_genesis_router() -> ApiRouter {
-    ApiRouter::new().routes(routes!(get_genesis))
-}
-
-/// Returns the preimage of the chain ID.
-#[utoipa::path(
-    get,
-    path = "/v1/genesis",
-    tag = "chain",
-    responses((status = 200, body = GenesisHeader), CapacityErrors)
-)]
-async fn get_genesis(State(context): ContextState) -> Response {
-    Json(context.backend.status.get_genesis_header()).into_response()
 }
 
 /// Returns the beacon of a height from 1, up to the height after the newest block.

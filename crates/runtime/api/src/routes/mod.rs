@@ -6,6 +6,7 @@
 mod blocks;
 mod diagnosis;
 mod events;
+mod genesis;
 mod history;
 mod index_request;
 mod keys;
@@ -66,7 +67,7 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
         .merge(compress_responses(statements::build_statement_router(), context))
         .merge(events::build_event_router())
         .route_layer(middleware::from_fn_with_state(context.clone(), withhold_unverified_data))
-        .merge(blocks::build_genesis_router().route_layer(middleware::map_response(allow_caching)))
+        .merge(genesis::build_genesis_router().route_layer(middleware::map_response(allow_caching)))
         .merge(openapi::build_document_router())
         .route_layer(middleware::from_fn_with_state(context.clone(), limit_requests))
         .merge(status::build_status_router())

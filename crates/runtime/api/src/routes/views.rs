@@ -116,6 +116,10 @@ async fn list_groups(
     QueryValue(page): QueryValue<ViewPageOptions>,
     QueryValue(GroupFilter { stage }): QueryValue<GroupFilter>,
 ) -> JsonResult<ViewPage<GroupView>> {
+    if stage == Some(GroupStage::Other) {
+        let message = "stage is not qualified, active or retired".to_owned();
+        return Err(context.create_error(ErrorCode::InvalidRequest, message));
+    }
     read_page(&context, create_group_reader(stage), options, page).await.map(Json)
 }
 

@@ -146,21 +146,17 @@ impl Mempool {
         let transaction =
             Transaction::from_bytes(bytes).map_err(|error| reject(error.to_string()))?;
         let id = id.insert(transaction.body.compute_id(&self.chain_id));
-        match transaction.body.check_form() {
-            Ok(()) => Ok(transaction),
-            // Protocol version 1 had no such limit, so it may have executed this draw.
-            Err(error @ FormError::UnwinnablePrize { .. })
-                if transaction.body.max_fee.is_none() =>
-            {
-                let (state, basis) = self.head.read_state_with_basis();
-                if is_decided(&state, id, &transaction) {
-                    return Ok(transaction);
-                }
-                let message = format!("invalid transaction: {error}");
-                Err(basis.create_error(ErrorCode::MalformedTransaction, message))
-            }
-            Err(error) => Err(reject(error.to_string())),
+        if transaction.body.max_fee.is_some() {
+            transaction.body.check_form().map_err(|error| reject(error.to_string()))?;
+            return Ok(transaction);
         }
+        // A refusal of a transaction that has executed would tell its sender to pay again.
+        let (state, basis) = self.head.read_state_with_basis();
+        if is_decided(&state, id, &transaction) {
+            return Ok(transaction);
+        }
+        let message = "the transaction has format 1, which limits no fee; update the client".into();
+        Err(basis.create_error(ErrorCode::MalformedTransaction, message))
     }
 
     /// Refuses an invalid bond request or invalid evidence, which no correct producer would include.

@@ -144,18 +144,22 @@ async fn admits_nothing_if_the_status_of_an_old_transaction_requires_the_disk() 
     assert_eq!(node.api.submit_transactions(&batch).await, Ok(vec![Applied, Pending]));
 }
 
-/// Protocol version 1 executed such draws, so the form is no reason to refuse a decided one.
+/// Protocol version 1 also executed draws with more prizes than tickets, which are malformed now.
 #[tokio::test]
-async fn reports_the_outcome_of_a_format_1_draw_with_more_prizes_than_tickets() {
+async fn refuses_format_1_but_reports_its_outcome() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1)); 3]);
     let terms =
         DrawTerms { name, ticket_price: Amount(1), ticket_cap: 2, close_time_ms: 0, prizes };
-    let body = fixture.sign_operation(0, 2, Operation::CreateDraw(terms.into())).body;
-    let body = TransactionBody { max_fee: None, ..body };
-    let batch = [body.sign(&fixture.genesis.chain_id, &get_account_key(0))];
-    for expected in [Err((503, NotSynced)), Err((400, MalformedTransaction)), Ok(vec![Expired])] {
+    let batch = [
+        fixture.sign_transfer(0, 2, 1),
+        fixture.sign_operation(0, 2, Operation::CreateDraw(terms.into())),
+    ]
+    .map(|transaction| TransactionBody { max_fee: None, ..transaction.body })
+    .map(|body| body.sign(&fixture.genesis.chain_id, &get_account_key(0)));
+    for expected in [Err((503, NotSynced)), Err((400, MalformedTransaction)), Ok(vec![Expired; 2])]
+    {
         assert_eq!(node.api.submit_transactions(&batch).await, expected);
         node.commit_empty_blocks(1);
     }

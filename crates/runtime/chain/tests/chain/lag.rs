@@ -168,7 +168,7 @@ async fn serves_no_data_while_blocks_above_an_expired_tip_are_unverified() {
     }
     let status: StatusResponse = node.api.get_json("/v1/status").await;
     assert_eq!((status.height, status.block_id), (expired_tip.height, expired_tip.block_id));
-    node.api.get_json::<GenesisHeader>("/v1/genesis").await;
+    node.api.get_json::<GenesisHeader>("/v1/genesis?client_version=4").await;
 
     // After a restart, the state of the expired tip is no longer in memory.
     node.chain.stored.set_expired_height(None);

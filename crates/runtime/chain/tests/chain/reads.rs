@@ -134,7 +134,10 @@ async fn serves_the_same_blocks_and_beacons_from_memory_and_disk() {
     let first_block: BlockResponse = node.api.get_json("/v1/blocks/1").await;
     assert_eq!(first_block.parent_id, genesis_block.block_id);
     assert_eq!((first_block.transaction_count, first_block.fee_recipient), (1, Some(AccountId(3))));
-    assert_eq!(node.api.get_json::<GenesisHeader>("/v1/genesis").await, fixture.genesis.header);
+    assert_eq!(
+        node.api.get_json::<GenesisHeader>("/v1/genesis?client_version=4").await,
+        fixture.genesis.header
+    );
     let body = node.api.build_get("/v1/blocks/1/body").send().await.unwrap();
     assert!(body.headers()["cache-control"].to_str().unwrap().contains("immutable"));
     assert_eq!(body.bytes().await.unwrap(), encoding::encode_versioned(&block));
@@ -225,5 +228,28 @@ async fn serves_alternating_pages_of_two_settled_draws_from_the_disk() {
             page.purchases,
             [Purchase { buyer: AccountId(index), ticket_count: cursor + 1 }]
         );
+    }
+}
+
+#[tokio::test]
+async fn tells_only_an_outdated_sdk_to_update() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let (curl, fetch) =
+        ([("user-agent", "curl/8")], [("user-agent", "node"), ("pragma", "no-cache")]);
+    for (query, headers, is_outdated) in [
+        ("", &[][..], true),
+        ("", &fetch, true),
+        ("?client_version=3", &curl, true),
+        ("", &curl, false),
+        ("?client_version=4", &fetch, false),
+        ("?client_version=5", &[], false),
+    ] {
+        let request = node.api.build_get(&format!("/v1/genesis{query}"));
+        let request =
+            headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), if is_outdated { 400 } else { 200 }, "{query} {headers:?}");
+        assert_eq!(response.text().await.unwrap().contains("update the Dervanta SDK"), is_outdated);
     }
 }

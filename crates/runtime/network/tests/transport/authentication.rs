@@ -38,48 +38,14 @@ async fn refuses_different_network_id() {
 }
 
 #[tokio::test]
-async fn negotiates_the_highest_common_wire_version() {
-    for (wire_versions, expected_version) in [(1..=2, 2), (3..=9, 4)] {
-        let cluster = Cluster::new(2);
-        let config = Config { wire_versions, ..cluster.create_config(1) };
-        let (node, peer) =
-            (cluster.start_node(0).await, Node::start(config, Timeouts::default()).await);
-        node.send_number(peer.id, 7);
-        assert_eq!(peer.wait_for_numbers(1).await, [7]);
-        assert_eq!(node.network.get_wire_version(peer.id), Some(expected_version));
-        assert_eq!(peer.network.get_wire_version(node.id), Some(expected_version));
-    }
-}
-
-#[tokio::test]
-async fn sends_no_newer_message_to_a_peer_that_returns_with_an_older_wire_version() {
-    let cluster = Cluster::new(2);
-    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
-    let send_newer_message = |number: u32| {
-        let message = number.to_be_bytes().to_vec().into();
-        node.network.send_versioned_message(peer.id, Priority::Control, message, 4);
-    };
-    node.network.prepare_links(&[peer.id]);
-    node.wait_for_link_changes(&[true]).await;
-    send_newer_message(0);
-    assert_eq!(peer.wait_for_numbers(1).await, [0]);
-    peer.network.shutdown();
-    node.wait_for_link_changes(&[true, false]).await;
-
-    let config = Config { wire_versions: 2..=3, ..cluster.create_config(1) };
-    let replacement = Node::start(config, Timeouts::default()).await;
-    send_newer_message(1);
-    node.network.prepare_links(&[peer.id]);
-    node.wait_for_link_changes(&[true, false, true]).await;
-    send_newer_message(2);
-    node.send_number(peer.id, 3);
-    assert_eq!(replacement.wait_for_numbers(1).await, [3]);
+async fn refuses_a_peer_with_an_earlier_wire_version() {
+    assert_refused(|config| config.wire_version = 3).await;
 }
 
 #[tokio::test]
 async fn refuses_a_peer_without_a_common_wire_version_and_does_not_ban_it() {
     let cluster = Cluster::new(2);
-    let config = Config { wire_versions: 5..=6, ..cluster.create_config(1) };
+    let config = Config { wire_version: 5, ..cluster.create_config(1) };
     let (node, peer) =
         (cluster.start_node(0).await, Node::start(config, Timeouts::default()).await);
     peer.send_number(node.id, 0);

@@ -118,7 +118,7 @@ impl Cluster {
         Config {
             secret_key: create_secret_key(index),
             network_id: NETWORK_ID,
-            wire_versions: 2..=4,
+            wire_version: 4,
             listen_address: self.peers[index as usize].address.parse().unwrap(),
             peers: self.list_peers(self.peers.len()),
             seeds: Vec::new(),

@@ -74,7 +74,7 @@ pub async fn trigger_guest_ban(chain_id: ChainId, node: &NodeManifest, key_index
     let config = Config {
         secret_key: [key_index; 32],
         network_id: chain_id.0,
-        wire_versions: dervanta_node::WIRE_VERSIONS,
+        wire_version: dervanta_node::WIRE_VERSION,
         listen_address: (ABUSIVE_HOST, 0).into(),
         peers: Default::default(),
         seeds: vec![node.seed.parse().unwrap()],

@@ -33,7 +33,7 @@ impl NodeClient {
 
     /// `GET /v1/genesis`
     pub async fn get_genesis(&self) -> Result<GenesisHeader, NodeError> {
-        self.get_json("/v1/genesis").await
+        self.get_json(&format!("/v1/genesis?client_version={PROTOCOL_VERSION}")).await
     }
 
     /// `GET /v1/state`

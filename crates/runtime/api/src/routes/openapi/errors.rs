@@ -36,6 +36,7 @@ macro_rules! define_errors {
 define_errors! {
     ReadinessErrors = [NotSynced];
     CapacityErrors = [Overloaded];
+    GenesisErrors: CapacityErrors = [InvalidRequest];
     QueryErrors: CapacityErrors = [InvalidRequest, Unavailable, NotSynced];
     EventErrors: QueryErrors = [Pruned, NotIndexed];
     HeightErrors: QueryErrors = [NotFound, NotFinal, Pruned];

@@ -181,7 +181,7 @@ async fn client_completes_answers_that_omit_data() {
     let tickets = client.get_tickets(DrawId(0), AccountId(3 - winner.0)).await.unwrap();
     assert_eq!((tickets.result, tickets.is_complete), (Some(TicketResult::Lost), true));
 
-    // A node of an earlier release states no cause.
+    // A faulty node states no cause.
     let expiry = market.client.select_expiry().await.unwrap();
     let signer = Signer::new(AccountId(0), market.derive_key(AccountId(0)));
     let chain_id = market.client.get_chain_id();
