@@ -50,14 +50,14 @@ def read_segment(stream: BytesIO, segment: Json) -> list[Batch]:
             raise ProofError(f"batch {offset} of segment {segment} has another predecessor")
         check_height = read_integer(stream)
         entries_hash = stream.read(32)
-        size_bytes = read_integer(stream)
+        sizes = read_integer(stream)
         batch_id = hash_parts(
             "dervanta/lane-batch-id",
             position + previous_id + encode_integer(check_height),
-            entries_hash + encode_integer(size_bytes),
+            entries_hash + encode_integer(sizes),
         )
         stream.read(64)  # No block ID covers the signature.
-        entries = read_entries(stream, size_bytes, entries_hash)
+        entries = read_entries(stream, sizes % 2**32, entries_hash)
         batches.append(Batch(batch_id, entries, check_height))
     if batches[-1].id.hex() != segment["tip_id"]:
         raise ProofError(f"segment {segment} ends with batch {batches[-1].id.hex()}")

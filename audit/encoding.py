@@ -146,6 +146,12 @@ CERTIFICATE = define_record(
     signers=encode_bitmap,
     signature=BYTES,
 )
+
+def encode_batch_reference(reference: Json) -> bytes:
+    sizes = reference.get("surcharge", 0) * 2**32 + reference["size_bytes"]
+    return BYTES(reference["id"]) + INTEGER(sizes)
+
+
 HEADER = define_record(
     version=INTEGER,
     height=INTEGER,
@@ -157,7 +163,7 @@ HEADER = define_record(
     parent_state_root=BYTES,
     parent_state_signature=define_optional(BYTES),
     parent_receipt_root=ROOT,
-    batches=define_list(define_record(id=BYTES, size_bytes=INTEGER)),
+    batches=define_list(encode_batch_reference),
     lanes=define_list(
         define_record(
             term=define_record(lane=INTEGER, start_height=INTEGER),

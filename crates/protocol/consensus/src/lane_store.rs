@@ -19,17 +19,17 @@ struct HeldBatch {
 /// Free space in a block, or in one term's share of it.
 #[derive(Clone, Copy)]
 struct Capacity {
-    size_bytes: u32,
+    weight: u32,
     batch_count: u32,
 }
 
 impl Capacity {
     /// Subtracts `held` if it fits, and returns whether it does.
     fn reserve_batch(&mut self, held: &HeldBatch) -> bool {
-        let size_bytes = held.batch.header.get_size_bytes();
-        let has_capacity = size_bytes <= self.size_bytes && self.batch_count > 0;
+        let weight = held.batch.header.get_weight();
+        let has_capacity = weight <= self.weight && self.batch_count > 0;
         if has_capacity {
-            self.size_bytes -= size_bytes;
+            self.weight -= weight;
             self.batch_count -= 1;
         }
         has_capacity
@@ -101,11 +101,11 @@ impl LaneStore {
         self.equivocated_terms.insert(term);
     }
 
-    /// Returns the segments of a proposal whose own batch has `own_batch_bytes`.
+    /// Returns the segments of a proposal whose own batch has `own_batch_weight`.
     ///
     /// Each term first gets its share. What is left goes batch by batch to the smallest segment.
     /// A term that has equivocated gets nothing, since members may have no room for another branch.
-    pub fn select_segments(&self, own_batch_bytes: u32) -> Vec<LaneSegment> {
+    pub fn select_segments(&self, own_batch_weight: u32) -> Vec<LaneSegment> {
         let mut queue = Vec::new();
         let terms = self.terms.iter().enumerate();
         for (index, term) in terms.filter(|(_, term)| !self.equivocated_terms.contains(&term.id)) {
@@ -114,13 +114,13 @@ impl LaneStore {
             let turn = (index as u64 + self.height.0) % self.terms.len() as u64;
             for (batch_index, held) in self.iter_chain(term).enumerate() {
                 queue.push(((batch_index >= share_count, offset_bytes, turn), index, held));
-                offset_bytes += u64::from(held.batch.header.get_size_bytes());
+                offset_bytes += u64::from(held.batch.header.get_weight());
             }
         }
         queue.sort_unstable_by_key(|&(priority, ..)| priority);
 
         let mut capacity = Capacity {
-            size_bytes: self.max_block_bytes.saturating_sub(own_batch_bytes),
+            weight: self.max_block_bytes.saturating_sub(own_batch_weight),
             batch_count: MAX_LANE_BATCH_COUNT as u32,
         };
         let mut segments: Vec<_> = self.terms.iter().map(create_empty_segment).collect();
@@ -128,7 +128,7 @@ impl LaneStore {
             let segment = &mut segments[index];
             if held.batch.header.previous_id == segment.tip_id && capacity.reserve_batch(held) {
                 segment.batch_count += 1;
-                segment.size_bytes += held.batch.header.get_size_bytes();
+                segment.weight += held.batch.header.get_weight();
                 segment.tip_id = held.id;
             }
         }
@@ -148,17 +148,17 @@ impl LaneStore {
     /// Returns the batches of `segment`, if all are held, match it, and extend the final ones.
     pub fn assemble_segment(&self, segment: &LaneSegment) -> Option<Vec<Arc<LaneBatch>>> {
         let term = self.terms.iter().find(|term| term.id == segment.term)?;
-        let (mut batches, mut id, mut size_bytes) = (Vec::new(), segment.tip_id, 0);
+        let (mut batches, mut id, mut weight) = (Vec::new(), segment.tip_id, 0);
         for sequence in (segment.first_sequence..segment.get_end_sequence()).rev() {
             let branches = self.batches.get(&(term.id, sequence))?;
             let batch = &branches.iter().find(|held| held.id == id)?.batch;
             id = batch.header.previous_id;
-            size_bytes += u64::from(batch.header.get_size_bytes());
+            weight += u64::from(batch.header.get_weight());
             batches.push(batch.clone());
         }
         batches.reverse();
         let is_valid = id == term.final_tip_id
-            && size_bytes == u64::from(segment.size_bytes)
+            && weight == u64::from(segment.weight)
             && batches.iter().all(|batch| batch.header.check_height < self.height);
         is_valid.then_some(batches)
     }
@@ -181,7 +181,7 @@ impl LaneStore {
     fn iter_share(&self, term: &Term) -> impl Iterator<Item = &HeldBatch> {
         let term_count = self.terms.len() as u32;
         let mut share = Capacity {
-            size_bytes: self.max_block_bytes.saturating_sub(MAX_BATCH_BYTES as u32) / term_count,
+            weight: self.max_block_bytes.saturating_sub(MAX_BATCH_BYTES as u32) / term_count,
             batch_count: MAX_LANE_BATCH_COUNT as u32 / term_count,
         };
         self.iter_chain(term).take_while(move |held| share.reserve_batch(held))
@@ -193,7 +193,7 @@ fn create_empty_segment(term: &Term) -> LaneSegment {
         term: term.id,
         first_sequence: term.final_batch_count,
         batch_count: 0,
-        size_bytes: 0,
+        weight: 0,
         tip_id: term.final_tip_id,
     }
 }

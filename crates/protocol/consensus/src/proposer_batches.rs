@@ -66,9 +66,10 @@ impl ProposerBatches {
         header: &Header,
         needs_verification: bool,
     ) -> Option<Vec<Arc<Batch>>> {
-        let get_valid_batch = |reference| {
+        let get_valid_batch = |reference: &BatchReference| {
             let (batch, is_valid) = self.batches.get(reference)?;
-            (*is_valid || !needs_verification).then(|| batch.clone())
+            let is_valid = *is_valid && batch.get_surcharge() == reference.surcharge;
+            (is_valid || !needs_verification).then(|| batch.clone())
         };
         header.batches.iter().map(get_valid_batch).collect()
     }
@@ -108,14 +109,21 @@ impl ProposerBatches {
         };
         *count -= 1;
         let reference = batch.compute_reference();
-        let Some(download) = self.downloads.remove(&reference) else { return };
-        if download.asked_holders.contains(&peer) {
-            env.batch_timeout_counts.remove(&peer);
+        // A prepared block of an earlier protocol version states no surcharge.
+        for reference in [reference, reference.remove_surcharge()] {
+            let Some(download) = self.downloads.remove(&reference) else { continue };
+            if download.asked_holders.contains(&peer) {
+                env.batch_timeout_counts.remove(&peer);
+            }
+            self.holders.entry(reference).or_default().push(peer);
+            self.announce_batch(env, reference);
+            self.batches.entry(reference).or_insert((batch.clone(), false));
+            env.actions.push(Action::VerifyBatch {
+                height: self.height,
+                reference,
+                batch: batch.clone(),
+            });
         }
-        self.holders.entry(reference).or_default().push(peer);
-        self.announce_batch(env, reference);
-        self.batches.entry(reference).or_insert((batch.clone(), false));
-        env.actions.push(Action::VerifyBatch { height: self.height, reference, batch });
     }
 
     pub fn record_verdict(&mut self, reference: BatchReference, is_valid: bool) {

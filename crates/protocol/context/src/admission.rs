@@ -4,7 +4,7 @@ use dervanta_crypto::Hash;
 use dervanta_lanes::{Admission, Payer};
 use dervanta_ledger::Charge;
 use dervanta_state::State;
-use dervanta_types::encoding::{get_encoded_size, hash_value};
+use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
 const BOND_CLASS: u8 = 1;
@@ -50,7 +50,7 @@ fn create_account_admission(
         Operation::Bond(_) if bond_cost <= balance => (BOND_CLASS, bond_cost, compute_priority(0)),
         Operation::Bond(_) => (BOND_CLASS, balance, compute_priority(1)),
         Operation::SubmitEvidence(_) => (ACCOUNT_EVIDENCE_CLASS, balance, compute_priority(0)),
-        _ if get_encoded_size(transaction) as u64 > SPACE_UNIT_BYTES => {
+        _ if transaction.body.get_weight() as u64 > SPACE_UNIT_BYTES => {
             (Payer::LARGE_CLASS, fee, 0)
         }
         _ => (Payer::PLAIN_CLASS, fee, 0),

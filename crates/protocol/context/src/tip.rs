@@ -8,7 +8,7 @@ use dervanta_lanes::{ChainTip, LaneKeys, Topology};
 use dervanta_ledger::KeyRecords;
 use dervanta_membership::Identity;
 use dervanta_state::State;
-use dervanta_types::{Entry, Height, ValidatorId};
+use dervanta_types::{Entry, Height, ProtocolVersion, ValidatorId};
 
 use crate::overlay::find_local_id;
 
@@ -68,10 +68,15 @@ impl TipBuilder {
         let producer_keys = (schedule.get_terms().iter().map(|term| term.producer))
             .filter_map(|id| Some((id, membership.get_validator(id)?.identity_key)))
             .collect();
+        let first_weighted_height = match ProtocolVersion::from_number(tip.version).has_weights() {
+            true => membership.get_version_height(),
+            false => Height(u64::MAX),
+        };
         ChainTip {
             height: tip.height,
             timestamp_ms: tip.timestamp_ms,
             parameters: state.get_parameters().clone(),
+            first_weighted_height,
             local_id: find_local_id(membership, &self.identity),
             schedule,
             topology: self.topology.clone(),

@@ -1,10 +1,10 @@
-//! The limit that the data path sets on the admission of transactions.
+//! The limit that the data path sets on the admission of transactions. All its sizes are weights.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::{SPACE_UNIT_BYTES, Transaction};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 /// Plain and large transactions, of light and of heavy senders.
 pub(crate) const CLASS_COUNT: usize = 4;
@@ -33,33 +33,18 @@ pub struct AdmissionLimit {
     pub(crate) waiting_sender_count: usize,
     /// For plain and for large transactions.
     pub(crate) has_sender_allowances: [bool; LIGHT_CLASS_COUNT],
-    /// The payers that may add no atomic group that counts toward a block's budget.
-    pub(crate) refused_group_payers: Arc<HashSet<u32>>,
-    /// Whether no payer may add such a group.
-    pub(crate) refuses_all_groups: bool,
-    /// Each payer's bytes of such groups since the newest block. `None` if they have no limit.
-    pub(crate) admitted_group_bytes: Option<Arc<HashMap<u32, usize>>>,
-    /// The entries of `admitted_group_bytes` that have changed since this limit was computed.
-    pub(crate) updated_group_bytes: HashMap<u32, usize>,
+    /// What each light sender has been charged since this limit was computed.
+    pub(crate) light_sender_bytes: HashMap<u32, usize>,
 }
 
 impl AdmissionLimit {
-    pub(crate) fn create_unlimited() -> Self {
-        Self { free_bytes: [usize::MAX; CLASS_COUNT], ..Self::default() }
-    }
-
     /// Subtracts `transaction`, and returns whether its class or its payer had any bytes left.
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
-        let (sender_index, size_bytes) =
-            (transaction.body.get_payer().0, transaction.body.get_signed_size());
-        if transaction.body.count_budgeted_operations() > 0
-            && !self.charge_group(sender_index, size_bytes)
-        {
-            return false;
-        }
-        let class = get_class(&self.heavy_senders, sender_index, size_bytes);
+        let (sender_index, weight) =
+            (transaction.body.get_payer().0, transaction.body.get_weight());
+        let mut class = get_class(&self.heavy_senders, sender_index, weight);
         let charge_bytes = |free_bytes: &mut usize| {
-            std::mem::replace(free_bytes, free_bytes.saturating_sub(size_bytes)) > 0
+            std::mem::replace(free_bytes, free_bytes.saturating_sub(weight)) > 0
         };
         let take_initial_bytes = || {
             if class < LIGHT_CLASS_COUNT {
@@ -72,26 +57,19 @@ impl AdmissionLimit {
             && charge_bytes(
                 self.sender_free_bytes.entry(sender_index).or_insert_with(take_initial_bytes),
             );
-        charge_bytes(&mut self.free_bytes[class]) || has_sender_bytes
-    }
-
-    /// Adds a budgeted group of `size_bytes`, and returns whether `payer_index` may submit it.
-    fn charge_group(&mut self, payer_index: u32, size_bytes: usize) -> bool {
-        if self.refuses_all_groups || self.refused_group_payers.contains(&payer_index) {
-            return false;
+        // The excess of a burst will wait in the heavy class. Charged to the light one, it would
+        // leave that free again at the next update.
+        if class < LIGHT_CLASS_COUNT {
+            let total_bytes = self.light_sender_bytes.entry(sender_index).or_default();
+            if std::mem::replace(total_bytes, *total_bytes + weight) >= MAX_LIGHT_BYTES {
+                class += LIGHT_CLASS_COUNT;
+            }
         }
-        let Some(admitted_bytes) = &self.admitted_group_bytes else { return true };
-        let initial_bytes = admitted_bytes.get(&payer_index).copied().unwrap_or(0);
-        let total_bytes = self.updated_group_bytes.entry(payer_index).or_insert(initial_bytes);
-        std::mem::replace(total_bytes, *total_bytes + size_bytes) <= MAX_LIGHT_BYTES
+        charge_bytes(&mut self.free_bytes[class]) || has_sender_bytes
     }
 }
 
-pub(crate) fn get_class(
-    heavy_senders: &HeavySenders,
-    sender_index: u32,
-    size_bytes: usize,
-) -> usize {
+pub(crate) fn get_class(heavy_senders: &HeavySenders, sender_index: u32, weight: usize) -> usize {
     LIGHT_CLASS_COUNT * usize::from(heavy_senders.contains_key(&sender_index))
-        + usize::from(size_bytes as u64 > SPACE_UNIT_BYTES)
+        + usize::from(weight as u64 > SPACE_UNIT_BYTES)
 }

@@ -71,7 +71,6 @@ impl DataPath {
                 dissemination.verifier.phase = RoundPhase::Proposing;
                 mempool.set_execution_height(height);
             }
-            Input::GroupBudgetSpent(usage) => mempool.set_group_usage(usage),
             Input::Executed { tip, included_ids } => {
                 env.set_tip(*tip);
                 env.fallback_relays.remove_expired_peers(env.clock.get_time());

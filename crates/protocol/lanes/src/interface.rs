@@ -9,7 +9,7 @@ use dervanta_types::{
     ValidatorId,
 };
 
-use crate::{AdmissionLimit, GroupUsage, LaneEvent, LaneRequest, Message, Topology};
+use crate::{AdmissionLimit, LaneEvent, LaneRequest, Message, Topology};
 
 /// Identity keys, and the key changes of accounts. A simulator substitutes a cheap signature scheme.
 pub trait LaneKeys: Send + Sync {
@@ -45,6 +45,9 @@ pub struct ChainTip {
     pub timestamp_ms: u64,
     /// The protocol constants of the next height.
     pub parameters: Parameters,
+    /// The batches of a term that starts at or above this height must state their weight. An
+    /// earlier term can have batches of protocol version 3, which state none.
+    pub first_weighted_height: Height,
     /// The local validator, or [`UNREGISTERED_ID`](dervanta_overlay::UNREGISTERED_ID).
     pub local_id: ValidatorId,
     /// The producers.
@@ -125,8 +128,6 @@ pub enum Input {
         /// Whether a batch may hold the entry.
         is_valid: bool,
     },
-    /// The block of the next [`Input::Executed`] has spent its budget of atomic groups.
-    GroupBudgetSpent(GroupUsage),
     /// The host's state has advanced, by one block or from a snapshot.
     Executed {
         /// The new state.

@@ -32,7 +32,7 @@ pub(crate) struct Limits {
     pub silence_timeout: Duration,
     /// A lane's share of a full block, and the most that a correct producer has outside final ones.
     pub window_bytes: usize,
-    /// Maximum size of a batch's payload.
+    /// Maximum weight of a correct batch's payload.
     pub max_payload_bytes: usize,
     /// Bytes after which a lane takes no more of a class with a limited share, until the next block.
     pub class_bytes: usize,

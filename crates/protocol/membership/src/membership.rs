@@ -320,6 +320,11 @@ impl Membership {
         self.state.upgrade = Upgrade { activation_height, ..Upgrade::from_version(version - 1) };
     }
 
+    /// Returns the first height of the tip's protocol version; 0 if the chain started with it.
+    pub fn get_version_height(&self) -> Height {
+        self.state.version_height
+    }
+
     /// Makes the next block the first of a protocol version that has `parameters`.
     ///
     /// That block samples nothing, and bonds stay locked for at least as long as before.

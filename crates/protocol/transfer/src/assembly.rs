@@ -56,7 +56,7 @@ impl Assembly {
         let payloads = self.references[indices.clone()].iter().map(|reference| {
             let payload =
                 Batch::from_bytes(bytes.split_off(..reference.size_bytes as usize)?).ok()?;
-            (payload.compute_reference() == *reference).then_some(payload)
+            payload.is_named_by(reference).then_some(payload)
         });
         let Some(payloads) = payloads.collect::<Option<Vec<_>>>().filter(|_| bytes.is_empty())
         else {

@@ -21,6 +21,7 @@ pub struct Batch {
     /// The offsets of the entries that [`Self::iter_membership_entries`] returns.
     membership_offsets: Box<[u32]>,
     transaction_count: usize,
+    surcharge: u32,
     entry_ids: OnceLock<(ChainId, Box<[TransactionId]>)>,
 }
 
@@ -36,11 +37,13 @@ impl Batch {
         let (entry_count, mut remainder) = postcard::take_from_bytes::<usize>(bytes)?;
         let (mut offsets, mut membership_offsets, mut transaction_count) = (vec![], vec![], 0);
         let mut canonical_bytes = get_encoded_size(&entry_count);
+        let mut surcharge = 0;
         for _ in 0..entry_count {
             let offset = (bytes.len() - remainder.len()) as u32;
             let entry: Entry;
             (entry, remainder) = postcard::take_from_bytes(remainder)?;
             canonical_bytes += get_encoded_size(&entry);
+            surcharge += entry.get_surcharge();
             offsets.push(offset);
             membership_offsets.extend(concerns_membership(&entry).then_some(offset));
             transaction_count += usize::from(matches!(entry, Entry::Account(_)));
@@ -56,6 +59,7 @@ impl Batch {
             offsets: offsets.into(),
             membership_offsets: membership_offsets.into(),
             transaction_count,
+            surcharge: u32::try_from(surcharge).unwrap_or(u32::MAX),
             entry_ids: OnceLock::new(),
         })
     }
@@ -80,11 +84,22 @@ impl Batch {
         self.transaction_count
     }
 
-    /// Returns the hash and size of the batch.
+    /// Returns what the atomic groups of the batch weigh beyond their bytes.
+    pub fn get_surcharge(&self) -> u32 {
+        self.surcharge
+    }
+
+    /// Returns whether `reference` names the bytes of this batch, whichever surcharge it states.
+    pub fn is_named_by(&self, reference: &BatchReference) -> bool {
+        self.compute_reference().remove_surcharge() == reference.remove_surcharge()
+    }
+
+    /// Returns the hash, size and surcharge of the batch.
     pub fn compute_reference(&self) -> BatchReference {
         BatchReference {
             id: BatchId(hash_parts("dervanta/batch", &[&self.bytes]).0),
             size_bytes: u32::try_from(self.bytes.len()).unwrap_or(u32::MAX),
+            surcharge: self.surcharge,
         }
     }
 

@@ -18,15 +18,15 @@ pub const MAX_BATCH_COUNT: usize = 256;
 /// Maximum number of lane batches in one block.
 pub const MAX_LANE_BATCH_COUNT: usize = 2048;
 
-/// Returns the total size of `batches` in bytes.
-pub fn sum_batch_sizes(batches: &[BatchReference]) -> u64 {
-    batches.iter().map(|batch| u64::from(batch.size_bytes)).sum()
+/// Returns the total weight of `batches`.
+fn sum_batch_weights(batches: &[BatchReference]) -> u64 {
+    batches.iter().map(|batch| u64::from(batch.get_weight())).sum()
 }
 
 /// Returns whether `batches` are within the batch limits and total at most `max_block_bytes`.
 pub fn is_within_block_limits(batches: &[BatchReference], max_block_bytes: u32) -> bool {
     batches.len() <= MAX_BATCH_COUNT
-        && sum_batch_sizes(batches) <= u64::from(max_block_bytes)
+        && sum_batch_weights(batches) <= u64::from(max_block_bytes)
         && batches.iter().all(|batch| batch.size_bytes as usize <= MAX_BATCH_BYTES)
 }
 
@@ -74,10 +74,10 @@ impl Header {
         BlockId(hash_value("dervanta/block", &fields).0)
     }
 
-    /// Returns the size of the body, which `max_block_bytes` limits.
+    /// Returns the size of the body with its surcharges, which `max_block_bytes` limits.
     pub fn sum_body_bytes(&self) -> u64 {
-        let lane_sizes = self.lanes.iter().map(|segment| u64::from(segment.size_bytes));
-        sum_batch_sizes(&self.batches) + lane_sizes.sum::<u64>()
+        let lane_weights = self.lanes.iter().map(|segment| u64::from(segment.weight));
+        sum_batch_weights(&self.batches) + lane_weights.sum::<u64>()
     }
 }
 
@@ -98,9 +98,10 @@ impl Block {
     /// Returns whether the batches are the ones that the header names.
     pub fn is_body_consistent(&self) -> bool {
         let Header { batches, lanes, .. } = &*self.header;
-        let references = self.batches.iter().map(|batch| batch.compute_reference());
+        let mut own_batches = self.batches.iter().zip(batches);
         let batch_counts = lanes.iter().map(|segment| u64::from(segment.batch_count));
-        references.eq(batches.iter().copied())
+        self.batches.len() == batches.len()
+            && own_batches.all(|(batch, reference)| batch.is_named_by(reference))
             && batch_counts.sum::<u64>() == self.lane_batches.len() as u64
             && (self.iter_segments().map(LaneSegment::from_batches))
                 .eq(lanes.iter().copied().map(Some))

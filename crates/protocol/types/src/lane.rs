@@ -89,7 +89,12 @@ impl LaneBatchHeader {
         LaneBatchId(hash_value("dervanta/lane-batch-id", self).0)
     }
 
-    /// Returns the bytes that the batch counts toward a block and toward its lane's window.
+    /// Returns what the batch counts toward a block and toward its lane's window.
+    pub fn get_weight(&self) -> u32 {
+        self.payload.get_weight().saturating_add(LANE_BATCH_OVERHEAD_BYTES)
+    }
+
+    /// Returns what the batch counts toward a limit on bandwidth.
     pub fn get_size_bytes(&self) -> u32 {
         self.payload.size_bytes.saturating_add(LANE_BATCH_OVERHEAD_BYTES)
     }

@@ -23,7 +23,12 @@ impl LaneBatch {
     /// Returns whether `payload` is the one that the header names, and within the size limit.
     pub fn is_payload_consistent(&self) -> bool {
         self.header.payload.size_bytes as usize <= MAX_BATCH_BYTES
-            && self.payload.compute_reference() == self.header.payload
+            && self.payload.is_named_by(&self.header.payload)
+    }
+
+    /// Returns whether the header states the weight of `payload`.
+    pub fn has_correct_weight(&self) -> bool {
+        self.header.payload.surcharge == self.payload.get_surcharge()
     }
 }
 
@@ -38,8 +43,9 @@ pub struct LaneSegment {
     pub first_sequence: u32,
     /// Number of batches, at least 1.
     pub batch_count: u32,
-    /// Sum of [`LaneBatchHeader::get_size_bytes`].
-    pub size_bytes: u32,
+    /// Sum of [`LaneBatchHeader::get_weight`].
+    #[serde(rename = "size_bytes")]
+    pub weight: u32,
     /// ID of the last batch, which commits to the others.
     pub tip_id: LaneBatchId,
 }
@@ -48,20 +54,15 @@ impl LaneSegment {
     /// Returns the segment of `batches`, or `None` unless they are a non-empty hash chain.
     pub fn from_batches(batches: &[Arc<LaneBatch>]) -> Option<Self> {
         let LaneBatchHeader { term, sequence, previous_id, .. } = batches.first()?.header;
-        let mut segment = Self {
-            term,
-            first_sequence: sequence,
-            batch_count: 0,
-            size_bytes: 0,
-            tip_id: previous_id,
-        };
+        let mut segment =
+            Self { term, first_sequence: sequence, batch_count: 0, weight: 0, tip_id: previous_id };
         for header in batches.iter().map(|batch| &batch.header) {
             let expected_link = (term, sequence.checked_add(segment.batch_count)?, segment.tip_id);
             if (header.term, header.sequence, header.previous_id) != expected_link {
                 return None;
             }
             segment.batch_count += 1;
-            segment.size_bytes = segment.size_bytes.checked_add(header.get_size_bytes())?;
+            segment.weight = segment.weight.checked_add(header.get_weight())?;
             segment.tip_id = header.compute_id();
         }
         Some(segment)

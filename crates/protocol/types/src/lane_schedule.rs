@@ -183,7 +183,7 @@ mod tests {
                 term: term.id,
                 first_sequence: term.final_batch_count,
                 batch_count: 1,
-                size_bytes: 200,
+                weight: 200,
                 tip_id: LaneBatchId([1; 32]),
             };
             segments = named_terms.map(create_segment).collect();

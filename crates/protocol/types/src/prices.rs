@@ -76,6 +76,15 @@ pub struct Usage {
 }
 
 impl TransactionBody {
+    /// Returns the bytes for which the transaction pays, and which it takes of a queue or a block.
+    pub fn get_weight(&self) -> usize {
+        self.get_signed_size() + self.get_surcharge()
+    }
+
+    pub(crate) fn get_surcharge(&self) -> usize {
+        self.get_group().map_or(0, measure_group) as usize
+    }
+
     /// Returns what the transaction uses in the block at `height`.
     pub fn measure_usage(&self, parameters: &Parameters, height: Height) -> Usage {
         let distance = self.expiry.0.saturating_sub(height.0);
@@ -84,7 +93,7 @@ impl TransactionBody {
             .filter(|precondition| matches!(precondition, Precondition::Channel { number: 0, .. }));
         let operation_bytes: u64 = self.iter_operations().map(Operation::get_state_bytes).sum();
         Usage {
-            size_bytes: self.get_signed_size() as u64 + self.get_group().map_or(0, measure_group),
+            size_bytes: self.get_weight() as u64,
             replay_bytes: if is_long_lived { REPLAY_STATE_BYTES } else { 0 },
             state_bytes: operation_bytes + CHANNEL_STATE_BYTES * new_channels.count() as u64,
         }

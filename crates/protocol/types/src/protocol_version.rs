@@ -60,6 +60,11 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
+    /// Returns whether a batch reference states the surcharge of its atomic groups.
+    pub fn has_weights(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether a restarted producer gets a new term.
     pub fn renews_terms(self) -> bool {
         self >= Self::V3

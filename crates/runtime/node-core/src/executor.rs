@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::Input;
-use dervanta_lanes::GroupUsage;
 use dervanta_sync::{PinnedBlock, RequiredCheckpoints};
 use dervanta_types::{FinalBlock, TransactionId};
 use tracing::info;
@@ -81,19 +80,10 @@ impl Executor {
             pinned_block.check_header(&block.block.header)?;
         }
         self.post_lane_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
-        let group_budget =
-            GroupUsage::compute_budget(self.chain.head.read_state().get_parameters());
         let results = self.writer.apply_block(block)?.results;
         self.required_checkpoints.check_chain(&*self.chain)?;
         let mut included_ids = self.chain.verifier.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
-        let chain_id = self.chain.head.get_genesis().chain_id;
-        let transactions = block.block.iter_identified_transactions(&chain_id);
-        if let Some(usage) =
-            GroupUsage::measure_block(group_budget, transactions, &results.receipts)
-        {
-            self.post_lane_input(dervanta_lanes::Input::GroupBudgetSpent(usage));
-        }
         self.report_progress(included_ids)?;
         let now_ms = self.chain.head.get_clock().get_unix_time_ms();
         if now_ms.saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {

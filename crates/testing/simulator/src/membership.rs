@@ -148,6 +148,7 @@ impl Membership {
 
     pub(crate) fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
         ChainTip {
+            first_weighted_height: Height(0),
             height: state.tip.height,
             timestamp_ms: state.tip.timestamp_ms,
             parameters: self.parameters.clone(),

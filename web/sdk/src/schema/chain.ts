@@ -229,9 +229,32 @@ export interface Certificate {
 export interface BatchReference {
   id: Hex;
   sizeBytes: number;
+  /** What the atomic groups of the batch weigh beyond their bytes. Absent if it is 0. */
+  surcharge?: number;
 }
 
-export const BATCH_REFERENCE = defineRecord<BatchReference>({ id: HASH, sizeBytes: U32 });
+const BATCH_FIELDS = defineRecord({ id: HASH, sizeBytes: U32, surcharge: defineOptional(U32) });
+/** The binary form has one integer, whose upper 32 bits are the surcharge. */
+const PACKED_BATCH = defineRecord({ id: HASH, sizes: U64 });
+
+function createBatchReference(id: Hex, sizeBytes: number, surcharge: number | null): BatchReference {
+  return surcharge ? { id, sizeBytes, surcharge } : { id, sizeBytes };
+}
+
+export const BATCH_REFERENCE: Codec<BatchReference> = {
+  parse(json) {
+    const { id, sizeBytes, surcharge } = BATCH_FIELDS.parse(json);
+    return createBatchReference(id, sizeBytes, surcharge);
+  },
+  write({ id, sizeBytes, surcharge = 0 }, output) {
+    const sizes = (BigInt(U32.parse(surcharge)) << 32n) | BigInt(U32.parse(sizeBytes));
+    PACKED_BATCH.write({ id, sizes }, output);
+  },
+  read(input) {
+    const { id, sizes } = PACKED_BATCH.read(input);
+    return createBatchReference(id, Number(BigInt.asUintN(32, sizes)), Number(sizes >> 32n));
+  },
+};
 
 /** The period in which one validator produces the batches of one lane. */
 export interface TermId {

@@ -21,7 +21,7 @@ const FIELD_KEYS = Object.keys({
   networkKey: 0, offender: 0, operation: 0, operations: 0, payerIndex: 0, payload: 0,
   possessionProof: 0, previousId: 0, previousSignature: 0, price: 0, prizes: 0, publicKey: 0,
   randomness: 0, recipient: 0, recoveryKey: 0, referenceMask: 0, revenueSharePpm: 0, royaltyPpm: 0,
-  rules: 0, salt: 0, sender: 0, sequence: 0, signature: 0, signerIndex: 0, sizeBytes: 0,
+  rules: 0, salt: 0, sender: 0, sequence: 0, signature: 0, signerIndex: 0, sizeBytes: 0, surcharge: 0,
   startHeight: 0, supplyCap: 0, term: 0, text: 0, ticketCap: 0, ticketCount: 0, ticketPrice: 0,
   total: 0, type: 0, uri: 0, validator: 0, view: 0, voteKey: 0, winnerCount: 0,
 } satisfies Record<FieldKey, 0>);

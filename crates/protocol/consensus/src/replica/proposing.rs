@@ -60,7 +60,7 @@ impl Replica {
         }
         let own_batch =
             (!own_batch.is_empty()).then(|| round.proposer_batches.publish_batch(env, own_batch));
-        let own_batch_bytes = own_batch.map_or(0, |batch| batch.size_bytes);
+        let own_batch_weight = own_batch.map_or(0, |batch| batch.get_weight());
         Some(Arc::new(Header {
             version: round.context.version,
             height: round.height,
@@ -73,7 +73,11 @@ impl Replica {
             parent_state_signature: round.state_signature,
             parent_receipt_root: parent.receipt_root,
             batches: own_batch.into_iter().collect(),
-            lanes: if has_lanes { self.lanes.select_segments(own_batch_bytes) } else { Vec::new() },
+            lanes: if has_lanes {
+                self.lanes.select_segments(own_batch_weight)
+            } else {
+                Vec::new()
+            },
         }))
     }
 

@@ -155,7 +155,7 @@ fn further_shares_wait_for_the_previous_one_to_become_a_notarization() {
 #[test]
 fn segment_with_a_false_size_is_never_signed() {
     let (mut host, batches) = start_member();
-    let segment = LaneSegment { size_bytes: 1, ..LaneSegment::from_batches(&batches).unwrap() };
+    let segment = LaneSegment { weight: 1, ..LaneSegment::from_batches(&batches).unwrap() };
     host.deliver_proposal(0, |header| header.lanes.push(segment));
     assert_eq!(list_shares(&mut host, 8000), []);
 }

@@ -279,6 +279,11 @@ impl Dissemination {
         if !is_needed && conflicting_batch.is_none() {
             return false;
         }
+        // This is no cause for a ban, since a correct peer's tip can still be of version 3.
+        if header.term.start_height >= env.tip.first_weighted_height && !batch.has_correct_weight()
+        {
+            return false;
+        }
         if !env.verify_batch_signature(log.term.producer, id, &batch.signature)
             || !batch.is_payload_consistent()
         {

@@ -49,12 +49,12 @@ pub(super) struct Link {
     pub id: LaneBatchId,
     pub sequence: u32,
     /// The segment's size, less that of the later batches.
-    max_size_bytes: u32,
+    max_weight: u32,
 }
 
 impl Link {
     pub fn permits_header(&self, header: &LaneBatchHeader) -> bool {
-        header.sequence == self.sequence && header.get_size_bytes() <= self.max_size_bytes
+        header.sequence == self.sequence && header.get_weight() <= self.max_weight
     }
 }
 
@@ -151,7 +151,7 @@ impl TermLog {
     pub fn insert_batch(&mut self, id: LaneBatchId, batch: Arc<LaneBatch>, is_verified: bool) {
         if batch.header.sequence >= self.term.final_batch_count && !self.batches.contains_key(&id) {
             self.main_branch.entry(batch.header.sequence).or_insert(id);
-            self.pending_bytes += batch.header.get_size_bytes() as usize;
+            self.pending_bytes += batch.header.get_weight() as usize;
             let verification = if is_verified { Verification::Passed } else { Verification::Due };
             self.batches.insert(id, StoredBatch { batch, verification });
         }
@@ -178,7 +178,7 @@ impl TermLog {
         {
             return None;
         }
-        let cost = env.limits.compute_lane_time(batch.header.get_size_bytes() as usize);
+        let cost = env.limits.compute_lane_time(batch.header.get_weight() as usize);
         let cost = (cost / RATE_FACTOR).max(env.limits.batch_interval / BATCH_COUNT_FACTOR);
         self.bucket.charge_cost(cost, env.get_time());
         self.announced = (self.announced.0 + 1, id);
@@ -188,15 +188,14 @@ impl TermLog {
 
     /// Follows the hashes from the tip of `segment` down to the final batches.
     pub fn trace_segment(&self, segment: &LaneSegment) -> Trace {
-        let (mut ids, mut id, mut max_size_bytes) =
-            (Vec::new(), segment.tip_id, segment.size_bytes);
+        let (mut ids, mut id, mut max_weight) = (Vec::new(), segment.tip_id, segment.weight);
         for sequence in (self.term.final_batch_count..segment.get_end_sequence()).rev() {
-            let link = Link { id, sequence, max_size_bytes };
+            let link = Link { id, sequence, max_weight };
             let Some(batch) = self.get_batch(&id) else { return Trace::Missing(link) };
             if !link.permits_header(&batch.header) {
                 return Trace::Invalid;
             }
-            max_size_bytes -= batch.header.get_size_bytes();
+            max_weight -= batch.header.get_weight();
             ids.push(std::mem::replace(&mut id, batch.header.previous_id));
         }
         ids.reverse();
@@ -284,7 +283,7 @@ impl TermLog {
         self.unreported_ids.retain(|id| self.batches.get(id).is_some_and(is_pending));
         self.pending_bytes = 0;
         for stored in self.batches.values_mut().filter(|stored| is_pending(stored)) {
-            self.pending_bytes += stored.batch.header.get_size_bytes() as usize;
+            self.pending_bytes += stored.batch.header.get_weight() as usize;
             if matches!(stored.verification, Verification::Failed) {
                 stored.verification = Verification::DueAgain;
             }

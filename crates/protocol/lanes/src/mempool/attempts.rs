@@ -37,9 +37,9 @@ impl<'a> Destinations<'a> {
         }
     }
 
-    /// Returns whether copies of an entry of `size_bytes` would displace no other entries.
-    pub fn are_copies_cheap(&self, size_bytes: usize) -> bool {
-        !self.is_saturated && size_bytes <= MAX_TRANSACTION_BYTES
+    /// Returns whether copies of an entry of `weight` would displace no other entries.
+    pub fn are_copies_cheap(&self, weight: usize) -> bool {
+        !self.is_saturated && weight <= MAX_TRANSACTION_BYTES
     }
 }
 

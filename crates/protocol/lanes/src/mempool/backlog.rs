@@ -12,7 +12,6 @@ use dervanta_types::{Batch, LANE_COUNT, SPACE_UNIT_BYTES, TransactionId};
 use foldhash::HashMap;
 
 use super::coverage::Coverage;
-use super::group_backlog::GroupBacklog;
 use crate::Action;
 use crate::admission_limit::{
     AdmissionLimit, CLASS_COUNT, HeavySenders, LIGHT_CLASS_COUNT, MAX_LIGHT_BYTES, get_class,
@@ -28,6 +27,9 @@ const PERIOD_DELAY_COUNT: u32 = 8;
 /// The share of the lanes' capacity from which light senders wait at the producers. A flood of the
 /// other size leaves them a half.
 const MIN_CROWDED_SHARE: f64 = 0.4;
+/// A backlog of more windows than this is limited even if the lanes are not full. A node forwards
+/// that much in one round.
+const MAX_UNLIMITED_WINDOW_COUNT: usize = 2;
 
 fn get_period(env: &Environment) -> Duration {
     env.limits.round_interval.max(PERIOD_DELAY_COUNT * env.limits.delay)
@@ -37,7 +39,7 @@ fn get_period(env: &Environment) -> Duration {
 struct WaitingEntry {
     time: Duration,
     sender_index: u32,
-    size_bytes: usize,
+    weight: usize,
 }
 
 /// Exponentially weighted measures of the lanes' recent use.
@@ -53,24 +55,23 @@ struct LaneUsage {
 impl LaneUsage {
     fn advance_time(&mut self, env: &Environment, is_saturated: bool) {
         let elapsed = env.get_time() - std::mem::replace(&mut self.update_time, env.get_time());
-        let weight = (2 * elapsed).div_duration_f64(get_period(env)).min(1.0);
-        self.light_bytes = self.light_bytes.map(|size_bytes| size_bytes * (1.0 - weight));
-        self.total_bytes *= 1.0 - weight;
-        self.saturation += weight * (f64::from(is_saturated) - self.saturation);
+        let decay = (2 * elapsed).div_duration_f64(get_period(env)).min(1.0);
+        self.light_bytes = self.light_bytes.map(|weight| weight * (1.0 - decay));
+        self.total_bytes *= 1.0 - decay;
+        self.saturation += decay * (f64::from(is_saturated) - self.saturation);
     }
 
     /// Short bursts fill the lanes with few bytes, so the light share alone is no evidence.
     fn find_crowded_classes(&self) -> [bool; LIGHT_CLASS_COUNT] {
         let min_bytes = MIN_CROWDED_SHARE * self.total_bytes;
-        self.light_bytes.map(|size_bytes| size_bytes * self.saturation > min_bytes)
+        self.light_bytes.map(|weight| weight * self.saturation > min_bytes)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    pub groups: GroupBacklog,
     waiting_entries: HashMap<TransactionId, WaitingEntry>,
-    /// The time, class, sender and size of each entry that reached a lane in the last period.
+    /// The time, class, sender and weight of each entry that reached a lane in the last period.
     served_entries: VecDeque<(Duration, usize, u32, usize)>,
     usage: LaneUsage,
     /// Each sender's bytes in the lanes during the period that lasts until `period_end`.
@@ -79,7 +80,7 @@ pub(super) struct Backlog {
     heavy_senders: Arc<HeavySenders>,
     /// A period after the lanes were last full. `None` while they set no limit.
     limit_end: Option<Duration>,
-    /// Whether admission holds a limit, for the lanes or for groups.
+    /// Whether admission holds a limit.
     has_admission_limit: bool,
     next_update_time: Duration,
 }
@@ -98,17 +99,16 @@ impl Backlog {
         time: Duration,
         id: TransactionId,
         sender_index: u32,
-        size_bytes: usize,
+        weight: usize,
     ) {
-        self.waiting_entries.insert(id, WaitingEntry { time, sender_index, size_bytes });
+        self.waiting_entries.insert(id, WaitingEntry { time, sender_index, weight });
     }
 
     /// Records that a lane or a block holds the entry `id`.
     pub fn remove_entry(&mut self, time: Duration, id: &TransactionId) {
-        if let Some(WaitingEntry { sender_index, size_bytes, .. }) = self.waiting_entries.remove(id)
-        {
-            let class = get_class(&self.heavy_senders, sender_index, size_bytes);
-            self.served_entries.push_back((time, class, sender_index, size_bytes));
+        if let Some(WaitingEntry { sender_index, weight, .. }) = self.waiting_entries.remove(id) {
+            let class = get_class(&self.heavy_senders, sender_index, weight);
+            self.served_entries.push_back((time, class, sender_index, weight));
         }
     }
 
@@ -132,16 +132,16 @@ impl Backlog {
             / MIN_LIGHT_SENDER_COUNT)
             .max(SPACE_UNIT_BYTES as usize);
         for transaction in batch.iter_entries().filter_map(|entry| entry.into_transaction()) {
-            let (sender_index, size_bytes) =
-                (transaction.body.get_payer().0, transaction.body.get_signed_size());
-            let class = get_class(&self.heavy_senders, sender_index, size_bytes);
-            self.usage.total_bytes += size_bytes as f64;
+            let (sender_index, weight) =
+                (transaction.body.get_payer().0, transaction.body.get_weight());
+            let class = get_class(&self.heavy_senders, sender_index, weight);
+            self.usage.total_bytes += weight as f64;
             if let Some(light_bytes) = self.usage.light_bytes.get_mut(class) {
-                *light_bytes += size_bytes as f64;
+                *light_bytes += weight as f64;
             }
             let total_bytes = self.lane_bytes.entry(sender_index).or_default();
             if *total_bytes <= max_bytes {
-                *total_bytes += size_bytes;
+                *total_bytes += weight;
                 if *total_bytes > max_bytes {
                     self.mark_heavy(env, sender_index);
                 }
@@ -165,12 +165,13 @@ impl Backlog {
         }
         let is_saturated = coverage.is_saturated(env);
         self.usage.advance_time(env, is_saturated);
-        if is_saturated {
+        // One payer's entries share a lane, so they can accumulate while most lanes are idle.
+        let waiting_bytes: usize = self.waiting_entries.values().map(|entry| entry.weight).sum();
+        if is_saturated || waiting_bytes > MAX_UNLIMITED_WINDOW_COUNT * env.limits.window_bytes {
             self.limit_end = Some(now + period);
         }
         self.limit_end.take_if(|end_time| *end_time <= now);
-        let mut limit = self.is_limited().then(|| self.compute_limit(env));
-        self.groups.restrict_limit(&mut limit);
+        let limit = self.is_limited().then(|| self.compute_limit(env));
         if std::mem::replace(&mut self.has_admission_limit, limit.is_some()) || limit.is_some() {
             env.actions.push(Action::SetAdmissionLimit(limit));
         }
@@ -179,7 +180,7 @@ impl Backlog {
     fn compute_limit(&mut self, env: &Environment) -> AdmissionLimit {
         let mut sender_bytes = HashMap::<u32, usize>::default();
         for entry in self.waiting_entries.values() {
-            *sender_bytes.entry(entry.sender_index).or_default() += entry.size_bytes;
+            *sender_bytes.entry(entry.sender_index).or_default() += entry.weight;
         }
         for (&sender_index, _) in sender_bytes.iter().filter(|entry| *entry.1 > MAX_LIGHT_BYTES) {
             self.mark_heavy(env, sender_index);
@@ -191,15 +192,15 @@ impl Backlog {
         let factor = (WAIT_DELAY_COUNT * env.limits.delay).div_duration_f64(get_period(env));
         let [mut served_bytes, mut waiting_bytes] = [[0; CLASS_COUNT]; 2];
         let mut served_sender_bytes = HashMap::<u32, usize>::default();
-        for &(_, class, sender_index, size_bytes) in &self.served_entries {
-            served_bytes[class] += size_bytes;
+        for &(_, class, sender_index, weight) in &self.served_entries {
+            served_bytes[class] += weight;
             if self.heavy_senders.contains_key(&sender_index) {
-                *served_sender_bytes.entry(sender_index).or_default() += size_bytes;
+                *served_sender_bytes.entry(sender_index).or_default() += weight;
                 sender_bytes.entry(sender_index).or_default();
             }
         }
-        for &WaitingEntry { sender_index, size_bytes, .. } in self.waiting_entries.values() {
-            waiting_bytes[get_class(&self.heavy_senders, sender_index, size_bytes)] += size_bytes;
+        for &WaitingEntry { sender_index, weight, .. } in self.waiting_entries.values() {
+            waiting_bytes[get_class(&self.heavy_senders, sender_index, weight)] += weight;
         }
         let free_bytes = std::array::from_fn(|class| {
             let max_bytes = min_bytes + (factor * served_bytes[class] as f64) as usize;
@@ -219,7 +220,7 @@ impl Backlog {
             sender_free_bytes: sender_free_bytes.collect(),
             waiting_sender_count,
             has_sender_allowances: self.usage.find_crowded_classes().map(|is_crowded| !is_crowded),
-            ..AdmissionLimit::default()
+            light_sender_bytes: HashMap::default(),
         }
     }
 

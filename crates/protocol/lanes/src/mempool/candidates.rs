@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, Height, TransactionId, ValidatorOperation};
 use foldhash::HashMap;
 
@@ -13,12 +12,6 @@ use crate::{Action, Admission, Payer};
 
 /// An entry's check is out of date after this many blocks. Its entry node then sends it again.
 const RETAINED_HEIGHT_COUNT: u64 = 3;
-
-/// Returns whether `entry` is an atomic group, which a block skips once its budget of group
-/// operations is used.
-pub(super) fn is_group(entry: &Entry) -> bool {
-    matches!(entry, Entry::Account(transaction) if !transaction.body.get_group_operations().is_empty())
-}
 
 /// Returns whether `entry` is a heartbeat of a validator with a term. After a mass restart its lane
 /// waits for that fence, and the fences of all validators can exceed a proposer's batch.
@@ -35,7 +28,6 @@ struct Record {
     admission: Admission,
     ticket: Ticket,
     check_height: Height,
-    is_group: bool,
 }
 
 type Queue = FairQueue<Payer, (TransactionId, Entry)>;
@@ -97,10 +89,8 @@ impl Candidates {
         let class = self.classes.entry(payer.class).or_default();
         class.has_limited_share = !matches!(payer.class, Payer::PLAIN_CLASS | Payer::LARGE_CLASS);
         let queue = class.get_queue(&admission);
-        let is_group = is_group(&entry);
-        let ticket = queue.push_value(payer, priority, get_encoded_size(&entry), (id, entry));
-        self.records
-            .insert(id, Record { admission, ticket, check_height: env.tip.height, is_group });
+        let ticket = queue.push_value(payer, priority, entry.get_weight(), (id, entry));
+        self.records.insert(id, Record { admission, ticket, check_height: env.tip.height });
         self.has_new_entries = true;
 
         let evicted: Vec<_> =
@@ -115,8 +105,8 @@ impl Candidates {
             return;
         }
         let classes = self.classes.values_mut().filter(|class| {
-            class.unverified_queue.get_size_bytes() > 0
-                && class.queue.get_size_bytes() <= env.limits.class_bytes
+            class.unverified_queue.get_weight() > 0
+                && class.queue.get_weight() <= env.limits.class_bytes
         });
         let Some(class) = classes.min_by_key(|class| class.last_verification_count) else { return };
         self.verification_count += 1;
@@ -129,7 +119,7 @@ impl Candidates {
 
     /// An invalid entry keeps its record, so it uses its payer's allowance until it is stale.
     pub fn finish_verification(&mut self, is_valid: bool) {
-        if let Some((size_bytes, (id, entry))) = self.verification.take()
+        if let Some((weight, (id, entry))) = self.verification.take()
             && let Some(Record { admission, ticket, .. }) = self.records.get_mut(&id)
             && is_valid
         {
@@ -137,12 +127,8 @@ impl Candidates {
             // The record may have become stale meanwhile, and the entry been queued again.
             class.unverified_queue.remove_value(*ticket);
             admission.needs_verification = false;
-            *ticket = class.queue.push_value(
-                admission.payer,
-                admission.priority,
-                size_bytes,
-                (id, entry),
-            );
+            *ticket =
+                class.queue.push_value(admission.payer, admission.priority, weight, (id, entry));
             self.has_new_entries = true;
         }
     }
@@ -151,7 +137,7 @@ impl Candidates {
     pub fn sum_ready_bytes(&self, env: &Environment) -> usize {
         let classes =
             self.classes.values().filter(|class| is_next_entry_within(env, class, usize::MAX));
-        classes.map(|class| class.queue.get_size_bytes()).sum()
+        classes.map(|class| class.queue.get_weight()).sum()
     }
 
     /// Removes the next entry of at most `max_bytes` that no lane covers, and returns it with its
@@ -168,13 +154,13 @@ impl Candidates {
                 .values_mut()
                 .filter(|class| is_next_entry_within(env, class, max_bytes));
             let class = classes.min_by_key(|class| class.published_bytes)?;
-            let (size_bytes, (id, entry)) = class.queue.pop_value()?;
+            let (weight, (id, entry)) = class.queue.pop_value()?;
             if !coverage.covers_entry(env, &id)
                 && entry.get_expiry() > env.tip.height
                 && has_current_keys(env, self.records.get(&id), &entry)
             {
-                class.published_bytes += size_bytes;
-                return Some((size_bytes, id, entry));
+                class.published_bytes += weight;
+                return Some((weight, id, entry));
             }
             // If the other lane fails, a retry must not be ignored as a repeat.
             self.remove_entry(&id);
@@ -190,7 +176,7 @@ impl Candidates {
         max_bytes: usize,
     ) -> Vec<Entry> {
         let mut queues: Vec<_> = self.classes.values().map(|class| &class.queue).collect();
-        queues.sort_by_key(|queue| queue.get_size_bytes());
+        queues.sort_by_key(|queue| queue.get_weight());
         let (mut entries, mut total_bytes) = (Vec::new(), 0);
         for (index, queue) in queues.iter().enumerate() {
             let end_bytes = total_bytes + (max_bytes - total_bytes) / (queues.len() - index);
@@ -198,11 +184,11 @@ impl Candidates {
                 !coverage.covers_entry(env, id)
                     && has_current_keys(env, self.records.get(id), entry)
             });
-            for (size_bytes, (_, entry)) in values {
-                if total_bytes >= end_bytes || total_bytes + size_bytes > max_bytes {
+            for (weight, (_, entry)) in values {
+                if total_bytes >= end_bytes || total_bytes + weight > max_bytes {
                     break;
                 }
-                total_bytes += size_bytes;
+                total_bytes += weight;
                 entries.push(entry.clone());
             }
         }
@@ -220,10 +206,6 @@ impl Candidates {
         let mut stale_ids: Vec<_> = stale_records.map(|(&id, _)| id).collect();
         stale_ids.sort_unstable();
         included_ids.iter().chain(&stale_ids).for_each(|id| self.remove_entry(id));
-    }
-
-    pub fn iter_group_ids(&self) -> impl Iterator<Item = &TransactionId> {
-        self.records.iter().filter(|(_, record)| record.is_group).map(|(id, _)| id)
     }
 
     pub fn remove_entry(&mut self, id: &TransactionId) {
@@ -245,5 +227,5 @@ fn has_current_keys(env: &Environment, record: Option<&Record>, entry: &Entry) -
 fn is_next_entry_within(env: &Environment, class: &Class, max_bytes: usize) -> bool {
     // Validators pay no fee, and a block executes only a few entries with costly checks.
     (!class.has_limited_share || class.published_bytes <= env.limits.class_bytes)
-        && class.queue.iter_values().next().is_some_and(|(size_bytes, _)| size_bytes <= max_bytes)
+        && class.queue.iter_values().next().is_some_and(|(weight, _)| weight <= max_bytes)
 }

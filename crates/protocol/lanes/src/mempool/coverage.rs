@@ -70,8 +70,8 @@ impl Coverage {
         if progress.has_equivocated {
             return;
         }
-        progress.last_batch_bytes = header.get_size_bytes() as usize;
-        progress.end_offset += u64::from(header.get_size_bytes());
+        progress.last_batch_bytes = header.get_weight() as usize;
+        progress.end_offset += u64::from(header.get_weight());
         progress.batches.push_back((header.sequence, progress.end_offset));
         let (term, end_offset, height) = (header.term, progress.end_offset, env.tip.height);
         self.last_batch_key = self.last_batch_key.wrapping_add(1);
@@ -97,11 +97,6 @@ impl Coverage {
     /// Returns whether a coming block must hold `id`, so that nobody needs to send it again.
     pub fn covers_entry(&self, env: &Environment, id: &TransactionId) -> bool {
         self.batch_keys.get(&get_prefix(id)).is_some_and(|&key| self.is_reliable(env, key))
-    }
-
-    /// Returns whether a verified batch that is not final holds `id`.
-    pub fn contains_entry(&self, id: &TransactionId) -> bool {
-        self.batch_keys.contains_key(&get_prefix(id))
     }
 
     /// Returns the active terms whose producers are publishing, ascending by lane.

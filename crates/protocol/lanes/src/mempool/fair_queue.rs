@@ -14,24 +14,24 @@ pub(super) struct FairQueue<Party, Value> {
     parties: HashMap<Party, (usize, u64)>,
     virtual_time: u64,
     arrival_count: u64,
-    size_bytes: usize,
+    weight: usize,
 }
 
 impl<Party, Value> Default for FairQueue<Party, Value> {
     fn default() -> Self {
         let (items, parties) = Default::default();
-        Self { items, parties, virtual_time: 0, arrival_count: 0, size_bytes: 0 }
+        Self { items, parties, virtual_time: 0, arrival_count: 0, weight: 0 }
     }
 }
 
 impl<Party: Copy + Eq + Hash, Value> FairQueue<Party, Value> {
-    pub fn get_size_bytes(&self) -> usize {
-        self.size_bytes
+    pub fn get_weight(&self) -> usize {
+        self.weight
     }
 
     /// Returns the values with their sizes, in the order of service.
     pub fn iter_values(&self) -> impl Iterator<Item = (usize, &Value)> {
-        self.items.values().map(|(_, size_bytes, value)| (*size_bytes, value))
+        self.items.values().map(|(_, weight, value)| (*weight, value))
     }
 
     /// Queues `value` after everything with a lower `priority` value.
@@ -39,16 +39,16 @@ impl<Party: Copy + Eq + Hash, Value> FairQueue<Party, Value> {
         &mut self,
         party: Party,
         priority: u64,
-        size_bytes: usize,
+        weight: usize,
         value: Value,
     ) -> Ticket {
         let (value_count, finish_time) = self.parties.entry(party).or_default();
         *value_count += 1;
-        *finish_time = self.virtual_time.max(*finish_time) + size_bytes as u64;
+        *finish_time = self.virtual_time.max(*finish_time) + weight as u64;
         self.arrival_count += 1;
-        self.size_bytes += size_bytes;
+        self.weight += weight;
         let ticket = (priority, *finish_time, self.arrival_count);
-        self.items.insert(ticket, (party, size_bytes, value));
+        self.items.insert(ticket, (party, weight, value));
         ticket
     }
 
@@ -61,22 +61,22 @@ impl<Party: Copy + Eq + Hash, Value> FairQueue<Party, Value> {
 
     /// Removes the value that would be served last, if the queue exceeds `max_bytes`.
     pub fn evict_value(&mut self, max_bytes: usize) -> Option<Value> {
-        let ticket = *self.items.keys().next_back().filter(|_| self.size_bytes > max_bytes)?;
+        let ticket = *self.items.keys().next_back().filter(|_| self.weight > max_bytes)?;
         self.remove_value(ticket).map(|(_, value)| value)
     }
 
     pub fn remove_value(&mut self, ticket: Ticket) -> Option<(usize, Value)> {
-        let (party, size_bytes, value) = self.items.remove(&ticket)?;
-        self.size_bytes -= size_bytes;
+        let (party, weight, value) = self.items.remove(&ticket)?;
+        self.weight -= weight;
         let (value_count, finish_time) = self.parties.get_mut(&party).expect("it has a value");
         *value_count -= 1;
         if *finish_time == ticket.1 {
-            *finish_time -= size_bytes as u64;
+            *finish_time -= weight as u64;
         }
         if *value_count == 0 {
             self.parties.remove(&party);
         }
-        Some((size_bytes, value))
+        Some((weight, value))
     }
 }
 
@@ -95,6 +95,6 @@ mod tests {
         assert_eq!(std::iter::from_fn(|| queue.evict_value(6080)).count(), 8);
         let values: Vec<_> = std::iter::from_fn(|| Some(queue.pop_value()?.1)).collect();
         assert_eq!(values, [100, 0, 1]);
-        assert_eq!((queue.get_size_bytes(), queue.parties.len()), (0, 0));
+        assert_eq!((queue.get_weight(), queue.parties.len()), (0, 0));
     }
 }

@@ -139,7 +139,7 @@ impl Intake {
         } else {
             &mut self.relay_queue
         };
-        entries.push_value(origin.peer, 0, get_encoded_size(&entry), (origin, (id, entry)));
+        entries.push_value(origin.peer, 0, entry.get_weight(), (origin, (id, entry)));
         while entries.evict_value(MAX_UNCHECKED_BYTES).is_some() {}
     }
 
@@ -159,9 +159,9 @@ impl Intake {
             }
             let mut total_bytes = 0;
             while total_bytes < MAX_CHUNK_BYTES
-                && let Some((size_bytes, (origin, entry))) = queue.entries.pop_value()
+                && let Some((weight, (origin, entry))) = queue.entries.pop_value()
             {
-                total_bytes += size_bytes;
+                total_bytes += weight;
                 self.checked_origins.push(origin);
                 entries.push(entry);
             }
@@ -213,6 +213,7 @@ mod tests {
     fn create_environment() -> Environment {
         let members = (0..10_000).map(|id| (ValidatorId(id), Region(0))).collect();
         let tip = ChainTip {
+            first_weighted_height: Height(0),
             height: Height(1),
             timestamp_ms: 0,
             parameters: Parameters::default(),

@@ -9,13 +9,11 @@ mod candidates;
 mod coverage;
 mod fair_queue;
 mod forwarding;
-mod group_backlog;
 mod producer;
 mod retry_budget;
 mod router;
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +27,7 @@ use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
 use self::producer::Producer;
 use self::router::Router;
 use crate::environment::Environment;
-use crate::{Action, EntryVerdict, GroupUsage, LaneEvent};
+use crate::{Action, EntryVerdict, LaneEvent};
 
 /// Upper bound on the encoded length of a batch's entry count.
 const LIST_PREFIX_BYTES: usize = 3;
@@ -81,10 +79,6 @@ impl Mempool {
         self.execution_height = height;
     }
 
-    pub fn set_group_usage(&mut self, usage: GroupUsage) {
-        self.router.backlog.groups.next_usage = Some(usage);
-    }
-
     pub fn set_fence_height(&mut self, height: Height) {
         self.producer.fence_height = Some(height);
     }
@@ -134,19 +128,7 @@ impl Mempool {
         self.router.remove_entries(env, included_ids);
         self.router.remove_expired_entries(env);
         self.candidates.follow_tip(env, included_ids);
-        let group_ids = self.router.iter_group_ids().chain(self.candidates.iter_group_ids());
-        let published_ids =
-            BTreeSet::from_iter(group_ids.filter(|id| self.coverage.contains_entry(id)).copied());
         self.coverage.follow_tip(env);
-        // A group that has no receipt after its batch became final exceeded the block's budget.
-        let skipped_ids = Vec::from_iter(
-            published_ids.into_iter().filter(|id| !self.coverage.contains_entry(id)),
-        );
-        self.router.backlog.groups.follow_tip();
-        for id in skipped_ids {
-            self.candidates.remove_entry(&id);
-            self.router.restart_entry(env, id);
-        }
         self.router.backlog.remove_covered_entries(env, &self.coverage);
     }
 
@@ -173,7 +155,7 @@ impl Mempool {
         };
         // A larger entry would stay at the head of its queue, and would never cost its signer a bond.
         let max_bytes = env.limits.max_payload_bytes.saturating_sub(LIST_PREFIX_BYTES);
-        for entry in entries.into_iter().filter(|entry| get_encoded_size(entry) <= max_bytes) {
+        for entry in entries.into_iter().filter(|entry| entry.get_weight() <= max_bytes) {
             // Retries peak when the node is slowest, so a repeat costs only a hash and a lookup.
             let id = entry.compute_id(&env.chain_id);
             let is_queued = is_local && self.candidates.contains_entry(&id);

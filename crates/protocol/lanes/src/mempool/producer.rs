@@ -74,8 +74,8 @@ impl Lane {
             return None;
         }
         let mut entries = Vec::new();
-        while let Some((size_bytes, _, entry)) = candidates.take_entry(env, coverage, free_bytes) {
-            free_bytes -= size_bytes;
+        while let Some((weight, _, entry)) = candidates.take_entry(env, coverage, free_bytes) {
+            free_bytes -= weight;
             entries.push(entry);
         }
         let payload = Batch::from_entries(&entries);
@@ -87,7 +87,7 @@ impl Lane {
             payload: payload.compute_reference(),
         };
         (self.batch_count, self.tip_id) = (self.batch_count + 1, header.compute_id());
-        self.pending_sizes.push_back(header.get_size_bytes() as usize);
+        self.pending_sizes.push_back(header.get_weight() as usize);
         self.last_batch_time = Some(env.get_time());
         env.clock.schedule_after(env.limits.batch_interval);
         let signature = env

@@ -31,14 +31,14 @@ impl RetryBudget {
         self.bucket.has_tokens(MAX_CREDIT / 2, env.get_time())
     }
 
-    pub fn charge_retry(&mut self, env: &Environment, size_bytes: usize) {
-        let cost = RATE_DIVISOR * env.limits.compute_lane_time(size_bytes);
+    pub fn charge_retry(&mut self, env: &Environment, weight: usize) {
+        let cost = RATE_DIVISOR * env.limits.compute_lane_time(weight);
         // The limit keeps one large entry from blocking the retries of all others for long.
         self.bucket.charge_cost(cost.min(env.limits.round_interval / 2), env.get_time());
     }
 
-    pub fn credit_success(&mut self, env: &Environment, size_bytes: usize) {
-        let credit = COPIES_PER_SUCCESS * RATE_DIVISOR * env.limits.compute_lane_time(size_bytes);
+    pub fn credit_success(&mut self, env: &Environment, weight: usize) {
+        let credit = COPIES_PER_SUCCESS * RATE_DIVISOR * env.limits.compute_lane_time(weight);
         self.bucket.refund_cost(credit.min(env.limits.round_interval));
     }
 }

@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations};
 use super::backlog::Backlog;
-use super::candidates::is_group;
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
 use super::forwarding::Route;
@@ -33,7 +31,7 @@ fn get_sender_index(entry: &Entry) -> u32 {
 /// The node's own heartbeats and key setup go before its clients' transactions.
 fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, entry: &Entry) {
     let priority = u64::from(matches!(entry, Entry::Account(_)));
-    queue.push_value(get_sender_index(entry), priority, get_encoded_size(entry), id);
+    queue.push_value(get_sender_index(entry), priority, entry.get_weight(), id);
 }
 
 struct HeldEntry {
@@ -80,10 +78,9 @@ impl Router {
         }
         self.entries.entry(id).and_modify(|held| held.period = period).or_insert_with(|| {
             queue_entry(&mut self.new_ids, id, &entry);
-            self.backlog.groups.add_entry(&entry);
             if !coverage.covers_entry(env, &id) {
-                let (index, size_bytes) = (get_sender_index(&entry), get_encoded_size(&entry));
-                self.backlog.add_entry(env.get_time(), id, index, size_bytes);
+                let (index, weight) = (get_sender_index(&entry), entry.get_weight());
+                self.backlog.add_entry(env.get_time(), id, index, weight);
             }
             HeldEntry {
                 entry,
@@ -134,7 +131,7 @@ impl Router {
                 self.backlog.remove_entry(env.get_time(), id);
             }
             if !std::mem::replace(&mut held.is_seen, true) {
-                self.budget.credit_success(env, get_encoded_size(&held.entry));
+                self.budget.credit_success(env, held.entry.get_weight());
             }
             latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
         }
@@ -143,23 +140,6 @@ impl Router {
             let sample = latency.min(2 * self.get_latency(env));
             self.latency = (7 * self.get_latency(env) + sample) / 8;
         }
-    }
-
-    pub fn iter_group_ids(&self) -> impl Iterator<Item = &TransactionId> {
-        self.entries.iter().filter(|(_, held)| is_group(&held.entry)).map(|(id, _)| id)
-    }
-
-    /// Routes an entry that a block has skipped as if it were new, since none of its attempts has
-    /// failed. It first waits for a network delay, in which the producers execute that block too.
-    pub fn restart_entry(&mut self, env: &Environment, id: TransactionId) {
-        let Some(held) = self.entries.get_mut(&id) else { return };
-        let (now, size_bytes) = (env.get_time(), get_encoded_size(&held.entry));
-        (held.attempts, held.is_seen) = (Attempts::default(), false);
-        if let Some(deadline) = held.deadline.replace(now + env.limits.delay) {
-            self.timers.remove(&(deadline, id));
-        }
-        self.timers.insert((now + env.limits.delay, id));
-        self.backlog.add_entry(now, id, get_sender_index(&held.entry), size_bytes);
     }
 
     /// Makes every entry due, because a new destination exists.
@@ -181,8 +161,8 @@ impl Router {
         }
         let mut sends = Vec::new();
         let due_times = [
-            (self.new_ids.get_size_bytes() > 0).then_some(Duration::ZERO),
-            (self.retry_ids.get_size_bytes() > 0).then(|| self.budget.get_ready_time()),
+            (self.new_ids.get_weight() > 0).then_some(Duration::ZERO),
+            (self.retry_ids.get_weight() > 0).then(|| self.budget.get_ready_time()),
             self.timers.first().map(|&(deadline, _)| deadline),
         ];
         let due_time = due_times.into_iter().flatten().min();
@@ -200,7 +180,7 @@ impl Router {
         let (mut sent_bytes, max_bytes) =
             (0, env.limits.compute_lane_bytes(RATE_FACTOR * interval));
         while sent_bytes <= max_bytes
-            && let Some((size_bytes, id)) = self.pop_due_entry(now)
+            && let Some((weight, id)) = self.pop_due_entry(now)
         {
             let mut timeout = 2 * self.get_latency(env);
             let Some(held) = self.entries.get_mut(&id).filter(|held| held.deadline.is_none())
@@ -210,7 +190,7 @@ impl Router {
             if !coverage.covers_entry(env, &id) && !held.attempts.is_queued(env, &destinations) {
                 let (is_retry, sender_index) =
                     (held.attempts.has_started(), get_sender_index(&held.entry));
-                let is_cheap = destinations.are_copies_cheap(size_bytes);
+                let is_cheap = destinations.are_copies_cheap(weight);
                 let may_widen = is_cheap && self.budget.has_reserve(env);
                 let routes = held.attempts.start_attempt(
                     env,
@@ -221,7 +201,7 @@ impl Router {
                 );
                 self.awaits_live_lane |= held.attempts.has_started_without_lane();
                 let attempt_bytes =
-                    size_bytes * routes.iter().map(|route| route.path_count).sum::<usize>();
+                    weight * routes.iter().map(|route| route.path_count).sum::<usize>();
                 if is_retry {
                     self.budget.charge_retry(env, attempt_bytes);
                     env.rotate_fallback_relays();
@@ -258,7 +238,7 @@ impl Router {
 
     /// Alternates between new entries and the retries that the budget allows.
     fn pop_due_entry(&mut self, now: Duration) -> Option<(usize, TransactionId)> {
-        self.is_retry_turn = !self.is_retry_turn || self.new_ids.get_size_bytes() == 0;
+        self.is_retry_turn = !self.is_retry_turn || self.new_ids.get_weight() == 0;
         let may_retry = self.is_retry_turn && self.budget.get_ready_time() <= now;
         may_retry.then(|| self.retry_ids.pop_value()).flatten().or_else(|| self.new_ids.pop_value())
     }

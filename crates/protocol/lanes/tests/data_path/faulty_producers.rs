@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_lanes::{Content, LaneRequest, TermTip};
+use dervanta_lanes::{Content, LaneKeys, LaneRequest, TermTip};
+use dervanta_test_keys::IdentityKeys;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
 use crate::node::{
-    CHAIN_ID, Node, POOR_SENDER, create_entry, create_forged_entry, sign_batch, sign_chain,
+    CHAIN_ID, Node, POOR_SENDER, create_entry, create_forged_entry, create_group, sign_batch,
+    sign_chain,
 };
 
 /// A proposer that gets a batch this much later than the group is incomplete.
@@ -171,8 +173,8 @@ fn stores_no_more_than_the_size_of_a_segment_and_only_until_the_next_block() {
     let (mut network, term, node) = prepare_faulty_term(20);
     network.is_paused = false;
     let batches = sign_chain(&term, 1, 340, 125_000);
-    let size_bytes = 50 * batches[0].header.get_size_bytes();
-    let segment = LaneSegment { size_bytes, ..LaneSegment::from_batches(&batches).unwrap() };
+    let weight = 50 * batches[0].header.get_size_bytes();
+    let segment = LaneSegment { weight, ..LaneSegment::from_batches(&batches).unwrap() };
     let count_stored = || batches.iter().filter(|batch| Arc::strong_count(batch) > 1).count();
     deliver_segment(&mut network, node, segment, false, &batches[260..]);
     assert_eq!(count_stored(), 50);
@@ -284,4 +286,23 @@ fn one_balance_pays_for_at_most_one_entry_in_each_lane() {
     }
     network.run_for(ROUND_INTERVAL);
     assert_eq!(network.final_entry_count, LANE_COUNT);
+}
+
+#[test]
+fn takes_a_batch_that_omits_its_surcharge_only_in_a_term_of_an_earlier_version() {
+    for (surcharge, first_weighted_height, is_accepted) in
+        [(128, 0, true), (0, 0, false), (127, 0, false), (129, 0, false), (0, 100, true)]
+    {
+        let (mut network, term, node) = prepare_faulty_term(12);
+        network.set_first_weighted_height(Height(first_weighted_height));
+        let batch = sign_batch(&term, 0, LaneBatchId::ZERO, vec![create_group(1, 0, Height(60))]);
+        let mut batch = LaneBatch::clone(&batch);
+        batch.header.payload.surcharge = surcharge;
+        let id = batch.header.compute_id();
+        batch.signature = IdentityKeys(term.producer)
+            .sign_payload(LANE_BATCH_NAMESPACE, &id.compute_payload(&CHAIN_ID));
+        push_batches(&mut network, &term, node, [&Arc::new(batch)]);
+        network.run_for(2 * SECOND);
+        assert_eq!(network.nodes[&node].batches.contains_key(&id), is_accepted, "{surcharge}");
+    }
 }

@@ -59,9 +59,8 @@ fn bans_nobody_when_a_version_shrinks_the_windows_of_full_lanes() {
 }
 
 #[test]
-fn executes_a_burst_of_groups_at_the_rate_of_the_block_budget() {
+fn executes_a_burst_of_groups_from_one_node() {
     let mut network = Network::start(8);
-    network.max_group_count = 2000;
     let submit_group = |salt: usize| {
         network
             .submit_created_entry(ValidatorId(0), create_group(salt as u32 % 100, salt, Height(60)))

@@ -10,3 +10,4 @@ mod mempool;
 mod network;
 mod node;
 mod overload;
+mod weights;

@@ -12,9 +12,7 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use crate::key_changes::ChangingKeys;
-use crate::node::{
-    CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry, create_group_receipt,
-};
+use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
@@ -45,6 +43,7 @@ pub struct Network {
     pub hedge_count: usize,
     /// Whether nodes refuse the entries beyond their admission limit.
     pub has_admission_control: bool,
+    first_weighted_height: Height,
     /// The entries that their first node has refused.
     pub refused_ids: HashSet<TransactionId>,
     /// Added to the wall clocks. Past the end of a round, nodes verify each batch on arrival.
@@ -53,8 +52,6 @@ pub struct Network {
     pub entry_verification_time: Duration,
     /// Height of the block that creates the senders. Below it, no entry of a batch verifies.
     pub sender_creation_height: Height,
-    /// Number of atomic groups that one block executes. Further ones are no-ops.
-    pub max_group_count: usize,
     /// Height of the block that holds a heartbeat of every validator.
     pub heartbeat_height: Option<Height>,
     /// Whether no block becomes final.
@@ -89,11 +86,11 @@ impl Network {
             forwarded_bytes: 0,
             hedge_count: 0,
             has_admission_control: false,
+            first_weighted_height: Height(0),
             refused_ids: HashSet::new(),
             clock_offset: Duration::ZERO,
             entry_verification_time: Duration::ZERO,
             sender_creation_height: Height(0),
-            max_group_count: usize::MAX,
             heartbeat_height: None,
             is_paused: false,
             push_delay: Duration::ZERO,
@@ -272,11 +269,18 @@ impl Network {
         self.time = end_time;
     }
 
+    pub fn set_first_weighted_height(&mut self, height: Height) {
+        self.first_weighted_height = height;
+        self.execute_block(Vec::new());
+        self.run_for(SECOND);
+    }
+
     fn create_tip(&self, local_id: ValidatorId) -> ChainTip {
         ChainTip {
             height: self.height,
             timestamp_ms: (self.height.0 - 1) * self.parameters.round_interval_ms,
             parameters: self.parameters.clone(),
+            first_weighted_height: self.first_weighted_height,
             local_id,
             schedule: self.schedule.clone(),
             topology: self.topology.clone(),
@@ -298,23 +302,8 @@ impl Network {
         let segments: Vec<_> =
             batches.iter().filter_map(|list| LaneSegment::from_batches(list)).collect();
         let entries = batches.iter().flatten().flat_map(|batch| batch.payload.iter_entries());
-        let mut group_ids = HashSet::new();
-        let execute_entry = |entry: Entry| {
-            let id = entry.compute_id(&CHAIN_ID);
-            let is_group =
-                entry.into_transaction().is_some_and(|held| held.body.get_group().is_some());
-            let is_executed = !is_group
-                || (!self.latencies.contains_key(&id)
-                    && group_ids.len() < self.max_group_count
-                    && group_ids.insert(id));
-            is_executed.then_some(id)
-        };
-        let included_ids: Vec<_> = entries.filter_map(execute_entry).collect();
-        let group_usage = (group_ids.len() == self.max_group_count)
-            .then(|| measure_groups(&batches, &group_ids))
-            .flatten();
-        self.final_bytes +=
-            segments.iter().map(|segment| segment.size_bytes as usize).sum::<usize>();
+        let included_ids: Vec<_> = entries.map(|entry| entry.compute_id(&CHAIN_ID)).collect();
+        self.final_bytes += segments.iter().map(|segment| segment.weight as usize).sum::<usize>();
         self.final_entry_count += included_ids.len();
         for (id, submit_time) in
             included_ids.iter().filter_map(|id| self.submit_times.get_key_value(id))
@@ -337,9 +326,6 @@ impl Network {
                 included_ids: included_ids.clone(),
             };
             let time = self.time + self.nodes[&id].execution_delay;
-            if let Some(usage) = group_usage.clone() {
-                self.schedule_event(time, Event::Input(id, Input::GroupBudgetSpent(usage)));
-            }
             self.schedule_event(time, Event::Input(id, input));
         }
     }
@@ -447,24 +433,6 @@ impl Network {
         self.event_count += 1;
         self.events.insert((time, self.event_count), event);
     }
-}
-
-/// Measures the block of `batches`, whose budget the groups of `executed_ids` have spent.
-fn measure_groups(
-    batches: &[Vec<Arc<LaneBatch>>],
-    executed_ids: &HashSet<TransactionId>,
-) -> Option<GroupUsage> {
-    let entries = batches
-        .iter()
-        .flatten()
-        .flat_map(|batch| batch.payload.iter_identified_transactions(&CHAIN_ID));
-    let transactions = entries.map(|(id, Transaction { body, .. })| CheckedTransaction {
-        id,
-        check_height: Height(1),
-        body,
-    });
-    let receipts = Vec::from_iter(executed_ids.iter().copied().map(create_group_receipt));
-    GroupUsage::measure_block(receipts.len() as u64, transactions, &receipts)
 }
 
 pub fn compute_p99(values: impl Iterator<Item = Duration>) -> Duration {

@@ -54,16 +54,6 @@ pub fn extend_to_group(entry: Entry, operation_count: usize, expiry: Height) -> 
     Entry::Account(Transaction::new(body, transaction.signature))
 }
 
-pub fn create_group_receipt(transaction_id: TransactionId) -> Receipt {
-    let group = Some(Box::new(GroupOutcome::Applied(Vec::new())));
-    Receipt {
-        transaction_id,
-        outcome: Outcome::Applied(Created::Nothing),
-        fee: Some(Amount(1)),
-        group,
-    }
-}
-
 pub fn create_forged_entry() -> Entry {
     let Entry::Account(transaction) = create_entry(1, 0, 80) else { unreachable!() };
     Entry::Account(Transaction::new(transaction.body, FORGED_SIGNATURE))
@@ -95,8 +85,7 @@ pub fn check_entry(entry: &Entry) -> EntryVerdict {
     let allowance = if index >= POOR_SENDER { 1 } else { u64::MAX };
     let needs_verification = index >= FIRST_COSTLY_SENDER;
     let priority = if class > 0 { index.into() } else { 0 };
-    let is_large =
-        class == Payer::PLAIN_CLASS && encoding::get_encoded_size(entry) as u64 > SPACE_UNIT_BYTES;
+    let is_large = class == Payer::PLAIN_CLASS && entry.get_weight() as u64 > SPACE_UNIT_BYTES;
     let payer =
         Payer { class: if is_large { Payer::LARGE_CLASS } else { class }, index, group_id: None };
     EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority, needs_verification })

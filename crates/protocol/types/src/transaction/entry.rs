@@ -1,5 +1,6 @@
 //! The entries of a batch.
 
+use crate::encoding::get_encoded_size;
 use crate::{ChainId, Height, Transaction, TransactionId, ValidatorTransaction};
 
 /// One element of a batch. Its encoding has one variant for each format of a [`Transaction`].
@@ -17,6 +18,18 @@ impl Entry {
         match self {
             Self::Account(transaction) => transaction.body.compute_id(chain_id),
             Self::Validator(transaction) => transaction.body.compute_id(chain_id),
+        }
+    }
+
+    /// Returns what the entry counts toward batches, queues and blocks: its size and its surcharge.
+    pub fn get_weight(&self) -> usize {
+        get_encoded_size(self) + self.get_surcharge()
+    }
+
+    pub(crate) fn get_surcharge(&self) -> usize {
+        match self {
+            Self::Account(transaction) => transaction.body.get_surcharge(),
+            Self::Validator(_) => 0,
         }
     }
 

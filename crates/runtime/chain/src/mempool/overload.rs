@@ -37,7 +37,7 @@ impl Mempool {
             return Ok(transaction);
         }
         self.overload_refusal_count.fetch_add(1, Ordering::Relaxed);
-        let message = "most lanes or the blocks' group budget are full, and the node's backlog is at its limit".to_owned();
+        let message = "most lanes are full, and the node's backlog is at its limit".to_owned();
         Err(self.head.create_error(ErrorCode::Overloaded, message))
     }
 

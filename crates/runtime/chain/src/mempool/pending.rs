@@ -24,14 +24,14 @@ struct PendingEntry {
     payer: AccountId,
     fee: Amount,
     period: HoldPeriod,
-    size_bytes: u32,
+    weight: u32,
 }
 
 /// The sums over one payer's entries.
 #[derive(Default)]
 struct PayerTotal {
     fee: u128,
-    size_bytes: usize,
+    weight: usize,
 }
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ pub(crate) struct PendingSet {
     payers: HashMap<AccountId, PayerTotal>,
     /// The size of each payer's entries that blocks have included. Each later block halves it.
     included_bytes: HashMap<AccountId, usize>,
-    size_bytes: usize,
+    weight: usize,
 }
 
 impl PendingSet {
@@ -60,8 +60,8 @@ impl PendingSet {
         Charge { payer, fee, .. }: Charge,
         admission_ms: u64,
     ) -> bool {
-        let size_bytes = transaction.body.get_signed_size();
-        let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.size_bytes);
+        let weight = transaction.body.get_weight();
+        let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.weight);
         let earned_bytes = INCLUDED_BYTES_FACTOR * self.included_bytes.get(&payer).unwrap_or(&0);
         let eighth_count = match payer_bytes.saturating_sub(MAX_LIGHT_PAYER_BYTES) {
             0 => 10,
@@ -69,16 +69,16 @@ impl PendingSet {
             _ => 8,
         };
         if self.entries.len() >= MAX_PENDING_COUNT / 8 * eighth_count
-            || self.size_bytes + size_bytes > MAX_PENDING_BYTES / 8 * eighth_count
+            || self.weight + weight > MAX_PENDING_BYTES / 8 * eighth_count
         {
             return false;
         }
         let period = HoldPeriod::new(admission_ms, transaction.body.expiry);
-        self.entries.insert(id, PendingEntry { payer, fee, period, size_bytes: size_bytes as u32 });
+        self.entries.insert(id, PendingEntry { payer, fee, period, weight: weight as u32 });
         let total = self.payers.entry(payer).or_default();
         total.fee += u128::from(fee.0);
-        total.size_bytes += size_bytes;
-        self.size_bytes += size_bytes;
+        total.weight += weight;
+        self.weight += weight;
         true
     }
 
@@ -86,12 +86,12 @@ impl PendingSet {
     pub fn remove_decided(&mut self, results: &BlockResults) {
         let included_ids = results.receipts.iter().map(|receipt| &receipt.transaction_id);
         let removed: Vec<_> = included_ids.filter_map(|id| self.entries.remove(id)).collect();
-        self.included_bytes.retain(|_, size_bytes| {
-            *size_bytes /= 2;
-            INCLUDED_BYTES_FACTOR * *size_bytes > MAX_LIGHT_PAYER_BYTES
+        self.included_bytes.retain(|_, weight| {
+            *weight /= 2;
+            INCLUDED_BYTES_FACTOR * *weight > MAX_LIGHT_PAYER_BYTES
         });
         for entry in &removed {
-            *self.included_bytes.entry(entry.payer).or_default() += entry.size_bytes as usize;
+            *self.included_bytes.entry(entry.payer).or_default() += entry.weight as usize;
         }
         self.release_entries(removed);
     }
@@ -116,11 +116,11 @@ impl PendingSet {
 
     fn release_entries(&mut self, removed: Vec<PendingEntry>) {
         for entry in removed {
-            self.size_bytes -= entry.size_bytes as usize;
+            self.weight -= entry.weight as usize;
             let total = self.payers.get_mut(&entry.payer).expect("each entry is in a total");
             total.fee -= u128::from(entry.fee.0);
-            total.size_bytes -= entry.size_bytes as usize;
-            if total.size_bytes == 0 {
+            total.weight -= entry.weight as usize;
+            if total.weight == 0 {
                 self.payers.remove(&entry.payer);
             }
         }

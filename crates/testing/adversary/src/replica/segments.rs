@@ -12,7 +12,7 @@ pub struct BatchRecord {
     pub verification_time: Duration,
     pub has_censored_entry: bool,
     id: LaneBatchId,
-    size_bytes: u32,
+    weight: u32,
 }
 
 /// The batches that are not final, by term and sequence number.
@@ -27,7 +27,7 @@ impl BatchHistory {
                 .control
                 .is_any_censored(&Vec::from_iter(batch.payload.iter_entries())),
             id,
-            size_bytes: batch.header.get_size_bytes(),
+            weight: batch.header.get_weight(),
         });
     }
 
@@ -46,10 +46,10 @@ impl BatchHistory {
         segments.retain_mut(|segment| {
             let keys =
                 (segment.term, segment.first_sequence)..(segment.term, segment.get_end_sequence());
-            (segment.batch_count, segment.size_bytes) = (0, 0);
+            (segment.batch_count, segment.weight) = (0, 0);
             for (_, record) in self.0.range(keys).take_while(|(_, record)| is_kept(record)) {
                 segment.batch_count += 1;
-                segment.size_bytes += record.size_bytes;
+                segment.weight += record.weight;
                 segment.tip_id = record.id;
             }
             segment.batch_count > 0
