@@ -1,0 +1,26 @@
+//! The errors of reading and of publishing.
+
+use dervanta_http_client::RequestError;
+use dervanta_storage::StorageError;
+
+pub(crate) type Result<T> = std::result::Result<T, HistoryStoreError>;
+
+/// Reason that an object of a history store cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes the fields of its variant")]
+pub enum HistoryStoreError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("cannot read the history object {name}: {cause}")]
+    Request { name: String, cause: RequestError },
+    #[error("the history object {name} is invalid: {cause}")]
+    InvalidObject { name: String, cause: String },
+    #[error("a history URL must start with http://, https:// or file:///")]
+    InvalidUrl,
+}
+
+impl HistoryStoreError {
+    pub(crate) fn reject_object(name: &str, cause: impl ToString) -> Self {
+        Self::InvalidObject { name: name.to_owned(), cause: cause.to_string() }
+    }
+}

@@ -1,0 +1,67 @@
+//! Reads objects from a web server, with range requests.
+
+use std::time::Duration;
+
+use dervanta_http_client::{RequestError, create_http_client_builder, read_body_within};
+use reqwest::header::RANGE;
+use reqwest::{Client, StatusCode, Url};
+use tokio::runtime::Handle;
+
+use crate::ObjectSource;
+use crate::error::{HistoryStoreError, Result};
+
+const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A slower server times out, so that the next source gets its turn.
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+
+/// A store behind an HTTP or HTTPS URL.
+pub struct HttpSource {
+    base_url: Url,
+    client: Client,
+    runtime: Handle,
+}
+
+impl HttpSource {
+    /// The requests run on the multi-threaded `runtime`, whose own tasks must not read the source.
+    pub fn new(base_url: Url, runtime: Handle) -> Result<Self> {
+        if !matches!(base_url.scheme(), "http" | "https") {
+            return Err(HistoryStoreError::InvalidUrl);
+        }
+        let builder = create_http_client_builder().no_gzip();
+        Ok(Self { base_url, client: builder.build().expect("the settings are valid"), runtime })
+    }
+
+    async fn fetch_range(
+        &self,
+        name: &str,
+        offset: u64,
+        size_bytes: usize,
+    ) -> std::result::Result<Option<Vec<u8>>, RequestError> {
+        let mut url = self.base_url.clone();
+        url.path_segments_mut()
+            .expect("an HTTP URL has a path")
+            .pop_if_empty()
+            .extend(name.split('/'));
+        let last_offset = offset.saturating_add(size_bytes.saturating_sub(1) as u64);
+        let timeout = BASE_TIMEOUT + Duration::from_secs(size_bytes as u64 / MIN_BYTES_PER_SECOND);
+        let request = self.client.get(url).header(RANGE, format!("bytes={offset}-{last_offset}"));
+        let response = request.timeout(timeout).send().await?;
+        match (response.status(), offset) {
+            (StatusCode::PARTIAL_CONTENT, _) | (StatusCode::OK, 0) => {
+                Ok(Some(read_body_within(response, size_bytes).await?.into()))
+            }
+            (StatusCode::NOT_FOUND, _) => Ok(None),
+            (StatusCode::RANGE_NOT_SATISFIABLE, _) => Ok(Some(Vec::new())),
+            (status, _) => Err(RequestError::InvalidResponse(format!(
+                "a range request got status {status}; expected 206"
+            ))),
+        }
+    }
+}
+
+impl ObjectSource for HttpSource {
+    fn read_range(&self, name: &str, offset: u64, size_bytes: usize) -> Result<Option<Vec<u8>>> {
+        (self.runtime.block_on(self.fetch_range(name, offset, size_bytes)))
+            .map_err(|cause| HistoryStoreError::Request { name: name.to_owned(), cause })
+    }
+}

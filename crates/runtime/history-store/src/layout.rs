@@ -1,0 +1,75 @@
+//! The names of a store's objects, and the positions of the records in them.
+
+use std::collections::BTreeSet;
+
+use dervanta_types::{ChainId, Height};
+use serde::{Deserialize, Serialize};
+
+/// Number of heights in a segment. The first segment starts at height 1.
+pub const SEGMENT_HEIGHT_COUNT: u64 = 64;
+const SEGMENTS_PER_DIRECTORY: u64 = 1000;
+
+/// The records that a segment holds for each height, in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RecordKind {
+    /// A versioned `FinalBlock`.
+    Block,
+    /// Versioned `BlockResults`.
+    Results,
+    /// A versioned `HistoryRecord`.
+    HistoryRecord,
+}
+
+impl RecordKind {
+    const ALL: [Self; 3] = [Self::Block, Self::Results, Self::HistoryRecord];
+}
+
+/// A fixed range of heights.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Segment {
+    index: u64,
+}
+
+impl Segment {
+    pub fn from_height(height: Height) -> Self {
+        Self { index: height.0.saturating_sub(1) / SEGMENT_HEIGHT_COUNT }
+    }
+
+    pub fn get_first_height(self) -> Height {
+        Height(self.index * SEGMENT_HEIGHT_COUNT + 1)
+    }
+
+    pub fn get_last_height(self) -> Height {
+        Height((self.index + 1).saturating_mul(SEGMENT_HEIGHT_COUNT))
+    }
+
+    /// A segment that lacks records has its own name, so that it never displaces a complete one.
+    pub fn format_name(self, chain_id: &ChainId, is_complete: bool) -> String {
+        let (first, last) = (self.get_first_height().0, self.get_last_height().0);
+        let directory_index = self.index / SEGMENTS_PER_DIRECTORY;
+        let extension = if is_complete { "segment" } else { "partial" };
+        format!("{chain_id}/segments/{directory_index:06}/{first:012}-{last:012}.{extension}")
+    }
+
+    pub fn iter_records(self) -> impl Iterator<Item = (Height, RecordKind)> {
+        let heights = self.get_first_height().0..=self.get_last_height().0;
+        heights.flat_map(|height| RecordKind::ALL.map(|kind| (Height(height), kind)))
+    }
+}
+
+pub(crate) fn format_snapshot_name(chain_id: &ChainId, height: Height) -> String {
+    format!("{chain_id}/snapshots/{:012}.snapshot", height.0)
+}
+
+pub(crate) fn format_manifest_name(chain_id: &ChainId) -> String {
+    format!("{chain_id}/manifest.json")
+}
+
+/// The only object that is replaced. It lets a reader find objects without a listing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreManifest {
+    /// The last height of the newest segment.
+    pub last_height: Height,
+    /// The heights of the snapshots.
+    pub snapshot_heights: BTreeSet<Height>,
+}

@@ -1,0 +1,252 @@
+//! Writes a node's segments and snapshots to a directory, which other publishers may share.
+//!
+//! An object is staged, fsynced and then linked under its name, so it is complete or absent, and is
+//! never overwritten. It counts as published once it has been read back and compared.
+
+use std::ops::RangeInclusive;
+
+use dervanta_storage::{
+    MAX_HEIGHT_RECORD_BYTES, StagedFile, StoragePath, create_directory, write_file_atomically,
+};
+use dervanta_types::{ChainId, Height};
+
+use crate::error::{HistoryStoreError, Result};
+use crate::layout::{Segment, format_manifest_name, format_snapshot_name};
+use crate::record_file::{read_record, write_records};
+use crate::{HistoryStore, RecordKind, StoreManifest};
+
+const FILE_MODE: u32 = 0o644;
+/// The next snapshot is due once the segments after the last one are this many times as large.
+const SEGMENT_TO_SNAPSHOT_RATIO: u64 = 8;
+
+/// The verified data of a node.
+pub trait PublishedChain {
+    /// Returns the range from the lowest stored height to the highest whose records are final.
+    fn get_heights(&self) -> RangeInclusive<Height>;
+
+    /// Returns the encoded record, unless the node lacks it.
+    fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>>;
+
+    /// Returns whether two different encodings of a record are both correct, such as one block with
+    /// two commit certificates.
+    fn are_records_equivalent(&self, kind: RecordKind, local: &[u8], published: &[u8]) -> bool;
+
+    /// Returns the height of the newest snapshot that a reader can verify.
+    fn get_snapshot_height(&self) -> Option<Height>;
+
+    /// Returns what a reader needs to verify the snapshot of `height`, and its number of chunks.
+    fn describe_snapshot(&self, height: Height) -> Option<(Vec<u8>, usize)>;
+
+    /// Returns a chunk, unless the snapshot has been removed or damaged.
+    fn read_snapshot_chunk(&self, height: Height, index: usize) -> Option<Vec<u8>>;
+}
+
+/// The result of one step of a [`Publisher`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Publication {
+    /// The store has every record of these heights.
+    Segment(RangeInclusive<Height>),
+    /// The store has what the node has of these heights, and that is not everything.
+    Gap(RangeInclusive<Height>),
+    /// The store has the snapshot of this height.
+    Snapshot(Height),
+}
+
+/// Publishes one chain. It keeps its position in the store, so it fills an emptied store again.
+pub struct Publisher {
+    directory: StoragePath,
+    chain_id: ChainId,
+    /// Holds `next_height`. The staged object has the same name with another extension.
+    position_path: StoragePath,
+    next_height: Option<Height>,
+}
+
+impl Publisher {
+    /// `publisher_name` must differ between the publishers of `directory`, and survive a restart.
+    pub fn new(directory: StoragePath, chain_id: ChainId, publisher_name: &str) -> Self {
+        let position_path = directory.join(format!("{chain_id}/publisher-{publisher_name}"));
+        Self { directory, chain_id, position_path, next_height: None }
+    }
+
+    /// Returns the lowest height that pruning must keep.
+    pub fn get_unpublished_height(&self) -> Height {
+        self.next_height.unwrap_or(Height(1))
+    }
+
+    /// Publishes again from `height`, whose records the node has gained.
+    pub fn rewind_to(&mut self, height: Height) -> Result<()> {
+        if height < self.load_position()? { self.store_position(height) } else { Ok(()) }
+    }
+
+    /// Publishes at most one object, and returns `None` if none is due. After an error, the next
+    /// call tries the same object again.
+    pub fn run_step(&mut self, chain: &impl PublishedChain) -> Result<Option<Publication>> {
+        let (first_height, last_height) = chain.get_heights().into_inner();
+        let next_height = self.load_position()?;
+        let segment = Segment::from_height(next_height.max(first_height));
+        if segment.get_last_height() > last_height {
+            return self.publish_snapshot(chain, next_height);
+        }
+        // A publisher that joins a running chain has lost nothing.
+        if Height(1) < next_height && next_height < segment.get_first_height() {
+            self.store_position(segment.get_first_height())?;
+            let last_skipped_height = Height(segment.get_first_height().0 - 1);
+            return Ok(Some(Publication::Gap(next_height..=last_skipped_height)));
+        }
+        let is_complete = self.publish_segment(chain, segment)?;
+        self.update_manifest(segment.get_last_height())?;
+        self.store_position(segment.get_last_height().get_next())?;
+        let heights = segment.get_first_height()..=segment.get_last_height();
+        Ok(Some(if is_complete {
+            Publication::Segment(heights)
+        } else {
+            Publication::Gap(heights)
+        }))
+    }
+
+    /// An absent or damaged position only repeats comparisons.
+    fn load_position(&mut self) -> Result<Height> {
+        let bytes = self.position_path.read_file()?.unwrap_or_default();
+        Ok(*self.next_height.insert(serde_json::from_slice(&bytes).unwrap_or(Height(1))))
+    }
+
+    fn store_position(&mut self, height: Height) -> Result<()> {
+        write_file_atomically(&self.position_path, height.0.to_string().as_bytes(), FILE_MODE)?;
+        self.next_height = Some(height);
+        Ok(())
+    }
+
+    /// Returns whether the store has the complete segment.
+    fn publish_segment(&self, chain: &impl PublishedChain, segment: Segment) -> Result<bool> {
+        let records = Vec::from_iter(segment.iter_records());
+        let read_local = |index: usize| chain.read_record(records[index].0, records[index].1);
+        let name = segment.format_name(&self.chain_id, true);
+        if !self.directory.join(&name).exists() {
+            let staged = self.create_staged_file()?;
+            let present_count = write_records(&staged.file, records.len(), read_local)?;
+            let is_complete = present_count == records.len();
+            if present_count > 0 {
+                self.link_object(&staged, &segment.format_name(&self.chain_id, is_complete))?;
+            }
+            if !is_complete {
+                return Ok(false);
+            }
+        }
+        // The publisher that linked the object may have been killed before this sync.
+        self.directory.join(&name).get_parent().sync_directory()?;
+        for (index, &(height, kind)) in records.iter().enumerate() {
+            let published = read_record(&self.directory, &name, index, MAX_HEIGHT_RECORD_BYTES)?;
+            let is_correct = published.is_some_and(|published| {
+                read_local(index).is_none_or(|local| {
+                    local == published || chain.are_records_equivalent(kind, &local, &published)
+                })
+            });
+            if !is_correct {
+                let cause = format!("the {kind:?} of height {height} is not that of the chain");
+                return Err(HistoryStoreError::reject_object(&name, cause));
+            }
+        }
+        Ok(true)
+    }
+
+    fn publish_snapshot(
+        &self,
+        chain: &impl PublishedChain,
+        next_height: Height,
+    ) -> Result<Option<Publication>> {
+        let Some(height) = chain.get_snapshot_height() else { return Ok(None) };
+        if !self.is_snapshot_due(height, next_height)? {
+            return Ok(None);
+        }
+        let Some((descriptor, chunk_count)) = chain.describe_snapshot(height) else {
+            return Ok(None);
+        };
+        let name = format_snapshot_name(&self.chain_id, height);
+        if !self.directory.join(&name).exists() {
+            let staged = self.create_staged_file()?;
+            let read_local = |index: usize| match index.checked_sub(1) {
+                None => Some(descriptor.clone()),
+                Some(chunk_index) => chain.read_snapshot_chunk(height, chunk_index),
+            };
+            if write_records(&staged.file, 1 + chunk_count, read_local)? <= chunk_count {
+                return Ok(None);
+            }
+            self.link_object(&staged, &name)?;
+        }
+        for index in 0..chunk_count {
+            let published = self.open_store().read_snapshot_chunk(height, index)?;
+            if chain
+                .read_snapshot_chunk(height, index)
+                .is_some_and(|local| Some(local) != published)
+            {
+                let cause = format!("chunk {index} is not that of the chain");
+                return Err(HistoryStoreError::reject_object(&name, cause));
+            }
+        }
+        self.update_manifest(Height(0))?;
+        Ok(Some(Publication::Snapshot(height)))
+    }
+
+    fn is_snapshot_due(&self, height: Height, next_height: Height) -> Result<bool> {
+        let manifest = self.open_store().read_manifest().unwrap_or_default();
+        let Some(&last_height) = manifest.snapshot_heights.last() else { return Ok(true) };
+        let read_size_bytes =
+            |name| self.directory.join(name).read_size_bytes().map(Option::unwrap_or_default);
+        let snapshot_bytes = read_size_bytes(format_snapshot_name(&self.chain_id, last_height))?;
+        let (mut segment, mut segment_bytes) = (Segment::from_height(last_height.get_next()), 0);
+        while segment.get_last_height() < next_height.min(height) {
+            segment_bytes += read_size_bytes(segment.format_name(&self.chain_id, true))?;
+            if segment_bytes >= SEGMENT_TO_SNAPSHOT_RATIO * snapshot_bytes {
+                return Ok(true);
+            }
+            segment = Segment::from_height(segment.get_last_height().get_next());
+        }
+        Ok(false)
+    }
+
+    /// The snapshots are listed again each time, which restores what a concurrent update has lost.
+    fn update_manifest(&self, last_height: Height) -> Result<()> {
+        let previous = self.open_store().read_manifest().unwrap_or_default();
+        let snapshot_directory =
+            self.directory.join(format_snapshot_name(&self.chain_id, last_height)).get_parent();
+        let parse_height = |path: StoragePath| {
+            let name = path.get_path().file_name()?.to_str()?;
+            name.strip_suffix(".snapshot")?.parse().ok().map(Height)
+        };
+        let manifest = StoreManifest {
+            last_height: last_height.max(previous.last_height),
+            snapshot_heights: snapshot_directory
+                .list_directory()?
+                .into_iter()
+                .filter_map(parse_height)
+                .collect(),
+        };
+        if manifest.snapshot_heights != previous.snapshot_heights && snapshot_directory.exists() {
+            snapshot_directory.sync_directory()?;
+        }
+        let staged = self.create_staged_file()?;
+        staged.file.write_at(0, &serde_json::to_vec(&manifest).expect("it has a JSON form"))?;
+        staged.publish(&self.directory.join(format_manifest_name(&self.chain_id)))?;
+        Ok(())
+    }
+
+    fn open_store(&self) -> HistoryStore {
+        HistoryStore::new(self.directory.clone(), self.chain_id)
+    }
+
+    fn create_staged_file(&self) -> Result<StagedFile> {
+        create_directory(self.position_path.get_parent())?;
+        Ok(StagedFile::create(&self.position_path.with_added_extension("object"), FILE_MODE)?)
+    }
+
+    /// Keeps the object that another publisher has linked meanwhile.
+    fn link_object(&self, staged: &StagedFile, name: &str) -> Result<()> {
+        let path = self.directory.join(name);
+        staged.file.sync_data()?;
+        create_directory(path.get_parent())?;
+        match staged.file.get_storage_path().link_to(&path) {
+            Err(error) if !path.exists() => Err(error.into()),
+            _ => Ok(path.get_parent().sync_directory()?),
+        }
+    }
+}

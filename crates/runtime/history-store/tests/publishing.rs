@@ -1,0 +1,223 @@
+//! Publishes a chain of synthetic records, and reads it back under faults.
+
+use std::ops::RangeInclusive;
+
+use dervanta_history_store::*;
+use dervanta_memory_storage::MemoryFileSystem;
+use dervanta_storage::{DataFile, StoragePath};
+use dervanta_types::{ChainId, Height};
+use tower_http::services::ServeDir;
+
+const CHAIN_ID: ChainId = ChainId([9; 32]);
+const KINDS: [RecordKind; 3] = [RecordKind::Block, RecordKind::Results, RecordKind::HistoryRecord];
+const MAX_BYTES: usize = 1000;
+
+#[derive(Clone)]
+struct TestChain {
+    heights: RangeInclusive<u64>,
+    lost_height: Option<u64>,
+    snapshot_height: Option<u64>,
+    /// Ends each record. Like a commit certificate, it can differ between nodes.
+    certificate: u8,
+    content: &'static str,
+}
+
+const CHAIN: TestChain = TestChain {
+    heights: 1..=150,
+    lost_height: None,
+    snapshot_height: Some(100),
+    certificate: 0,
+    content: "true",
+};
+
+impl PublishedChain for TestChain {
+    fn get_heights(&self) -> RangeInclusive<Height> {
+        Height(*self.heights.start())..=Height(*self.heights.end())
+    }
+
+    fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>> {
+        (self.heights.contains(&height.0) && self.lost_height != Some(height.0))
+            .then(|| format!("{} {kind:?} {height} {}", self.content, self.certificate).into())
+    }
+
+    fn are_records_equivalent(&self, _: RecordKind, local: &[u8], published: &[u8]) -> bool {
+        local[..local.len() - 1] == published[..published.len() - 1]
+    }
+
+    fn get_snapshot_height(&self) -> Option<Height> {
+        self.snapshot_height.map(Height)
+    }
+
+    fn describe_snapshot(&self, _: Height) -> Option<(Vec<u8>, usize)> {
+        Some((b"descriptor".into(), 100))
+    }
+
+    fn read_snapshot_chunk(&self, _: Height, index: usize) -> Option<Vec<u8>> {
+        Some(vec![index as u8; 500])
+    }
+}
+
+fn publish_chain(
+    directory: &StoragePath,
+    name: &str,
+    chain: &TestChain,
+) -> Result<Vec<Publication>, HistoryStoreError> {
+    let mut publisher = Publisher::new(directory.clone(), CHAIN_ID, name);
+    std::iter::from_fn(|| publisher.run_step(chain).transpose()).collect()
+}
+
+fn check_records(store: &HistoryStore, last_height: u64) {
+    for (height, kind) in
+        (1..=last_height).flat_map(|height| KINDS.map(|kind| (Height(height), kind)))
+    {
+        assert_eq!(
+            store.read_record(height, kind, MAX_BYTES).unwrap(),
+            CHAIN.read_record(height, kind)
+        );
+    }
+}
+
+fn check_store(store: &HistoryStore) {
+    check_records(store, 128);
+    assert_eq!(store.read_record(Height(129), RecordKind::Block, MAX_BYTES).unwrap(), None);
+    let expected =
+        StoreManifest { last_height: Height(128), snapshot_heights: [Height(100)].into() };
+    assert_eq!(store.read_manifest().unwrap(), expected);
+    assert_eq!(store.read_snapshot_descriptor(Height(100)).unwrap().unwrap(), b"descriptor");
+    assert_eq!(store.read_snapshot_chunk(Height(100), 99).unwrap().unwrap(), [99; 500]);
+}
+
+fn create_directory() -> StoragePath {
+    MemoryFileSystem::new(0).get_path("/history")
+}
+
+fn get_first_segment(directory: &StoragePath) -> StoragePath {
+    directory.join(format!("{CHAIN_ID}/segments/000000/000000000001-000000000064.segment"))
+}
+
+#[test]
+fn keeps_what_counts_as_published_and_resumes_after_a_power_loss_at_each_write() {
+    for write_count in 1.. {
+        let disk = MemoryFileSystem::new(write_count);
+        let directory = disk.get_path("/history");
+        let store = HistoryStore::new(directory.clone(), CHAIN_ID);
+        disk.stop_at_write(write_count);
+        let mut publisher = Publisher::new(directory.clone(), CHAIN_ID, "a");
+        while let Ok(Some(_)) = publisher.run_step(&CHAIN) {}
+        if !disk.has_write_failed() {
+            return assert!(write_count > 30, "write_count {write_count}");
+        }
+        disk.lose_power();
+        disk.clear_write_fault();
+        check_records(&store, publisher.get_unpublished_height().0 - 1);
+        check_records(&store, store.read_manifest().unwrap().last_height.0);
+        publish_chain(&directory, "a", &CHAIN).unwrap();
+        check_store(&store);
+    }
+}
+
+#[test]
+fn second_publisher_accepts_equivalent_records_and_overwrites_nothing() {
+    let directory = create_directory();
+    publish_chain(&directory, "a", &CHAIN).unwrap();
+    let publications =
+        publish_chain(&directory, "b", &TestChain { certificate: 1, ..CHAIN }).unwrap();
+    assert_eq!(
+        publications,
+        [Height(1)..=Height(64), Height(65)..=Height(128)].map(Publication::Segment)
+    );
+    check_store(&HistoryStore::new(directory, CHAIN_ID));
+}
+
+#[test]
+fn false_segment_is_reported_until_it_is_removed() {
+    let directory = create_directory();
+    publish_chain(&directory, "a", &TestChain { heights: 1..=64, content: "false", ..CHAIN })
+        .unwrap();
+    let mut publisher = Publisher::new(directory.clone(), CHAIN_ID, "b");
+    let error = publisher.run_step(&CHAIN).unwrap_err().to_string();
+    assert!(error.ends_with("the Block of height 1 is not that of the chain"), "{error}");
+    assert_eq!(publisher.get_unpublished_height(), Height(1));
+    get_first_segment(&directory).remove_file().unwrap();
+    publish_chain(&directory, "b", &CHAIN).unwrap();
+    check_store(&HistoryStore::new(directory, CHAIN_ID));
+}
+
+#[test]
+fn lost_height_costs_only_its_own_records_until_it_is_repaired() {
+    let directory = create_directory();
+    let store = HistoryStore::new(directory.clone(), CHAIN_ID);
+    let publications =
+        publish_chain(&directory, "a", &TestChain { lost_height: Some(7), ..CHAIN }).unwrap();
+    assert_eq!(publications[0], Publication::Gap(Height(1)..=Height(64)));
+    let has_block =
+        |height| store.read_record(Height(height), RecordKind::Block, MAX_BYTES).unwrap().is_some();
+    assert_eq!([0, 6, 7, 8].map(has_block), [false, true, false, true]);
+    Publisher::new(directory.clone(), CHAIN_ID, "a").rewind_to(Height(7)).unwrap();
+    publish_chain(&directory, "a", &CHAIN).unwrap();
+    check_store(&store);
+}
+
+#[test]
+fn reports_the_heights_that_the_node_skipped() {
+    let directory = create_directory();
+    publish_chain(&directory, "a", &CHAIN).unwrap();
+    let publications =
+        publish_chain(&directory, "a", &TestChain { heights: 257..=320, ..CHAIN }).unwrap();
+    let expected = [
+        Publication::Gap(Height(129)..=Height(256)),
+        Publication::Segment(Height(257)..=Height(320)),
+    ];
+    assert_eq!(publications, expected);
+}
+
+#[test]
+fn publishes_a_snapshot_only_after_enough_segments() {
+    let directory = create_directory();
+    for height in [100, 200, 1000] {
+        let chain = TestChain { heights: 1..=height, snapshot_height: Some(height), ..CHAIN };
+        let publications = publish_chain(&directory, "a", &chain).unwrap();
+        assert_eq!(publications.contains(&Publication::Snapshot(Height(height))), height != 200);
+    }
+}
+
+#[test]
+fn reports_an_oversized_damaged_or_truncated_record() {
+    let directory = create_directory();
+    publish_chain(&directory, "a", &CHAIN).unwrap();
+    let file = DataFile::open_writable(&get_first_segment(&directory)).unwrap();
+    let (store, size_bytes) =
+        (HistoryStore::new(directory, CHAIN_ID), file.read_size_bytes().unwrap());
+    let expect_error = |max_bytes, expected_text| {
+        let error =
+            store.read_record(Height(64), RecordKind::HistoryRecord, max_bytes).unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{error}");
+    };
+    expect_error(10, "record 191 exceeds 10 bytes");
+    file.write_at(size_bytes - 8, b"x").unwrap();
+    expect_error(MAX_BYTES, "record 191 is damaged");
+    file.set_size(size_bytes - 1).unwrap();
+    expect_error(MAX_BYTES, "record 191 is truncated");
+    check_records(&store, 63);
+    file.set_size(100).unwrap();
+    expect_error(MAX_BYTES, "record 191 has no table entry");
+}
+
+#[test]
+fn reads_a_store_through_each_kind_of_url() {
+    let (directory, runtime) =
+        (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let path = directory.path().join("history");
+    publish_chain(&(&path).into(), "a", &CHAIN).unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let base_url = format!("http://{}/history", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback_service(ServeDir::new(directory.path()));
+    runtime.spawn(async { axum::serve(listener, router).await });
+    let open_store = |url: &str| HistoryStore::from_url(url, CHAIN_ID, runtime.handle());
+    for url in [format!("{base_url}/"), base_url, format!("file://{}", path.display())] {
+        check_store(&open_store(&url).unwrap());
+    }
+    for url in ["history", "ftp://localhost/history"] {
+        assert!(matches!(open_store(url), Err(HistoryStoreError::InvalidUrl)));
+    }
+}
