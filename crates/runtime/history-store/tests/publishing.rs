@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use axum::serve::ListenerExt;
 use dervanta_history_store::*;
 use dervanta_memory_storage::MemoryFileSystem;
 use dervanta_storage::{DataFile, StoragePath};
@@ -212,7 +213,9 @@ fn reads_a_store_through_each_kind_of_url() {
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let base_url = format!("http://{}/history", listener.local_addr().unwrap());
     let router = axum::Router::new().fallback_service(ServeDir::new(directory.path()));
-    runtime.spawn(async { axum::serve(listener, router).await });
+    runtime.spawn(async {
+        axum::serve(listener.tap_io(|stream| stream.set_nodelay(true).unwrap()), router).await
+    });
     let open_store = |url: &str| HistoryStore::from_url(url, CHAIN_ID, runtime.handle());
     for url in [format!("{base_url}/"), base_url, format!("file://{}", path.display())] {
         check_store(&open_store(&url).unwrap());
