@@ -44,7 +44,12 @@ impl Ledger {
         for serial in serials {
             let (owner, edition) =
                 (Owner::Account(recipient), Some(Edition { collection: id, serial }));
-            self.items.push_record(Item { owner, edition, ..Item::new(issuer, String::new()) })?;
+            let index = self.items.push_record(Item {
+                owner,
+                edition,
+                ..Item::new(issuer, String::new())
+            })?;
+            self.record_owner(ItemId(index), None, owner);
         }
         Ok(Created::Items { first_item })
     }

@@ -2,9 +2,9 @@
 
 use dervanta_types::*;
 
-use crate::Ledger;
 use crate::balances::Counterparty;
 use crate::execution::BlockScope;
+use crate::{Ledger, OwnershipChange, Sale, TraceEvent};
 
 impl Ledger {
     /// Lists `item` at `price`, or cancels its listing for `None`.
@@ -36,13 +36,33 @@ impl Ledger {
         recipient: Owner,
     ) -> Result<(), Failure> {
         let seed = self.version_seed;
-        self.items.edit_owned_item(item, owner, |row| row.set_owner(item, recipient, owner, seed))
+        self.items
+            .edit_owned_item(item, owner, |row| row.set_owner(item, recipient, owner, seed))?;
+        self.record_owner(item, Some(Owner::Account(owner)), recipient);
+        Ok(())
+    }
+
+    /// Adds a change of the owner of `item` to the trace.
+    pub(crate) fn record_owner(
+        &mut self,
+        item: ItemId,
+        previous_owner: Option<Owner>,
+        owner: Owner,
+    ) {
+        self.record_event(|| {
+            TraceEvent::Ownership(OwnershipChange { item, previous_owner, owner })
+        });
     }
 
     /// Gives `item`, which a draw of `creator` holds, to `recipient`.
     pub(crate) fn release_prize(&mut self, item: ItemId, creator: AccountId, recipient: AccountId) {
         let (recipient, seed) = (Owner::Account(recipient), self.version_seed);
-        self.items.edit_row(item.0, |row| row.set_owner(item, recipient, creator, seed));
+        let draw = self.items.edit_row(item.0, |row| {
+            let draw = row.owner;
+            row.set_owner(item, recipient, creator, seed);
+            draw
+        });
+        self.record_owner(item, Some(draw), recipient);
     }
 
     pub(crate) fn buy_item(
@@ -59,14 +79,15 @@ impl Ledger {
             (_, Some(_)) => Err(Failure::PriceMismatch),
             (_, None) => Err(Failure::ItemNotListed),
         })?;
+        self.record_owner(item, Some(Owner::Account(seller)), Owner::Account(buyer));
         self.debit_coins(buyer, price, BalanceCause::ItemSale, Counterparty::Account(seller))?;
-        let (source, mut proceeds) = (Counterparty::Account(buyer), price);
+        let (source, mut royalty) = (Counterparty::Account(buyer), Amount(0));
         if let Some((issuer, royalty_ppm)) = self.collections.find_royalty(edition, seller) {
-            let royalty = price.compute_share(royalty_ppm);
+            royalty = price.compute_share(royalty_ppm);
             self.credit_coins(issuer, royalty, BalanceCause::Royalty, source);
-            proceeds.0 -= royalty.0;
         }
-        self.credit_coins(seller, proceeds, BalanceCause::ItemSale, source);
+        self.credit_coins(seller, Amount(price.0 - royalty.0), BalanceCause::ItemSale, source);
+        self.record_event(|| TraceEvent::Sale(Sale { item, seller, buyer, price, royalty }));
         Ok(())
     }
 }

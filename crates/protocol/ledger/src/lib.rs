@@ -51,4 +51,4 @@ pub use ledger::Ledger;
 pub use results_size::compute_max_results_bytes;
 pub use retired_tree::RetiredTree;
 pub use snapshot::{LedgerSnapshotError, SNAPSHOT_VERSION};
-pub use trace::{BalanceChange, TraceEvent};
+pub use trace::{BalanceChange, OwnershipChange, Sale, TraceEvent};

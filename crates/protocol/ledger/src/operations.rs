@@ -47,6 +47,7 @@ impl Ledger {
             }
             Operation::MintItem { ref name } => {
                 let index = self.items.push_record(Item::new(sender, name.clone()))?;
+                self.record_owner(ItemId(index), None, Owner::Account(sender));
                 return Ok(Created::Item(ItemId(index)));
             }
             Operation::TransferItem { item, recipient } => {
@@ -55,6 +56,7 @@ impl Ledger {
             }
             Operation::BurnItem { item } => {
                 self.items.edit_owned_item(item, sender, |row| *row = ItemRow::default())?;
+                self.record_owner(item, Some(Owner::Account(sender)), Owner::Burned);
             }
             Operation::ListItem { item, price } => {
                 self.set_listing(scope, body, sender, item, Some(price))?;

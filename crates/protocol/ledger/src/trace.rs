@@ -1,6 +1,8 @@
-//! An optional record of what execution does, from which an index builds statements.
+//! An optional record of a block's effects: balances, owners, sales and applied operations.
+//!
+//! A ticket is an applied purchase. A prize is a credit or a change of owner that names its draw.
 
-use dervanta_types::{AccountId, Amount, BalanceCause, Created, DrawId, Operation};
+use dervanta_types::{AccountId, Amount, BalanceCause, Created, DrawId, ItemId, Operation, Owner};
 
 /// One debit or credit. A new account starts at 0 coins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,12 +21,42 @@ pub struct BalanceChange {
     pub draw: Option<DrawId>,
 }
 
+/// The creation, move or burn of one item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OwnershipChange {
+    /// The item.
+    pub item: ItemId,
+    /// `None` for a new item.
+    pub previous_owner: Option<Owner>,
+    /// The owner after the change.
+    pub owner: Owner,
+}
+
+/// The exchange of an item for coins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Sale {
+    /// The item.
+    pub item: ItemId,
+    /// Its previous owner.
+    pub seller: AccountId,
+    /// Its new owner.
+    pub buyer: AccountId,
+    /// What the buyer paid.
+    pub price: Amount,
+    /// The part of `price` that the issuer received.
+    pub royalty: Amount,
+}
+
 /// A step of a block that took effect.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TraceEvent {
     /// A debit or a credit.
     Balance(BalanceChange),
-    /// An applied operation. It follows its `Balance` events.
+    /// A change of an item's owner.
+    Ownership(OwnershipChange),
+    /// A sale. It follows its `Ownership` and `Balance` events.
+    Sale(Sale),
+    /// An applied operation. It follows its other events.
     Operation {
         /// The account that requested it.
         signer: AccountId,

@@ -25,10 +25,17 @@ impl ExecutionThread {
     }
 
     /// Queues the execution of `block`, which extends `state`.
-    pub fn start_execution(&self, rules: Rules, mut state: ChainState, block: Block) -> Execution {
+    pub fn start_execution(
+        &self,
+        rules: Rules,
+        mut state: ChainState,
+        block: Block,
+        has_trace: bool,
+    ) -> Execution {
         let ((sender, result), block_id) = (channel(), block.header.compute_id());
         self.0.spawn(move || {
-            let result = catch_unwind(AssertUnwindSafe(|| state.execute_block(&rules, &block)));
+            let result =
+                catch_unwind(AssertUnwindSafe(|| state.trace_block(&rules, &block, has_trace)));
             _ = sender.send(result.map(|applied_block| (state, applied_block)));
         });
         Execution { block_id, result }

@@ -10,8 +10,9 @@ use dervanta_ledger::Ledger;
 use dervanta_state::{State, Tip};
 use dervanta_types::{BlockId, ChainId, DrawRecord, Height, SettledDraw, TransactionId};
 
+use super::execution_records::{ExecutionRecord, ExecutionRecords};
 use super::recovery::{is_connected, load_snapshot};
-use super::{Chain, ChainError, ChainState, StoredChain};
+use super::{AppliedBlock, Chain, ChainError, ChainState, StoredChain};
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
@@ -69,11 +70,18 @@ impl ChainSource for Chain {
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
-        let tip = Some(self.head.read_state()).filter(|state| state.tip.height <= height);
-        let state = tip
+        self.execution_records.start_recording();
+        let visible_state = self.head.read_visible_state().ok().map(|visible| visible.state);
+        let state = iter::once(self.head.read_state())
+            .chain(visible_state)
+            .find(|state| state.tip.height <= height)
             .map(|state| state.replicated.clone())
             .or_else(|| self.stored.load_nearest_state(height))?;
-        Some(Box::new(StateReplay { chain: self.stored.clone(), state }))
+        Some(Box::new(StateReplay {
+            chain: self.stored.clone(),
+            records: self.execution_records.clone(),
+            state,
+        }))
     }
 
     fn retain_blocks_after(&self, height: Height) {
@@ -165,6 +173,7 @@ fn select_index_base(
 
 struct StateReplay {
     chain: Arc<StoredChain>,
+    records: Arc<ExecutionRecords>,
     state: State,
 }
 
@@ -179,7 +188,25 @@ impl Replay for StateReplay {
     }
 
     fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence> {
-        let Self { chain, state } = self;
+        let record = self.records.take_child_record(self.state.tip.block_id);
+        let ExecutionRecord { block, state, results, trace } =
+            record.map_or_else(|| self.repeat_execution(), Ok)?;
+        let (description, _) = state
+            .recent
+            .get_description(state.tip.height)
+            .expect("an execution describes its block")
+            .clone();
+        // The node's state replaces a private copy, so an index that keeps up holds no second ledger.
+        self.state.clone_from(&state.replicated);
+        let transactions = block.iter_identified_transactions(&state.chain_id).collect();
+        Ok(ReplayedBlock { description, transactions, results, trace })
+    }
+}
+
+impl StateReplay {
+    /// Executes the next stored block on a copy of the replay's state.
+    fn repeat_execution(&self) -> Result<ExecutionRecord, BlockAbsence> {
+        let Self { chain, state, .. } = self;
         let height = state.tip.height.get_next();
         let parent_height = chain.store.unlinked.filter_height(state.tip.height);
         let block = parent_height.and_then(|_| chain.store.read_block(height));
@@ -197,15 +224,11 @@ impl Replay for StateReplay {
             tracing::warn!(%error, "cannot execute a block for the index");
             return Err(BlockAbsence::AwaitingRepair);
         }
-        let description = ChainState::from(state.clone()).describe_block(&block);
-        let has_trace = block.header.version > 1;
-        if has_trace {
-            state.ledger.start_trace();
-        }
-        let mut results =
-            state.execute_block_with(&chain.options.rules, &block).executed_block.results;
-        let trace = has_trace.then(|| state.ledger.take_trace());
-        if !has_trace {
+        let mut state = ChainState::from(state.clone());
+        let AppliedBlock { mut results, trace, .. } =
+            state.trace_block(&chain.options.rules, &block, true);
+        if trace.is_none() {
+            let results = Arc::make_mut(&mut results);
             // The node's current state may have dropped these draws.
             let load_record = |settled: &SettledDraw| {
                 let draw = state.ledger.load_version1_draw(settled.draw);
@@ -216,13 +239,9 @@ impl Replay for StateReplay {
             };
             results.finished_draws = results.settled_draws.iter().map(load_record).collect();
         }
-        // The node's equal state replaces the copy, so an index that keeps up holds no second ledger.
-        let tip = chain.head.read_state();
-        if tip.get_statement() == state.get_statement() {
-            state.clone_from(&tip.replicated);
-        }
-        let transactions = block.iter_identified_transactions(&state.chain_id).collect();
-        Ok(ReplayedBlock { description, transactions, results, trace })
+        let tip = Some(chain.head.read_state())
+            .filter(|tip| tip.get_statement() == state.get_statement());
+        Ok(ExecutionRecord { block, state: tip.unwrap_or_else(|| Arc::new(state)), results, trace })
     }
 }
 

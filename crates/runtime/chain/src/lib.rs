@@ -12,6 +12,7 @@ mod backend;
 mod certified_states;
 pub mod clock;
 mod error;
+mod execution_records;
 mod execution_thread;
 mod gaps;
 pub mod genesis;
@@ -52,6 +53,7 @@ pub use dervanta_state::{Rules, Tip};
 
 use self::clock::NodeClock;
 pub use self::error::ChainError;
+use self::execution_records::ExecutionRecords;
 use self::execution_thread::ExecutionThread;
 use self::genesis::Genesis;
 use self::head::CertificateRecovery;
@@ -101,6 +103,7 @@ pub struct Chain {
     /// The diagnosis that the API serves.
     pub diagnosis: SharedDiagnosis,
     proofs: Arc<ProofService>,
+    execution_records: Arc<ExecutionRecords>,
 }
 
 /// Locks the data directory, loads the newest usable snapshot or genesis, and replays the block log.
@@ -126,6 +129,7 @@ pub fn open_chain(
     let chain = Arc::new(Chain {
         proofs: Arc::new(ProofService::new(stored.clone(), mempool.clone(), dropped_draws)),
         verifier: EntryVerifier::new(head.clone()),
+        execution_records: Arc::default(),
         diagnosis: SharedDiagnosis::default(),
         head,
         mempool,

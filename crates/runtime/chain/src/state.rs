@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use dervanta_crypto::BlsSignature;
+use dervanta_ledger::TraceEvent;
 use dervanta_membership::Event;
 use dervanta_state::{BlockOutput, Rules, State, Tip};
 use dervanta_types::api::{ApiError, BeaconResponse, BlockResponse, ErrorCode};
@@ -21,6 +22,8 @@ pub struct AppliedBlock {
     pub events: Vec<Event>,
     /// The records that the block appended to the history.
     pub history_records: Vec<Arc<HistoryRecord>>,
+    /// The effects, if they were recorded and the index has not taken them.
+    pub(super) trace: Option<Vec<TraceEvent>>,
 }
 
 /// The replicated [`State`], to which it dereferences, and the local data about its newest blocks.
@@ -64,7 +67,26 @@ impl ChainState {
         let recent = Arc::make_mut(&mut self.recent);
         recent.insert_description(block_response, beacon_response);
         recent.insert_results(indexed_results);
-        AppliedBlock { results, events, history_records }
+        AppliedBlock { results, events, history_records, trace: None }
+    }
+
+    /// Performs [`Self::execute_block`], and records the trace if `has_trace` is set and the block's
+    /// protocol version has one.
+    pub(super) fn trace_block(
+        &mut self,
+        rules: &Rules,
+        block: &Block,
+        has_trace: bool,
+    ) -> AppliedBlock {
+        let has_trace = has_trace && block.header.version > 1;
+        if has_trace {
+            self.replicated.ledger.start_trace();
+        }
+        let applied_block = self.execute_block(rules, block);
+        AppliedBlock {
+            trace: has_trace.then(|| self.replicated.ledger.take_trace()),
+            ..applied_block
+        }
     }
 
     /// Creates an error that holds in this state, although the node may have a newer one by now.

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use dervanta_state::check_field;
 use dervanta_types::{Block, FinalBlock, Height};
 
+use super::execution_records::{ExecutionRecord, MAX_RECORD_COUNT};
 use super::execution_thread::{Execution, ExecutionThread};
 use super::{AppliedBlock, Chain, ChainError, ChainState, StoredChain, VerifiedSnapshot};
 use crate::membership_log::log_membership_event;
@@ -54,7 +55,12 @@ impl ChainWriter {
             (ChainState::clone(&self.chain.head.read_state()), self.chain.stored.options.rules);
         rules.check_next_block(&state)?;
         state.check_header(&block.header)?;
-        Ok(self.execution_thread.start_execution(rules, state, block))
+        Ok(self.execution_thread.start_execution(
+            rules,
+            state,
+            block,
+            self.chain.execution_records.is_recording(),
+        ))
     }
 
     /// Makes the next block durable, executes it and publishes the new state.
@@ -75,11 +81,20 @@ impl ChainWriter {
         // Nobody sees the result before the block is durable, so the two steps overlap.
         chain.stored.store.write_block(block)?;
         chain.stored.store.blocks.sync()?;
-        let (mut state, applied_block) = execution.wait_for_result();
+        let (mut state, mut applied_block) = execution.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
-        let results = &applied_block.results;
+        let (state, results) = (Arc::new(state), &applied_block.results);
+        if let Some(trace) = applied_block.trace.take() {
+            let (block, state, results) = (block.block.clone(), state.clone(), results.clone());
+            chain.execution_records.insert_record(ExecutionRecord {
+                block,
+                state,
+                results,
+                trace: Some(trace),
+            });
+        }
         self.parent_state =
-            Some(chain.publish_state(Arc::new(state), |pending| pending.remove_decided(results)));
+            Some(chain.publish_state(state, |pending| pending.remove_decided(results)));
 
         for event in &applied_block.events {
             log_membership_event(header.height, event);
@@ -94,6 +109,7 @@ impl ChainWriter {
         self.write_results()?;
         self.chain.head.publish_deferred_certificate()?;
         self.chain.head.release_unused_states();
+        self.chain.execution_records.retain_newest_records(MAX_RECORD_COUNT);
         if self.snapshot_thread.as_ref().is_some_and(JoinHandle::is_finished) {
             self.wait_for_snapshot()?;
         }
@@ -119,6 +135,7 @@ impl ChainWriter {
         self.wait_for_snapshot()?;
         self.write_results()?;
         (self.speculation, self.parent_state) = (None, None);
+        self.chain.execution_records.retain_newest_records(0);
         replace_state(&self.chain, snapshot)?;
         self.chain.head.publish_deferred_certificate()?;
         self.chain.head.release_unused_states();

@@ -1,6 +1,6 @@
 //! A replayed block in the form that the history stores.
 
-use dervanta_ledger::{BalanceChange, TraceEvent};
+use dervanta_ledger::TraceEvent;
 use dervanta_types::marketplace::TransactionEntry;
 use dervanta_types::*;
 
@@ -42,12 +42,5 @@ pub(crate) fn split_trace(
     trace.split_inclusive(is_boundary).map(move |events| match events.last() {
         Some(TraceEvent::Receipt) => (transaction_indices.next(), events),
         _ => (None, events),
-    })
-}
-
-pub(crate) fn iter_balance_changes(events: &[TraceEvent]) -> impl Iterator<Item = &BalanceChange> {
-    events.iter().filter_map(|event| match event {
-        TraceEvent::Balance(change) => Some(change),
-        _ => None,
     })
 }

@@ -3,7 +3,7 @@
 //! - The *record index* orders the IDs of the current records. It is in memory, and
 //!   is rebuilt from the ledger at each start.
 //! - The *history* holds past transactions, prizes, trades and balances. It is on disk, and only
-//!   grows. It executes each block again, so that the ledger itself reports every change.
+//!   grows. The ledger itself reports every change, in the trace of its execution.
 //!
 //! One thread for each follows a [`ChainSource`], so execution never waits for
 //! either. `docs/developers/marketplace.md` specifies the queries, and `docs/spec/storage.md` the

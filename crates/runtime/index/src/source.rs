@@ -54,7 +54,7 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns whether the block of `height` would extend an expired tip, and so may be forged.
     fn is_height_unverified(&self, height: Height) -> bool;
 
-    /// Starts a replay at the tip if that is at or below `height`, or else at the state of
+    /// Starts a replay at a state in memory that is at or below `height`, or else at the state of
     /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>>;
 
@@ -65,7 +65,8 @@ pub trait ChainSource: Send + Sync + 'static {
     fn retain_proofs_from(&self, height: Height);
 }
 
-/// A private copy of the state, which executes final blocks again with the ledger's trace on.
+/// A cursor over final blocks and their effects. It executes a block again only if the node no
+/// longer holds the record of its first execution.
 pub trait Replay: Send {
     /// Describes the state after the last executed block.
     fn get_state(&self) -> StateDescription;
@@ -73,7 +74,7 @@ pub trait Replay: Send {
     /// Returns the ledger of that state. Under protocol version 1, this converts all of it.
     fn load_ledger(&self) -> Arc<Ledger>;
 
-    /// Executes the next block, which is final.
+    /// Advances by the next block, which is final.
     fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence>;
 }
 
@@ -96,7 +97,7 @@ pub struct ReplayedBlock {
     /// The account transactions, in order.
     pub transactions: Vec<CheckedTransaction>,
     /// Their results. Under protocol version 1, `finished_draws` holds the settled draws.
-    pub results: BlockResults,
+    pub results: Arc<BlockResults>,
     /// The ledger's trace; `None` under protocol version 1.
     pub trace: Option<Vec<TraceEvent>>,
 }

@@ -5,6 +5,7 @@ mod certificates;
 #[cfg(target_os = "linux")]
 mod clock;
 mod documented_errors;
+mod effects;
 mod events;
 mod fee_recipients;
 mod gaps;

@@ -308,7 +308,7 @@ fn replay_reports_the_settled_draws_of_version_1() {
 
     let mut replay = chain.clone().start_replay(Height(0)).unwrap();
     let blocks = (0..chain.head.get_height().0).map(|_| replay.execute_block().unwrap());
-    let records = Vec::from_iter(blocks.flat_map(|block| block.results.finished_draws));
+    let records = Vec::from_iter(blocks.flat_map(|block| block.results.finished_draws.clone()));
     let draw = chain.read_ledger().get_draw(DrawId(0)).unwrap();
     assert!(matches!(draw.status, DrawStatus::Settled { .. }));
     assert_eq!(records, [DrawRecord { draw_id: DrawId(0), draw }]);

@@ -1,6 +1,6 @@
 //! The changes of each item's owner.
 
-use dervanta_ledger::TraceEvent;
+use dervanta_ledger::{Sale, TraceEvent};
 use dervanta_types::encoding::decode;
 use dervanta_types::marketplace::{TradeEntry, TradeKind};
 use dervanta_types::*;
@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::keys::{List, Position};
 use super::reader::{EventPage, StateReader, collect_page};
 use super::writer::BlockWriter;
-use crate::block::iter_balance_changes;
 
 /// A trade is stored as its previous owner, its new owner and this.
 #[derive(Serialize, Deserialize)]
@@ -21,33 +20,22 @@ pub(super) enum TradeCause {
 
 impl BlockWriter {
     pub(super) fn add_trades(&mut self, transaction_index: u32, events: &[TraceEvent]) {
-        for events in events.split_inclusive(|event| matches!(event, TraceEvent::Operation { .. }))
-        {
-            let Some(TraceEvent::Operation { signer, operation, .. }) = events.last() else {
-                continue;
-            };
-            let find_change =
-                |cause| iter_balance_changes(events).find(|change| change.cause == cause);
-            match *operation {
-                Operation::TransferItem { item, recipient } => {
+        for event in events {
+            match *event {
+                TraceEvent::Operation {
+                    signer,
+                    operation: Operation::TransferItem { item, recipient },
+                    ..
+                } => {
                     self.add_trade(
                         item,
-                        [*signer, recipient],
+                        [signer, recipient],
                         TradeCause::Transfer { transaction_index },
                     );
                 }
-                Operation::BuyItem { item, price } => {
-                    let seller =
-                        find_change(BalanceCause::ItemSale).and_then(|debit| debit.counterparty);
-                    let seller = seller.expect("a sale starts with a debit that names the seller");
-                    let royalty = Amount(
-                        find_change(BalanceCause::Royalty).map_or(0, |credit| credit.amount as u64),
-                    );
-                    self.add_trade(
-                        item,
-                        [seller, *signer],
-                        TradeCause::Sale { transaction_index, price, royalty },
-                    );
+                TraceEvent::Sale(Sale { item, seller, buyer, price, royalty }) => {
+                    let cause = TradeCause::Sale { transaction_index, price, royalty };
+                    self.add_trade(item, [seller, buyer], cause);
                 }
                 _ => {}
             }

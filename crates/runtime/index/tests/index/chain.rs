@@ -206,7 +206,7 @@ impl Replay for TestReplay {
         Ok(ReplayedBlock {
             description,
             transactions,
-            results,
+            results: Arc::new(results),
             trace: Some(self.state.ledger.take_trace()),
         })
     }

@@ -133,6 +133,24 @@ fn check_trace(ledger: &mut Ledger, balances: &mut Vec<i128>) {
     }
 }
 
+/// Asserts that the trace leads from `owners` to those of `ledger`.
+fn check_owners(ledger: &Ledger, owners: &mut Vec<Owner>) {
+    for event in ledger.clone().take_trace() {
+        let TraceEvent::Ownership(change) = event else { continue };
+        let index = change.item.to_index();
+        assert_eq!(owners.get(index).copied(), change.previous_owner, "{change:?}");
+        owners.resize(owners.len().max(index + 1), Owner::Burned);
+        owners[index] = change.owner;
+    }
+    assert_eq!(*owners, list_owners(ledger));
+}
+
+fn list_owners(ledger: &Ledger) -> Vec<Owner> {
+    (0..ledger.get_summary().item_count)
+        .map(|id| ledger.get_item(ItemId(id)).unwrap().owner)
+        .collect()
+}
+
 /// Asserts that the items are those of genesis and of applied mints, without the burned ones, and
 /// that no edition repeats.
 fn check_items(ledger: &Ledger, expected_count: usize) {
@@ -323,6 +341,7 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
         let mut chain = TestChain::with_parameters(ACCOUNT_COUNT, 2, 1 << 40, parameters);
         let (mut rng, supply) =
             (ChaCha8Rng::seed_from_u64(seed), chain.ledger.compute_total_coins());
+        let mut owners = list_owners(&chain.ledger);
         let (mut balances, mut item_count) = (vec![1 << 40; ACCOUNT_COUNT as usize], 2);
         for now_ms in GENESIS_TIME_MS + 1..GENESIS_TIME_MS + 60 {
             let bodies =
@@ -355,6 +374,7 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
                 royalty_count += usize::from(change.cause == BalanceCause::Royalty);
                 refund_count += usize::from(change.cause == BalanceCause::TicketRefund);
             }
+            check_owners(&chain.ledger, &mut owners);
             check_trace(&mut chain.ledger, &mut balances);
             check_items(&chain.ledger, item_count);
             assert_eq!(chain.ledger.compute_total_coins(), supply, "seed {seed}");
