@@ -1,0 +1,28 @@
+# A slow disk read delays only its own request
+
+## Problem
+
+On a node with one thread, two reads of an old segment that took 1 s for each system call raised a submission from 2 ms to 3.8 s. The API granted seven permits in separate pools, but all of them shared the two blocking threads of the node's runtime.
+
+Reading the code showed two more couplings. Two slow reads held both disk permits, so every other disk read waited. And a segment was opened under the log's read lock, so a slow `open` blocked the next append, which blocked the status.
+
+## Options
+
+These were not measured.
+
+| Option | Result |
+| --- | --- |
+| Raise the runtime's thread limit | Fixes submissions, but the API still depends on a number in another crate. |
+| A thread for each of the 256 queued reads | Complete isolation, but each read can decode 32 MiB of results. |
+| Asynchronous reads | Files and the index's store have only blocking calls. |
+| The API owns a thread for each permit, and a stalled read exchanges its permit | Chosen |
+
+A disk read that outlasts 200 ms gives up its pool's and its client's permits for one of 16 others. A fast disk thus still runs two reads at once.
+
+## Test
+
+The test replaces a segment with a FIFO, whose `open` blocks until the test ends. With five requests waiting on it, another old block, a submission, a new block, a receipt and an account must all succeed. A refusal at the queue's limit shows that the requests have arrived, so the test measures no time.
+
+## Limits
+
+Eighteen stalled reads delay the next disk read, but nothing else. Proofs of tickets and of past balances still take turns with each other, because each builds a large tree.
