@@ -1,5 +1,4 @@
 //! Fetches individual final blocks from any validator or seed: damaged ones, and the pinned one.
-//! It also fetches the headers that lead to an anchor of protocol version 1.
 
 use std::time::Duration;
 
@@ -13,25 +12,17 @@ use crate::environment::{Effect, Environment};
 use crate::trust::FinalityVerifier;
 
 /// A repair is not urgent, and dials most of its peers, so its timeouts suit any chain.
-const NETWORK_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const NETWORK_DELAY: Duration = Duration::from_secs(1);
 
 /// Without a repair for this long, the next lower heights get their turn.
 const TURN_TIMEOUT: Duration = Duration::from_secs(30);
 
-struct RepairVerifier<'a, V> {
-    verifier: &'a mut V,
-    /// The ascending heights whose whole blocks are needed.
-    block_heights: &'a [Height],
-}
+struct RepairVerifier<'a, V>(&'a mut V);
 
 impl<V: FinalityVerifier> OutlineVerifier for RepairVerifier<'_, V> {
     fn verify_outline(&mut self, outline: &mut BlockOutline) -> FinalityVerdict {
-        let link_verdict = self.verifier.link_header(&outline.header);
-        if self.block_heights.binary_search(&outline.header.height).is_err() {
-            return link_verdict;
-        }
-        let Some(certificate) = self.verifier.find_stored_certificate(&outline.header) else {
-            return self.verifier.verify_finality(&outline.header, &outline.certificate);
+        let Some(certificate) = self.0.find_stored_certificate(&outline.header) else {
+            return self.0.verify_finality(&outline.header, &outline.certificate);
         };
         outline.certificate = certificate;
         FinalityVerdict::Proven
@@ -69,23 +60,15 @@ impl BlockRepair {
         &mut self,
         env: &mut Environment,
         verifier: &mut impl FinalityVerifier,
-        block_heights: Vec<Height>,
+        heights: &[Height],
     ) -> Vec<FinalBlock> {
-        let mut heights = [&block_heights[..], &verifier.list_missing_heights()].concat();
-        heights.sort_unstable();
-        heights.dedup();
-        let heights = self.select_heights(env.now, &heights);
+        let heights = self.select_heights(env.now, heights);
         // A change of the heights has the waiting outlines checked against the stored blocks.
         self.fetcher.set_heights(heights.iter().copied().rev());
-        let mut verifier = RepairVerifier { verifier, block_heights: &block_heights };
-        for (peer, cause) in self.fetcher.verify_outlines(&mut verifier) {
+        for (peer, cause) in self.fetcher.verify_outlines(&mut RepairVerifier(verifier)) {
             env.ban_peer(peer, cause);
         }
-        // The certificate of any other block is unverified.
-        let blocks = heights
-            .iter()
-            .filter(|height| block_heights.binary_search(height).is_ok())
-            .filter_map(|&height| Some(self.fetcher.take_block(height)?.1));
+        let blocks = heights.iter().filter_map(|&height| Some(self.fetcher.take_block(height)?.1));
         let blocks = Vec::from_iter(blocks);
         // The next poll finds these blocks stored, and can then verify their parents.
         if blocks.is_empty() {

@@ -10,7 +10,7 @@ use dervanta_types::ValidatorId;
 use tracing::warn;
 
 use crate::environment::{Effect, Environment};
-use crate::message::{ChunkId, Offer, SyncRequest};
+use crate::message::{ChunkId, SnapshotOffer, SyncRequest};
 use crate::survey::{Candidate, Survey};
 
 /// A long link carries a chunk in 4 s, and an 8 Mbit/s downlink the first window in 10 s.
@@ -32,7 +32,7 @@ const CONFIRMING_SURVEY_COUNT: u32 = 3;
 const DURATION_MARGIN: f64 = 3.0;
 
 pub(crate) struct Download {
-    pub offer: Offer,
+    pub offer: SnapshotOffer,
     /// Every peer that has offered the manifest, and so vouches for it.
     pub supporters: BTreeSet<ValidatorId>,
     /// The supporters that can still serve it.

@@ -10,7 +10,7 @@ use dervanta_overlay::{BAN_DURATION, BanCause, UNREGISTERED_ID};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 
-use crate::message::{Offer, SyncRequest};
+use crate::message::{SnapshotOffer, SyncRequest};
 
 /// A failure that proves no fault excludes the peer only briefly and only from synchronization.
 const FAILURE_EXCLUSION: Duration = Duration::from_secs(30);
@@ -27,7 +27,7 @@ pub enum Effect {
     /// Tells consensus that a block of this height is proven to be final.
     ReportFinalHeight(Height),
     /// Stages an empty snapshot, and discards the one that was staged.
-    StartDownload(Offer),
+    StartDownload(SnapshotOffer),
     /// Stores a chunk that matches the manifest.
     WriteChunk(usize, Bytes),
     /// Discards the staged snapshot.
@@ -36,10 +36,12 @@ pub enum Effect {
     /// host calls `Fetcher::reject_snapshot` with `supporters`.
     InstallSnapshot {
         /// The offer of the snapshot.
-        offer: Offer,
+        offer: SnapshotOffer,
         /// The peers that made it.
         supporters: Vec<ValidatorId>,
     },
+    /// Executes the block after the tip, which a checkpoint has proven.
+    ExecuteBlock(FinalBlock),
     /// Stores a verified block in place of a damaged one.
     RepairBlock(FinalBlock),
     /// Stores the verified results record of a height in place of a damaged one.

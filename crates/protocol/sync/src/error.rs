@@ -43,12 +43,10 @@ pub enum CheckpointError {
     )]
     HistoryMismatch { height: Height, origin: CheckpointSource },
     #[error(
-        "cannot compare the checkpoint from {origin} with the local chain, which has no record of \
-         height {height}; restart with a current checkpoint in its place, or without it if an earlier \
-         release has verified it. A --checkpoint-url also verifies it, unless that URL's node \
-         reports this error too"
+        "cannot compare the pinned block of --checkpoint with the local chain, which has no block \
+         ID of height {height}; restart with the text of `dervanta checkpoint` in its place"
     )]
-    Incomparable { height: Height, origin: CheckpointSource },
+    Incomparable { height: Height },
     #[error(
         "the local state of height {} is older than evidence_period, so its validators could \
          forge a chain; pass a current --checkpoint, --checkpoint-file or --checkpoint-url. If the \
@@ -56,10 +54,4 @@ pub enum CheckpointError {
         tip.height
     )]
     ExpiredTip { tip: Checkpoint },
-    #[error(
-        "no checkpoint has verified the blocks above the expired tip of height {height}; pass a \
-         current --checkpoint, --checkpoint-file or --checkpoint-url. If the chain is paused, run \
-         `dervanta confirm-checkpoint` with the checkpoint of a node at its tip"
-    )]
-    UnverifiedBlocks { height: Height },
 }

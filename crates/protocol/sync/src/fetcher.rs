@@ -18,7 +18,9 @@ use crate::block_progress::BlockProgress;
 use crate::block_repair::BlockRepair;
 use crate::download::Download;
 use crate::environment::{Effect, Environment};
+use crate::history_requests::HistoryRequests;
 use crate::message::{SyncMessage, SyncRequest};
+use crate::proven_blocks::ProvenBlocks;
 use crate::results_repair::{ResultsDigest, ResultsRepair};
 use crate::survey::{Candidate, Survey};
 use crate::survey_schedule::SurveySchedule;
@@ -35,9 +37,6 @@ const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// Covers a dial, a handshake and one round trip. It doubles while most answers come too late.
 const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
-const HISTORY_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-/// Few validators are archives, so each attempt asks several.
-const HISTORY_SAMPLE_SIZE: usize = 4;
 
 /// The settings of a [`Fetcher`].
 pub struct FetcherConfig {
@@ -87,7 +86,6 @@ pub struct Fetcher {
     block_progress: BlockProgress,
     pinned_block: Option<PinnedBlock>,
     unconfirmed_block: Option<PinnedBlock>,
-    min_snapshot_height: Height,
     height: Height,
     progress_time: Duration,
     has_claim: bool,
@@ -95,7 +93,6 @@ pub struct Fetcher {
     has_downloaded: bool,
     /// Whether a download has started since the last one completed, so that the next is a retry.
     has_unfinished_download: bool,
-    next_history_request_time: Duration,
     next_survey_time: Duration,
     survey_timeout: Duration,
     /// The peers that did not answer the last survey, if it had too few answers.
@@ -106,6 +103,9 @@ pub struct Fetcher {
     download: Option<Download>,
     block_repair: BlockRepair,
     results_repair: ResultsRepair,
+    history_requests: HistoryRequests,
+    /// It exists while the tip has expired below a checkpoint.
+    proven_blocks: Option<ProvenBlocks>,
 }
 
 impl Fetcher {
@@ -115,6 +115,8 @@ impl Fetcher {
         Self {
             block_repair: BlockRepair::new(&mut env),
             results_repair: ResultsRepair::default(),
+            history_requests: HistoryRequests::default(),
+            proven_blocks: None,
             env,
             is_archive: config.is_archive,
             has_index: config.has_index,
@@ -123,13 +125,11 @@ impl Fetcher {
             block_progress: BlockProgress::default(),
             pinned_block: config.pinned_block,
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
-            min_snapshot_height: Height(0),
             height: config.height,
             progress_time: Duration::ZERO,
             has_claim: false,
             has_downloaded: false,
             has_unfinished_download: false,
-            next_history_request_time: Duration::ZERO,
             next_survey_time: Duration::ZERO,
             survey_timeout: MIN_SURVEY_TIMEOUT,
             late_peers: BTreeSet::new(),
@@ -143,11 +143,6 @@ impl Fetcher {
     /// Records that some peer claims to be ahead.
     pub fn record_claim(&mut self) {
         self.has_claim = true;
-    }
-
-    /// Ignores the offers of snapshots below `height`.
-    pub fn set_min_snapshot_height(&mut self, height: Height) {
-        self.min_snapshot_height = height;
     }
 
     /// Handles a response, and ignores an unsolicited one.
@@ -176,6 +171,11 @@ impl Fetcher {
             (SyncMessage::ResultsChunk(id, chunk), _) => {
                 self.results_repair.handle_chunk(env, peer, id, chunk)
             }
+            (SyncMessage::BlockProofs(proofs), _) => {
+                if let Some(blocks) = &mut self.proven_blocks {
+                    blocks.handle_proofs(verifier, peer, &proofs);
+                }
+            }
             _ => {}
         }
     }
@@ -188,21 +188,16 @@ impl Fetcher {
         response: BlockPiece,
     ) {
         self.env.now = now;
+        if let Some(blocks) = &mut self.proven_blocks {
+            blocks.handle_piece(&mut self.env, peer, response.clone());
+        }
         self.block_repair.handle_response(&mut self.env, peer, response);
     }
 
-    /// Asks the seeds and a few validators for the history record of one of `heights`, if that is due.
-    pub fn request_history_record(&mut self, now: Duration, heights: &[Height]) {
-        if heights.is_empty() || now < self.next_history_request_time {
-            return;
-        }
-        self.next_history_request_time = now + HISTORY_REQUEST_INTERVAL;
-        let env = &mut self.env;
-        // A record that no peer holds must not delay the others for ever.
-        let height = heights[env.sample_seed() as usize % heights.len()];
-        for peer in env.sample_peers_with_seeds(HISTORY_SAMPLE_SIZE) {
-            env.send_request(peer, SyncRequest::HistoryRecord(height));
-        }
+    /// Searches for a peer that answers one of `requests`, for history records and leaves.
+    pub fn request_history(&mut self, now: Duration, requests: Vec<SyncRequest>) {
+        self.env.now = now;
+        self.history_requests.poll_requests(&mut self.env, requests);
     }
 
     /// Keeps the block results of one of `digests` requested.
@@ -239,7 +234,7 @@ impl Fetcher {
         if let Some(survey) =
             self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
         {
-            self.conclude_survey(verifier, survey)?;
+            self.conclude_survey(survey)?;
         }
         let was_downloading = self.download.is_some();
         self.advance_download();
@@ -265,9 +260,15 @@ impl Fetcher {
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_block.map(|pinned_block| pinned_block.height));
         heights.sort_unstable();
-        for block in self.block_repair.poll_blocks(&mut self.env, verifier, heights) {
+        for block in self.block_repair.poll_blocks(&mut self.env, verifier, &heights) {
             self.check_final_header(&block.block.header)?;
             self.env.effects.push(Effect::RepairBlock(block));
+        }
+        match verifier.get_target_height() {
+            Some(root_height) => (self.proven_blocks)
+                .get_or_insert_with(|| ProvenBlocks::new(&mut self.env))
+                .poll_blocks(&mut self.env, verifier, self.height, root_height),
+            None => self.proven_blocks = None,
         }
         Ok(std::mem::take(&mut self.env.effects))
     }
@@ -282,11 +283,7 @@ impl Fetcher {
     }
 
     /// Starts a download, gives the current one more sources, or replaces it.
-    fn conclude_survey(
-        &mut self,
-        verifier: &mut impl FinalityVerifier,
-        mut survey: Survey,
-    ) -> Result<(), CheckpointError> {
+    fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
         let now = self.env.now;
         self.late_peers.clear();
         if !survey.has_enough_answers() {
@@ -302,14 +299,10 @@ impl Fetcher {
         if survey.has_more_keys {
             (self.has_claim, self.next_survey_time) = (true, self.env.now);
         }
-        let unproven_block = self.unconfirmed_block.filter(|_| survey.pinned_block_id.is_none());
-        let ancestor_id = verifier.search_pinned_block(unproven_block.map(|block| block.height));
-        let proven_id = survey.pinned_block_id.or(ancestor_id);
-        if let Some((block, block_id)) = survey.pinned_block.zip(proven_id) {
+        if let Some((block, block_id)) = survey.pinned_block.zip(survey.pinned_block_id) {
             block.check_block(block.height, block_id)?;
             self.unconfirmed_block = None;
         }
-        survey.candidates.retain(|candidate| candidate.offer.height >= self.min_snapshot_height);
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;
         }

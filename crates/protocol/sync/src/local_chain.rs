@@ -3,9 +3,10 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_state::State;
-use dervanta_types::{Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
+use dervanta_types::{BlockId, Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
+
+use crate::HistoryLeaf;
 
 /// Read access to the final blocks, the state and the snapshots of a node.
 pub trait LocalChain {
@@ -24,10 +25,14 @@ pub trait LocalChain {
     /// Returns the history record of `height`, if it is retained and intact.
     fn load_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>>;
 
-    /// Returns the history root of the state at `height`, if the node still knows it.
-    fn load_history_root(&self, height: Height) -> Option<MerkleRoot> {
-        Some(self.load_history_record(height)?.compute_root())
-    }
+    /// Returns the history leaf of `height`, which outlasts its record.
+    fn load_history_leaf(&self, height: Height) -> Option<HistoryLeaf>;
+
+    /// Returns the ID of the final block of `height`, if the tip or a stored record names it.
+    fn find_block_id(&self, height: Height) -> Option<BlockId>;
+
+    /// Returns whether the block of `height` is retained and not known to be damaged.
+    fn has_block(&self, height: Height) -> bool;
 
     /// Estimates the size of the blocks above `base_height` up to `last_height`, if all are retained.
     fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64>;

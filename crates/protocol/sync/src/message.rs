@@ -6,14 +6,19 @@ use bytes::Bytes;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::participant::DealingId;
+use dervanta_types::encoding::deserialize_bounded_list;
 use dervanta_types::{
     Certificate, Certification, Header, Height, HistoryEntry, HistoryRecord, LeafProof,
     SnapshotManifest,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::LeafRun;
+
 /// Maximum number of offers in one response.
 pub(crate) const MAX_OFFER_COUNT: usize = 2;
+/// Maximum number of block proofs in one response.
+pub(crate) const MAX_BLOCK_PROOF_COUNT: usize = 64;
 
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +35,13 @@ pub enum SyncMessage {
     HistoryRecord(Option<Arc<HistoryRecord>>),
     /// Answers [`SyncRequest::ResultsChunk`]; `None` if the peer does not hold it.
     ResultsChunk(ChunkId, Option<Bytes>),
+    /// Answers [`SyncRequest::HistoryLeaves`]; `None` if the peer lacks the leaf of that height.
+    HistoryLeaves(Option<LeafRun>),
+    /// Answers [`SyncRequest::BlockProofs`], for as many consecutive blocks as the peer stores.
+    BlockProofs(
+        #[serde(deserialize_with = "deserialize_bounded_list::<MAX_BLOCK_PROOF_COUNT, _, _>")]
+        Vec<BlockProof>,
+    ),
 }
 
 /// What a node asks of a peer's disk.
@@ -52,6 +64,15 @@ pub enum SyncRequest {
     HistoryRecord(Height),
     /// One chunk of a block's encoded results.
     ResultsChunk(ChunkId),
+    /// The longest run of history leaves that ends at a height.
+    HistoryLeaves(Height),
+    /// The history entries of consecutive blocks.
+    BlockProofs {
+        /// Height of the first block.
+        first_height: Height,
+        /// Height of the requester's checkpoint, whose history root the proofs lead to.
+        root_height: Height,
+    },
 }
 
 /// Names one chunk of a snapshot or of a block's results.
@@ -69,9 +90,8 @@ pub struct Offers {
     /// Lowest height whose block the peer retains.
     pub oldest_height: Height,
     /// The newest first.
-    pub snapshots: Vec<Offer>,
-    /// The newest certified state, with the path to its signer from `trusted_height`. With offers of
-    /// protocol version 1, it can instead be the state after one of their anchors, or after a descendant.
+    pub snapshots: Vec<SnapshotOffer>,
+    /// The newest certified state, with the path to its signer from `trusted_height`.
     pub certification: Option<Box<Certification>>,
     /// Proof of the block of `pinned_height`.
     pub pinned_proof: Option<Box<BlockProof>>,
@@ -89,7 +109,7 @@ pub struct BlockProof {
 
 /// A snapshot with its trust anchor.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Offer {
+pub struct SnapshotOffer {
     /// Height of the snapshot.
     pub height: Height,
     /// Nothing signs it: it is a claim until the whole snapshot matches `anchor`.
@@ -114,6 +134,8 @@ impl SyncMessage {
             Self::Dealing(_) => "dealing",
             Self::HistoryRecord(_) => "history_record",
             Self::ResultsChunk(..) => "results_chunk",
+            Self::HistoryLeaves(_) => "history_leaves",
+            Self::BlockProofs(_) => "block_proofs",
         }
     }
 }

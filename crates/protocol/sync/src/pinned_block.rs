@@ -3,11 +3,12 @@
 use std::str::FromStr;
 
 use dervanta_types::{BlockId, Header, Height};
+use serde::{Deserialize, Serialize};
 
 use crate::CheckpointError;
 
 /// The form `HEIGHT:BLOCK_ID` of `--checkpoint`. It has no group keys, so it proves no later block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedBlock {
     /// Height of the block.
     pub height: Height,

@@ -11,7 +11,7 @@ use dervanta_types::{BlockId, Height, ValidatorId};
 use crate::PinnedBlock;
 use crate::assigned_servers::select_assigned_servers;
 use crate::environment::{Effect, Environment};
-use crate::message::{MAX_OFFER_COUNT, Offer, Offers, SyncRequest};
+use crate::message::{MAX_OFFER_COUNT, Offers, SnapshotOffer, SyncRequest};
 use crate::trust::FinalityVerifier;
 
 pub(crate) const SAMPLE_SIZE: usize = 24;
@@ -26,9 +26,9 @@ pub(crate) const FAR_BEHIND_HEIGHT_COUNT: u64 = 64;
 /// An offer whose anchor is final, with the peers that made it.
 #[derive(Clone)]
 pub(crate) struct Candidate {
-    pub offer: Offer,
+    pub offer: SnapshotOffer,
     pub supporters: BTreeSet<ValidatorId>,
-    /// Each supporter's [`Offer::skipped_bytes`].
+    /// Each supporter's [`SnapshotOffer::skipped_bytes`].
     skipped_sizes: Vec<Option<u64>>,
 }
 
@@ -190,7 +190,7 @@ impl Survey {
     }
 
     /// Logs the first such offer of the survey.
-    fn report_unverifiable_offer(&mut self, peer: ValidatorId, offer: &Offer) {
+    fn report_unverifiable_offer(&mut self, peer: ValidatorId, offer: &SnapshotOffer) {
         if !std::mem::replace(&mut self.has_reported_offer, true) {
             tracing::info!(
                 event = "snapshot_unverifiable",
@@ -206,7 +206,7 @@ impl Survey {
     fn verify_anchor(
         &self,
         verifier: &mut impl FinalityVerifier,
-        offer: &Offer,
+        offer: &SnapshotOffer,
     ) -> FinalityVerdict {
         let (height, block_id) = (offer.anchor.height, offer.anchor.compute_id());
         if self.pinned_block == Some(PinnedBlock { height, block_id })
@@ -218,17 +218,10 @@ impl Survey {
             .anchor_proof
             .as_ref()
             .and_then(|proof| verifier.verify_block_proof(height, proof));
-        if proven_id == Some(block_id)
-            || (offer.anchor.version == 1 && verifier.is_block_certified(block_id))
-        {
+        if proven_id == Some(block_id) {
             return FinalityVerdict::Proven;
         }
-        match verifier.verify_finality(&offer.anchor, &offer.certificate) {
-            FinalityVerdict::Proven if !verifier.has_bonded_validators() => {
-                FinalityVerdict::Unverifiable
-            }
-            finality => finality,
-        }
+        verifier.verify_finality(&offer.anchor, &offer.certificate)
     }
 }
 
@@ -248,11 +241,11 @@ impl Candidate {
     }
 
     /// Compares the anchors too, so that a peer vouches only for the pair that it offered.
-    pub fn has_snapshot(&self, offer: &Offer) -> bool {
+    pub fn has_snapshot(&self, offer: &SnapshotOffer) -> bool {
         self.offer.anchor == offer.anchor && self.offer.manifest == offer.manifest
     }
 }
 
-fn is_well_formed(offer: &Offer) -> bool {
+fn is_well_formed(offer: &SnapshotOffer) -> bool {
     offer.anchor.height.get_previous() == Some(offer.height) && offer.manifest.is_well_formed()
 }

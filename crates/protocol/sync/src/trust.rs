@@ -1,4 +1,4 @@
-//! Verifies the finality of blocks at heights that the node has not executed in order.
+//! Decides which blocks are verified, and so may enter the store.
 //!
 //! A signature counts only while its signers' bonds are certainly locked, by the node's own clock and
 //! root of trust. That root leads to a history root, which proves every block up to its height.
@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use dervanta_context::ValidatorSetCache;
-use dervanta_crypto::bls::VoteScheme;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
 use dervanta_state::State;
@@ -16,43 +15,38 @@ use tracing::debug;
 
 use crate::local_chain::LocalChain;
 use crate::message::BlockProof;
-use crate::version1_anchor::{AncestorSearch, verify_certified_block};
-use crate::{CheckpointError, CheckpointSource, RequiredCheckpoints};
+use crate::{CheckpointError, CheckpointSource};
 
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.
 pub trait FinalityVerifier {
-    /// Checks a commit certificate of `header`. If that cannot prove an anchor of protocol version 1,
-    /// [`Self::list_missing_heights`] leads to it.
-    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> FinalityVerdict;
+    /// Checks that a quorum of its height's validators has committed `header`, whatever their age.
+    fn verify_certificate(&mut self, header: &Header, certificate: &Certificate)
+    -> FinalityVerdict;
 
-    /// Returns whether the validators that [`Self::verify_finality`] knows certainly have locked
-    /// bonds. Only then may they anchor a snapshot, whose state the node does not execute.
+    /// Returns whether the validators that [`Self::verify_certificate`] knows certainly have locked
+    /// bonds.
     fn has_bonded_validators(&self) -> bool;
+
+    /// Returns the ID of the final block of `height`, if the local chain names it.
+    fn find_block_id(&self, height: Height) -> Option<BlockId>;
+
+    /// Checks a commit certificate of `header`. Expired validators prove no block by themselves.
+    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> FinalityVerdict {
+        match (self.verify_certificate(header, certificate), self.find_block_id(header.height)) {
+            (_, Some(block_id)) if block_id != header.compute_id() => FinalityVerdict::Invalid,
+            (FinalityVerdict::Proven, None) if !self.has_bonded_validators() => {
+                FinalityVerdict::Unverifiable
+            }
+            (verdict, _) => verdict,
+        }
+    }
 
     /// Returns the ID of the final block of `height`, if `proof` leads to a trusted history root.
     fn verify_block_proof(&self, height: Height, proof: &BlockProof) -> Option<BlockId>;
 
-    /// Returns whether `block_id` is a certified block, or a linked ancestor of one.
-    fn is_block_certified(&self, _block_id: BlockId) -> bool {
-        false
-    }
-
-    /// Sets or clears the `height` of a pinned block without a history proof, as under version 1.
-    /// Returns the ID of that height once [`Self::list_missing_heights`] has led to it.
-    fn search_pinned_block(&mut self, _height: Option<Height>) -> Option<BlockId> {
-        None
-    }
-
-    /// Returns the heights of the next headers between a certified block and an anchor or a pinned
-    /// block of version 1.
-    fn list_missing_heights(&self) -> Vec<Height> {
-        Vec::new()
-    }
-
-    /// Checks one of those headers by its ID alone, which then proves its parent's.
-    fn link_header(&mut self, _header: &Header) -> FinalityVerdict {
-        FinalityVerdict::Unverifiable
-    }
+    /// Returns the height of a trusted history root above the tip, if only that can prove the next
+    /// block.
+    fn get_target_height(&self) -> Option<Height>;
 
     /// Returns the commit certificate of `header` that its stored child holds.
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate>;
@@ -65,108 +59,120 @@ pub trait FinalityVerifier {
     fn apply_certification(&mut self, certification: &Certification) -> bool;
 }
 
-/// What the node trusts: its own state, which descends from genesis, and its operator's checkpoints.
+/// A trusted statement that the chain had not advanced beyond `checkpoint` at `time_ms`.
+///
+/// No bond unlocks during a pause, so the checkpoint's keys age from that time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PauseStatement {
+    /// The checkpoint of the paused chain's tip.
+    pub checkpoint: Checkpoint,
+    /// Unix time of the statement.
+    pub time_ms: u64,
+    /// Where the operator has supplied it.
+    pub source: CheckpointSource,
+}
+
+/// What the node trusts: its own chain, which is verified, and its operator's checkpoints.
 pub struct TrustRoot<C> {
     chain: Arc<C>,
     genesis: GenesisHeader,
     chain_id: ChainId,
     validator_sets: ValidatorSetCache,
-    required_checkpoints: Arc<RequiredCheckpoints>,
-    /// The checkpoint in the node's options.
-    configured_checkpoint: Option<Checkpoint>,
-    /// A checkpoint that counts as unexpired, because the operator states that the chain is paused.
-    confirmed_checkpoint: Option<Checkpoint>,
-    is_download_pending: bool,
-    /// The highest checkpoint that was downloaded or verified.
+    /// The operator's checkpoints that are above the tip, or whose history root the node lacks.
+    pending_checkpoints: Vec<(Checkpoint, CheckpointSource)>,
+    pause: Option<PauseStatement>,
+    /// The highest checkpoint that the operator has supplied or a peer has proven.
     newest_checkpoint: Option<Checkpoint>,
     /// The root of the current survey; `None` if every checkpoint has expired.
     selected_root: Option<Checkpoint>,
     /// The history root of the last valid certification.
     certified_history: Option<MerkleRoot>,
-    /// It outlasts a survey only while the tip has protocol version 1.
-    ancestor_search: AncestorSearch,
     /// The highest certificate that a peer has proven since the host last took one.
     verified_certificate: Option<StateCertificate>,
     has_lacked_root: bool,
 }
 
 impl<C: LocalChain> TrustRoot<C> {
-    /// Trusts `chain` and `configured_checkpoint`, which it adds to `required_checkpoints`.
-    pub fn new(
-        chain: Arc<C>,
-        genesis: GenesisHeader,
-        configured_checkpoint: Option<Checkpoint>,
-        required_checkpoints: Arc<RequiredCheckpoints>,
-    ) -> Self {
-        if let Some(checkpoint) = configured_checkpoint {
-            required_checkpoints.insert_checkpoint(checkpoint, CheckpointSource::Option);
-        }
+    /// Trusts only `chain`.
+    pub fn new(chain: Arc<C>, genesis: GenesisHeader) -> Self {
         Self {
             chain,
             chain_id: genesis.compute_chain_id(),
             genesis,
             validator_sets: ValidatorSetCache::default(),
-            required_checkpoints,
-            configured_checkpoint,
-            confirmed_checkpoint: None,
-            is_download_pending: false,
+            pending_checkpoints: Vec::new(),
+            pause: None,
             newest_checkpoint: None,
             selected_root: None,
             certified_history: None,
-            ancestor_search: AncestorSearch::default(),
             verified_certificate: None,
             has_lacked_root: false,
         }
     }
 
-    /// Fails if the tip has expired, and no checkpoint would expose a forged continuation of it.
-    ///
-    /// A validator of a stored tip starts anyway, and waits for a checkpoint or a confirmation.
-    pub fn check_start(&self, local_id: ValidatorId) -> Result<(), CheckpointError> {
-        let state = self.chain.read_state();
-        let height = state.tip.height;
-        let is_validator =
-            state.membership.get_validator_set(height.get_next()).contains(&local_id);
-        let has_checkpoint = self.confirmed_checkpoint.is_some() || self.is_download_pending;
-        if has_checkpoint || !self.needs_checkpoint() || (is_validator && height > Height(0)) {
-            return Ok(());
+    /// Trusts `checkpoint`, and requires the chain to contain it.
+    pub fn add_checkpoint(&mut self, checkpoint: Checkpoint, source: CheckpointSource) {
+        if self.pending_checkpoints.iter().all(|(other, _)| *other != checkpoint) {
+            self.pending_checkpoints.push((checkpoint, source));
         }
-        Err(CheckpointError::ExpiredTip { tip: state.create_checkpoint() })
-    }
-
-    /// Returns whether the tip and every required checkpoint have expired.
-    pub fn needs_checkpoint(&self) -> bool {
-        let (tip_height, now_ms) = (self.chain.read_state().tip.height, self.get_time_ms());
-        self.is_tip_expired()
-            && !self.required_checkpoints.has_current_target(&self.genesis, tip_height, now_ms)
-    }
-
-    /// Sets whether the host is downloading a checkpoint, which the tip may contradict.
-    pub fn set_download_pending(&mut self, is_pending: bool) {
-        self.is_download_pending = is_pending;
-    }
-
-    /// Trusts a downloaded `checkpoint`, and requires the chain to reach it.
-    pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.required_checkpoints.insert_checkpoint(checkpoint, CheckpointSource::Url);
         self.record_checkpoint(Some(checkpoint));
     }
 
-    /// Sets the checkpoint that the operator has confirmed, which the chain must then reach.
-    pub fn set_confirmed_checkpoint(&mut self, checkpoint: Option<Checkpoint>) {
-        self.confirmed_checkpoint = checkpoint.inspect(|&checkpoint| {
-            self.required_checkpoints.insert_checkpoint(checkpoint, CheckpointSource::Confirmation)
+    /// Replaces the statement of a pause, whose checkpoint the chain must contain.
+    pub fn set_pause(&mut self, pause: Option<PauseStatement>) {
+        if std::mem::replace(&mut self.pause, pause) != pause
+            && let Some(PauseStatement { checkpoint, source, .. }) = pause
+        {
+            self.add_checkpoint(checkpoint, source);
+        }
+    }
+
+    /// Fails if the chain contradicts a checkpoint, and otherwise forgets those that it contains.
+    pub fn check_chain(&mut self) -> Result<(), CheckpointError> {
+        let (tip, mut contained_height) = (self.create_tip_checkpoint(), Height(0));
+        for &(checkpoint, origin) in &self.pending_checkpoints {
+            let Checkpoint { height, timestamp_ms, history_hash, .. } = checkpoint;
+            // Another chain's checkpoint is detected before the tip reaches its height.
+            if tip.height <= height && tip.timestamp_ms > timestamp_ms {
+                return Err(CheckpointError::HistoryMismatch { height: tip.height, origin });
+            }
+            if history_hash.is_some()
+                && height <= tip.height
+                && let Some(leaf) = self.chain.load_history_leaf(height)
+            {
+                if !checkpoint.has_history_root(&self.chain_id, &leaf.into_root()) {
+                    return Err(CheckpointError::HistoryMismatch { height, origin });
+                }
+                contained_height = contained_height.max(height);
+            }
+        }
+        // A checkpoint of format 1 commits to no history.
+        self.pending_checkpoints.retain(|(checkpoint, _)| {
+            checkpoint.height > checkpoint.history_hash.map_or(tip.height, |_| contained_height)
         });
+        Ok(())
     }
 
-    /// Fails if the chain contradicts a checkpoint. The host calls it before each poll of the fetcher.
-    pub fn check_chain(&self) -> Result<(), CheckpointError> {
-        self.required_checkpoints.check_chain(&*self.chain)
+    /// Returns the checkpoints that the last [`Self::check_chain`] could not compare with the chain.
+    pub fn get_pending_checkpoints(&self) -> &[(Checkpoint, CheckpointSource)] {
+        &self.pending_checkpoints
     }
 
-    /// Until this holds, unbonded validators may have supplied the tip and so its timestamp.
-    pub fn has_reached_checkpoints(&self) -> bool {
-        self.required_checkpoints.is_empty() && !self.is_download_pending
+    /// Returns the Unix time until which the statement of a pause keeps the tip's bonds locked.
+    ///
+    /// A tip below the statement's checkpoint reaches it by hashes. A checkpoint of format 1 has
+    /// none, so the missing rounds instead count toward the age of the tip's keys.
+    pub fn get_pause_expiry_ms(&self) -> Option<u64> {
+        let PauseStatement { checkpoint, time_ms, .. } = self.pause?;
+        let lag = checkpoint.height.0.saturating_sub(self.chain.read_state().tip.height.0);
+        let lag_ms = lag.saturating_mul(self.genesis.parameters.round_interval_ms);
+        let lifetime_ms = self.genesis.get_max_key_age_ms().checked_sub(lag_ms)?;
+        (lag == 0 || checkpoint.history_hash.is_none()).then(|| time_ms.saturating_add(lifetime_ms))
+    }
+
+    /// Returns whether the tip and every checkpoint have expired.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.iter_unexpired_checkpoints().next().is_none()
     }
 
     /// Returns whether a survey has started without a root of trust since the last call.
@@ -180,22 +186,26 @@ impl<C: LocalChain> TrustRoot<C> {
         self.verified_certificate.take()
     }
 
-    /// Returns whether the bonds of the tip's validators may have been unlocked.
-    pub fn is_tip_expired(&self) -> bool {
-        let confirmed_time_ms = self.chain.read_state().get_confirmed_time_ms();
-        self.get_time_ms().saturating_sub(confirmed_time_ms) > self.genesis.get_max_key_age_ms()
+    fn create_tip_checkpoint(&self) -> Checkpoint {
+        self.chain.read_state().create_checkpoint()
     }
 
-    /// Returns the ID of the final block of `height`, if that is the tip or its child is stored.
-    fn find_local_block_id(&self, state: &State, height: Height) -> Option<BlockId> {
-        if height == state.tip.height {
-            return Some(state.tip.block_id);
-        }
-        Some(self.chain.load_final_block(height.get_next())?.block.header.parent_id)
+    fn iter_unexpired_checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
+        let now_ms = self.chain.get_unix_time_ms();
+        (self.newest_checkpoint.into_iter().chain([self.create_tip_checkpoint()]))
+            .filter(move |checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
     }
 
-    fn get_time_ms(&self) -> u64 {
-        self.chain.get_unix_time_ms()
+    /// Returns the highest checkpoint that proves blocks above the tip. A peer's comes last, because
+    /// each survey replaces it, and so invalidates the proofs in transit.
+    fn find_target(&self) -> Option<Checkpoint> {
+        let tip_height = self.chain.read_state().tip.height;
+        let is_target =
+            |target: &Checkpoint| target.history_hash.is_some() && target.height > tip_height;
+        (self.pending_checkpoints.iter().map(|&(checkpoint, _)| checkpoint))
+            .filter(is_target)
+            .max_by_key(|checkpoint| checkpoint.height)
+            .or(self.newest_checkpoint.filter(is_target))
     }
 
     fn record_checkpoint(&mut self, checkpoint: Option<Checkpoint>) {
@@ -205,45 +215,35 @@ impl<C: LocalChain> TrustRoot<C> {
 }
 
 impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
-    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> FinalityVerdict {
-        let (height, block_id, state) =
-            (header.height, header.compute_id(), self.chain.read_state());
-        if !certificate.vote.commits_block(height, block_id) {
+    fn verify_certificate(
+        &mut self,
+        header: &Header,
+        certificate: &Certificate,
+    ) -> FinalityVerdict {
+        let (height, state) = (header.height, self.chain.read_state());
+        if !certificate.vote.commits_block(height, header.compute_id()) {
             return FinalityVerdict::Invalid;
         }
-        let has_set = has_validator_set(&state.membership, height);
-        if header.version == 1
-            && state.tip.version == 1
-            && !(has_set && self.has_bonded_validators())
-        {
-            self.ancestor_search.add_anchor_height(height);
-        }
-        if !has_set {
+        // The parent's version selects the signature tag, and version 1 may outlast the tip.
+        let is_tag_known = state.tip.version > 1 || height <= state.tip.height.get_next();
+        if !is_tag_known || !has_validator_set(&state.membership, height) {
             return FinalityVerdict::Unverifiable;
         }
-        // The parent of a block of version 1 has that version too.
-        let scheme = match header.version {
-            1 if state.tip.version == 1 => VoteScheme::from_parent_version(1),
-            _ => state.membership.get_vote_scheme(height),
-        };
-        let set = self.validator_sets.load_set_with_scheme(&state.membership, height, scheme);
-        if !set.verify_certificate(&self.chain_id, certificate) {
-            // The parent's version selects the signature tag, and version 1 may outlast the tip.
-            let is_tag_known = state.tip.version > 1 || height <= state.tip.height.get_next();
-            return if is_tag_known {
-                FinalityVerdict::Invalid
-            } else {
-                FinalityVerdict::Unverifiable
-            };
-        }
-        match self.find_local_block_id(&state, height) {
-            Some(local_id) if local_id != block_id => FinalityVerdict::Invalid,
-            _ => FinalityVerdict::Proven,
+        let set = self.validator_sets.load_set(&state.membership, height);
+        match set.verify_certificate(&self.chain_id, certificate) {
+            true => FinalityVerdict::Proven,
+            false => FinalityVerdict::Invalid,
         }
     }
 
     fn has_bonded_validators(&self) -> bool {
-        self.has_reached_checkpoints() && !self.is_tip_expired()
+        let now_ms = self.chain.get_unix_time_ms();
+        !self.create_tip_checkpoint().is_expired(&self.genesis, now_ms)
+            || Some(now_ms) <= self.get_pause_expiry_ms()
+    }
+
+    fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        self.chain.find_block_id(height)
     }
 
     fn verify_block_proof(
@@ -252,27 +252,15 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         BlockProof { root, entry }: &BlockProof,
     ) -> Option<BlockId> {
         let is_trusted = self.certified_history == Some(*root)
-            || self.selected_root?.has_history_root(&self.chain_id, root);
+            || (self.selected_root.into_iter().chain(self.find_target()))
+                .any(|checkpoint| checkpoint.has_history_root(&self.chain_id, root));
         let HistoryBlock::Recorded(block) = entry.leaf.block else { return None };
         let has_height = Some(Height(entry.path.leaf_index)) == height.get_previous();
         (is_trusted && has_height && entry.is_under_root(root)).then_some(block.block_id)
     }
 
-    fn is_block_certified(&self, block_id: BlockId) -> bool {
-        self.ancestor_search.is_block_proven(block_id)
-    }
-
-    fn search_pinned_block(&mut self, height: Option<Height>) -> Option<BlockId> {
-        let has_version1_tip = self.chain.read_state().tip.version == 1;
-        self.ancestor_search.search_pinned_block(height.filter(|_| has_version1_tip))
-    }
-
-    fn list_missing_heights(&self) -> Vec<Height> {
-        self.ancestor_search.list_missing_heights(self.chain.read_state().tip.height)
-    }
-
-    fn link_header(&mut self, header: &Header) -> FinalityVerdict {
-        self.ancestor_search.link_header(header)
+    fn get_target_height(&self) -> Option<Height> {
+        Some(self.find_target().filter(|_| !self.has_bonded_validators())?.height)
     }
 
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
@@ -281,22 +269,12 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
     }
 
     fn select_root(&mut self) -> Height {
-        let (local_checkpoint, now_ms) =
-            (self.chain.read_state().create_checkpoint(), self.get_time_ms());
-        let local_root = self.has_bonded_validators().then_some(local_checkpoint);
         self.certified_history = None;
-        match self.chain.read_state().tip.version {
-            1 => self.ancestor_search.start_survey(),
-            _ => self.ancestor_search = AncestorSearch::default(),
-        }
-        self.selected_root = [local_root, self.newest_checkpoint, self.configured_checkpoint]
-            .into_iter()
-            .flatten()
-            .filter(|checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
-            .chain(self.confirmed_checkpoint)
+        self.selected_root = (self.iter_unexpired_checkpoints())
+            .chain(self.pause.map(|pause| pause.checkpoint))
             .max_by_key(|checkpoint| checkpoint.height);
         self.has_lacked_root |= self.selected_root.is_none();
-        self.selected_root.unwrap_or(local_checkpoint).height
+        self.selected_root.map_or(self.chain.read_state().tip.height, |root| root.height)
     }
 
     fn apply_certification(&mut self, certification: &Certification) -> bool {
@@ -306,18 +284,12 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
             debug!(%error, "cannot follow a peer's key path");
             return false;
         }
-        if state.check_summary().is_err()
-            && let Some(statement) = verify_certified_block(&self.chain_id, certification)
-        {
-            self.ancestor_search.add_certified_block(&statement);
-        }
         if certification.verify_signature(&self.chain_id).is_err() {
             let end = key_path.get_end_checkpoint(&self.chain_id);
             self.record_checkpoint(end);
             return end.is_some();
         }
         let statement = &state.certificate.statement;
-        self.ancestor_search.add_certified_block(statement);
         self.record_checkpoint(Some(Checkpoint::from_state(
             &self.chain_id,
             statement,

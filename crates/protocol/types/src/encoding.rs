@@ -174,7 +174,7 @@ pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Hash {
 /// Deserializes a list, and fails at the first element beyond `MAX_LENGTH`.
 ///
 /// A list needs this if its smallest element is much larger in memory than in its encoding.
-pub(crate) fn deserialize_bounded_list<'de, const MAX_LENGTH: usize, D, T>(
+pub fn deserialize_bounded_list<'de, const MAX_LENGTH: usize, D, T>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error>
 where

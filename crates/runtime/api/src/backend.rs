@@ -103,10 +103,6 @@ pub trait StatusSource: Send + Sync {
     /// Returns the node's status.
     fn get_status(&self) -> StatusResponse;
 
-    /// Returns at once whether the node holds blocks above an expired tip that no checkpoint has
-    /// verified. The API then passes on the result of no read.
-    fn has_unverified_blocks(&self) -> bool;
-
     /// Returns why the node does not advance, and starts a query for new tallies if one is due.
     fn get_diagnosis(&self) -> DiagnosisResponse;
 

@@ -28,16 +28,6 @@ impl Context {
         Err(self.create_error(ErrorCode::NotSynced, message))
     }
 
-    /// Fails while validators without a bond may have signed some of the node's blocks.
-    pub fn check_verified(&self) -> HttpResult<()> {
-        if !self.backend.status.has_unverified_blocks() {
-            return Ok(());
-        }
-        let message = "the node is catching up from an expired tip, and serves no data until it has \
-                       reached its checkpoint; use another node";
-        Err(self.create_error(ErrorCode::NotSynced, message))
-    }
-
     /// Runs `read`, a read of current state, under the rules of `options`.
     pub async fn read_current_state<T: Send + 'static>(
         &self,

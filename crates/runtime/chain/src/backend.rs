@@ -26,25 +26,7 @@ impl Chain {
 
 impl StatusSource for Chain {
     fn get_status(&self) -> StatusResponse {
-        let status = self.head.get_status(self.stored.get_oldest_height());
-        match *self.stored.store.expired_tip.lock() {
-            Some((expired_height, statement)) if expired_height < status.height => {
-                let StateStatement { height, block_id, timestamp_ms, state_root } = statement;
-                StatusResponse {
-                    height,
-                    block_id,
-                    timestamp_ms,
-                    state_root,
-                    synced: false,
-                    ..status
-                }
-            }
-            _ => status,
-        }
-    }
-
-    fn has_unverified_blocks(&self) -> bool {
-        self.stored.has_unverified_blocks()
+        self.head.get_status(self.stored.get_oldest_height())
     }
 
     fn get_diagnosis(&self) -> DiagnosisResponse {

@@ -14,29 +14,18 @@ use crate::genesis::GenesisError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes the fields of its variant")]
 pub enum ChainError {
-    #[error("cannot write the file draw-heights: {0}")]
-    DrawIndex(std::io::Error),
-    #[error("cannot write pruned-roots: {0}")]
-    PrunedRoots(std::io::Error),
     #[error("cannot write state-certificates: {0}")]
     Certificates(std::io::Error),
     #[error("cannot access next-beacons: {0}")]
     NextBeacons(std::io::Error),
-    #[error("cannot write results-digests: {0}")]
-    ResultsDigests(std::io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("cannot start the thread that executes blocks: {0}")]
     ThreadStart(#[from] rayon::ThreadPoolBuildError),
     #[error("cannot load the genesis state: {0}")]
     Genesis(#[from] GenesisError),
-    #[error("cannot read {path}: {cause}")]
-    UnreadableMarker { path: PathBuf, cause: io::Error },
-    #[error(
-        "cannot read {path}, which lists the stored blocks that may be forged: {cause}; restore it \
-         from a backup, or delete it to serve those blocks unverified"
-    )]
-    UnlinkedRanges { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Upgrade(#[from] UpgradeError),
     #[error("cannot use {path}: {cause}")]
     UnsupportedMarker { path: PathBuf, cause: DecodeError },
     #[error(
@@ -61,6 +50,24 @@ pub enum ChainError {
     InvalidSnapshot { anchor_height: Height, cause: String },
     #[error("cannot write the snapshot of height {height}: {cause}")]
     SnapshotWrite { height: Height, cause: io::Error },
+}
+
+/// Reason that an upgrade is refused. It has then changed no file.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes the fields of its variant")]
+pub enum UpgradeError {
+    #[error(
+        "the chain is older than evidence_period, so former validators may have forged the stored \
+         blocks, and nothing verifies the last one, of height {height}; pass --checkpoint \
+         {height}:BLOCK_ID with its ID from a trusted source, or an unexpired checkpoint of a \
+         retained height that is not above it"
+    )]
+    UnverifiedTip { height: Height },
+    #[error(
+        "the stored chain differs from the trusted checkpoint of height {height}; if that checkpoint \
+         is true, the stored blocks are forged, so allow their rollback"
+    )]
+    Contradicted { height: Height },
 }
 
 impl ChainError {

@@ -3,7 +3,6 @@
 use std::iter;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
@@ -44,29 +43,12 @@ impl ChainSource for Chain {
     }
 
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
-        self.stored.store.blocks.find_lost_records();
-        !self.stored.get_unreadable_block_heights().overlaps(&(heights.start().0..=heights.end().0))
-    }
-
-    fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool {
-        self.stored
-            .store
-            .unlinked
-            .get_withheld_heights()
-            .overlaps(&(heights.start().0..=heights.end().0))
+        self.stored.store.logs.blocks.find_lost_records();
+        !self.stored.get_missing_block_heights().overlaps(&(heights.start().0..=heights.end().0))
     }
 
     fn find_block_id(&self, height: Height) -> Option<BlockId> {
-        let Tip { height: tip_height, block_id, .. } = self.head.read_state().tip;
-        if height < tip_height {
-            self.stored.find_stored_id(height)
-        } else {
-            (height == tip_height).then_some(block_id)
-        }
-    }
-
-    fn is_height_unverified(&self, height: Height) -> bool {
-        self.stored.get_expired_height().is_some_and(|expired_height| expired_height < height)
+        (height <= self.head.get_height()).then(|| self.stored.find_block_id(height))?
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
@@ -85,11 +67,11 @@ impl ChainSource for Chain {
     }
 
     fn retain_blocks_after(&self, height: Height) {
-        self.stored.indexed_height.store(height.0, Ordering::Relaxed);
+        self.stored.holds.lock().indexed_height = Some(height);
     }
 
     fn retain_proofs_from(&self, height: Height) {
-        self.stored.store.min_provable_height.store(height.0, Ordering::Relaxed);
+        self.stored.holds.lock().min_provable_height = Some(height);
     }
 }
 
@@ -100,7 +82,7 @@ impl StoredChain {
     /// Returns the height of the stored state from which the index would resume after a crash, unless
     /// the node has no index or that lags too far behind `tip_height`.
     pub(super) fn find_index_base(&self, tip_height: Height) -> Option<u64> {
-        let indexed_height = self.indexed_height.load(Ordering::Relaxed);
+        let indexed_height = self.holds.lock().indexed_height?.0;
         select_index_base(
             &self.list_stored_heights(),
             indexed_height,
@@ -115,7 +97,7 @@ impl StoredChain {
         heights
             .filter(|&height| height >= self.get_unavailable_height())
             .filter(|&height| {
-                height == self.head.get_height() || is_connected(&self.store.blocks, height)
+                height == self.head.get_height() || is_connected(&self.store.logs.blocks, height)
             })
             .collect()
     }
@@ -151,7 +133,7 @@ impl StoredChain {
     fn load_stored_state(&self, height: Height) -> anyhow::Result<State> {
         Ok(match height {
             Height(0) => self.genesis.load_state()?,
-            _ => load_snapshot(&self.genesis, &self.store, height)?,
+            _ => load_snapshot(&self.genesis, &self.store.snapshots, height)?,
         })
     }
 }
@@ -208,11 +190,9 @@ impl StateReplay {
     fn repeat_execution(&self) -> Result<ExecutionRecord, BlockAbsence> {
         let Self { chain, state, .. } = self;
         let height = state.tip.height.get_next();
-        let parent_height = chain.store.unlinked.filter_height(state.tip.height);
-        let block = parent_height.and_then(|_| chain.store.read_block(height));
-        let Some(block) = block.map(|block| block.block) else {
+        let Some(block) = chain.load_final_block(height).map(|block| block.block) else {
             // An archive also fetches the blocks below its oldest one.
-            let is_retained = (chain.is_archive() || height >= chain.get_oldest_height())
+            let is_retained = (chain.is_archive() || height >= chain.get_first_block_height())
                 && height > chain.get_unavailable_height();
             return Err(if is_retained {
                 BlockAbsence::AwaitingRepair

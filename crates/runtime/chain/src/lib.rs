@@ -14,35 +14,22 @@ pub mod clock;
 mod error;
 mod execution_records;
 mod execution_thread;
-mod gaps;
 pub mod genesis;
 mod head;
-mod history_proofs;
-mod history_repair;
-mod history_store;
 mod index_source;
-mod leases;
-mod linking;
-mod log_reads;
 mod membership_log;
 mod mempool;
 pub mod priority;
 mod proofs;
-mod pruned_roots;
 mod recent;
 mod recovery;
-mod results_digests;
-mod results_repair;
-mod results_replay;
 mod shared_diagnosis;
-mod signed_ranges;
 mod state;
 mod store;
 mod stored_chain;
 mod stored_ids;
 mod sync_source;
-mod transfer;
-mod unlinked_ranges;
+mod upgrade;
 mod verification;
 mod writer;
 
@@ -52,22 +39,23 @@ use std::sync::Arc;
 pub use dervanta_state::{Rules, Tip};
 
 use self::clock::NodeClock;
-pub use self::error::ChainError;
+pub use self::error::{ChainError, UpgradeError};
 use self::execution_records::ExecutionRecords;
 use self::execution_thread::ExecutionThread;
 use self::genesis::Genesis;
 use self::head::CertificateRecovery;
 pub use self::head::{ChainHead, load_next_beacon};
-pub use self::history_proofs::HistoryReader;
-pub use self::leases::SnapshotLeases;
 use self::mempool::PendingSet;
 pub use self::mempool::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, Mempool, SubmitCallback};
 use self::proofs::{DroppedDraws, ProofService};
 pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
-pub use self::stored_chain::StoredChain;
-pub use self::transfer::VerifiedSnapshot;
+pub use self::store::{BlockArchive, Manifest, ManifestFile};
+pub use self::stored_chain::{HistoryReader, SnapshotLeases, StoredChain, VerifiedSnapshot};
+pub use self::upgrade::{
+    PreparedUpgrade, UpgradeReport, UpgradeTrust, needs_upgrade, prepare_upgrade,
+};
 pub use self::verification::EntryVerifier;
 pub use self::writer::ChainWriter;
 
@@ -82,6 +70,8 @@ pub struct ChainOptions {
     pub snapshot_interval: u64,
     /// Minimum number of newest blocks that pruning keeps.
     pub retained_block_count: u64,
+    /// Pruning keeps the newest blocks, results and history records up to this total size.
+    pub retained_bytes: u64,
     /// The protocol versions that the node can execute.
     pub rules: Rules,
     /// The source of time.

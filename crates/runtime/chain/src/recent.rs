@@ -332,7 +332,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(directory.path(), &ChainId([0; 32]), false).unwrap();
         store.write_results(&results).unwrap();
-        assert!(store.read_results_bytes(Height(300)) == Some(encode_versioned(&results)));
+        assert!(store.logs.read_results_bytes(Height(300)) == Some(encode_versioned(&results)));
 
         let loaded = store.read_indexed_results(Height(300)).unwrap();
         assert_eq!(loaded.results.retired_ids.count_ids(), 0);

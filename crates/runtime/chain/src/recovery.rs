@@ -4,20 +4,20 @@
 //! be used shows a fault in this program, which every node would meet alike. Recovery then stops, and
 //! it removes no block or snapshot before it has ruled that out.
 //!
-//! It removes no intact record, except the snapshots of a forged range. Afterwards the logs reach the
+//! It removes no intact record. Afterwards the logs reach the
 //! tip, with lost records for the heights that they lack. They also keep the records above a damaged
 //! block, which are above the tip.
 
 use std::sync::Arc;
 
 use dervanta_state::{Rules, SnapshotError, State};
-use dervanta_storage::{HeightLog, StorageError};
+use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height};
 
 use super::head::CertificateRecovery;
 use super::recent::RECENT_BLOCK_COUNT;
-use super::store::Store;
+use super::store::{BlockArchive, Store, write_marker};
 use super::{AppliedBlock, ChainError, ChainState};
 use crate::genesis::Genesis;
 
@@ -27,9 +27,6 @@ pub(super) fn recover_state(
     store: &Store,
     certificates: &mut CertificateRecovery,
 ) -> Result<ChainState, ChainError> {
-    (store.snapshots.list_heights().into_iter())
-        .filter(|&height| store.is_forged(Height(height)))
-        .try_for_each(|height| store.snapshots.remove_snapshot(height))?;
     let (mut state, skipped_snapshots) =
         match rebuild_newest_snapshot(genesis, rules, store, certificates) {
             Some(state) => (state, Vec::new()),
@@ -39,20 +36,17 @@ pub(super) fn recover_state(
             }
         };
     let base_height = state.tip.height;
-    store.unlinked.set_base_height(base_height);
-    if skipped_snapshots.is_empty() && is_installation_unfinished(store, base_height) {
-        store.remove_replaced_chain()?;
-    }
     index_recent_results(store, &mut state);
     replay_blocks(rules, store, &mut state, Some(certificates), |block| {
-        match store.has_results(block) {
-            true => store.index_finished_draws(&block.results),
-            false => store.append_results(block),
+        if !store.has_results(block) {
+            return store.append_results(block);
         }
+        block.history_records.iter().try_for_each(|record| store.insert_leaf(record))?;
+        store.index_finished_draws(&block.results)
     })?;
 
     let height = state.tip.height;
-    store.claim_directory(&genesis.chain_id)?;
+    write_marker(&store.directory, &genesis.chain_id)?;
     store.extend_logs(height, &state.history)?;
     for (snapshot_height, error) in skipped_snapshots {
         if error.is_corruption() {
@@ -62,22 +56,15 @@ pub(super) fn recover_state(
         }
     }
     if state.tip.certificate.is_none() && height > Height(0) {
-        let block = store.read_block(height);
+        let block = store.logs.read_block(height);
         let block = block.filter(|block| block.block.header.compute_id() == state.tip.block_id);
         state.replicated.tip.certificate = block.map(|block| block.certificate);
         if state.tip.certificate.is_none() {
-            store.blocks.mark_damaged(height.0..=height.0);
+            store.logs.blocks.mark_damaged(height.0..=height.0);
         }
     }
     tracing::info!(base_height = base_height.0, height = height.0, "recovered the chain");
     Ok(state)
-}
-
-/// Returns whether a pruning node's newest snapshot, of `height`, is a peer's and above all of its logs.
-fn is_installation_unfinished(store: &Store, height: Height) -> bool {
-    !store.is_archive()
-        && store.read_installed_height() == Some(height)
-        && store.get_last_height().is_some_and(|last_height| last_height < height)
 }
 
 /// Returns the state after the newest stored block or snapshot, and writes nothing.
@@ -88,7 +75,8 @@ pub(super) fn read_final_state(
 ) -> Result<ChainState, ChainError> {
     let mut state = ChainState::from(load_base_state(genesis, store)?.0);
     replay_blocks(rules, store, &mut state, None, |_| Ok(()))?;
-    let last_heights = [&store.blocks, &store.results].map(|log| Some(*log.get_range()?.end()));
+    let last_heights =
+        [&store.logs.blocks, &store.logs.results].map(|log| Some(*log.get_range()?.end()));
     let heights = last_heights.into_iter().flatten().chain(store.snapshots.list_heights());
     let (height, stored_height) = (state.tip.height, Height(heights.max().unwrap_or(0)));
     if height < stored_height {
@@ -110,7 +98,7 @@ fn load_base_state(
 ) -> Result<(State, Vec<(Height, StorageError)>), ChainError> {
     let mut skipped_snapshots = Vec::new();
     for height in store.snapshots.list_heights().into_iter().rev().map(Height) {
-        match load_snapshot(genesis, store, height) {
+        match load_snapshot(genesis, &store.snapshots, height) {
             Err(ChainError::Storage(error)) if error.is_corruption() || error.is_unreadable() => {
                 tracing::warn!(height = height.0, %error, "skipping a damaged snapshot");
                 skipped_snapshots.push((height, error));
@@ -135,8 +123,8 @@ fn rebuild_newest_snapshot(
     let newest_height = Height(*heights.last().filter(|&&height| height > certified_height)?);
     let mut state =
         ChainState::from(match heights.iter().rfind(|&&height| height <= certified_height) {
-            Some(&height) => load_snapshot(genesis, store, Height(height)).ok()?,
-            None if is_connected(&store.blocks, Height(0)) => genesis.load_state().ok()?,
+            Some(&height) => load_snapshot(genesis, &store.snapshots, Height(height)).ok()?,
+            None if is_connected(&store.logs.blocks, Height(0)) => genesis.load_state().ok()?,
             None => return None,
         });
     let last_height = stored_height.map_or(Height(certified_height + 1), |_| newest_height);
@@ -156,18 +144,18 @@ fn rebuild_newest_snapshot(
 fn find_certified_height(store: &Store, snapshot_heights: &[u64]) -> Option<Height> {
     let (&newest_height, older_heights) = snapshot_heights.split_last()?;
     let heights = older_heights.last().map_or(1, |height| height + 1)..=newest_height;
-    (heights.rev().map_while(|height| store.read_block(Height(height))))
+    (heights.rev().map_while(|height| store.logs.read_block(Height(height))))
         .find(|block| block.block.header.parent_state_signature.is_some())
         .and_then(|block| block.get_height().get_previous())
 }
 
 pub(super) fn load_snapshot(
     genesis: &Genesis,
-    store: &Store,
+    snapshots: &SnapshotStore,
     height: Height,
 ) -> Result<State, ChainError> {
     let reject = |cause| ChainError::UnusableRecord { record_name: "snapshot", height, cause };
-    match State::read_snapshot(genesis.chain_id, store.snapshots.open_snapshot(height.0)?) {
+    match State::read_snapshot(genesis.chain_id, snapshots.open_snapshot(height.0)?) {
         Ok(state) if state.tip.height == height => Ok(state),
         Ok(_) => Err(reject(SnapshotError::Mismatch("height").to_string())),
         Err(error) => Err(ChainError::from_snapshot_error(error, reject)),
@@ -175,7 +163,8 @@ pub(super) fn load_snapshot(
 }
 
 fn index_recent_results(store: &Store, state: &mut ChainState) {
-    let last_height = store.blocks.get_range().map_or(state.tip.height.0, |range| *range.end());
+    let last_height =
+        store.logs.blocks.get_range().map_or(state.tip.height.0, |range| *range.end());
     let first_height = last_height.saturating_sub(RECENT_BLOCK_COUNT as u64) + 1;
     let heights = (first_height..=state.tip.height.0).map(Height);
     for results in heights.filter_map(|height| store.read_indexed_results(height)) {
@@ -191,7 +180,7 @@ fn replay_blocks(
     mut certificates: Option<&mut CertificateRecovery>,
     handle_results: impl Fn(&AppliedBlock) -> Result<(), ChainError>,
 ) -> Result<(), ChainError> {
-    let last_height = Height(store.blocks.get_range().map_or(0, |range| *range.end()));
+    let last_height = Height(store.logs.blocks.get_range().map_or(0, |range| *range.end()));
     let mut next_block = read_next_block(store, state)?;
     while let Some(block) = next_block {
         rules.check_next_block(state)?;
@@ -207,17 +196,17 @@ fn replay_blocks(
     Ok(())
 }
 
-/// Returns the stored block that extends `state`, or `None` if it is absent, damaged or forged.
+/// Returns the stored block that extends `state`, or `None` if it is absent or damaged.
 fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBlock>, ChainError> {
     let height = state.tip.height.get_next();
-    let record = match store.blocks.read(height.0) {
+    let record = match store.logs.blocks.read(height.0) {
         Err(error) if error.is_corruption() || error.is_unreadable() => {
             tracing::warn!(height = height.0, %error, "stopping the replay at a damaged block");
             None
         }
         result => result?,
     };
-    let Some(record) = record.filter(|_| !store.is_forged(height)) else { return Ok(None) };
+    let Some(record) = record else { return Ok(None) };
     let reject = |cause| ChainError::UnusableRecord { record_name: "block", height, cause };
     let block: FinalBlock = decode_versioned(&record).map_err(|error| reject(error.to_string()))?;
     state.check_header(&block.block.header).map_err(|error| reject(error.to_string()))?;

@@ -6,16 +6,13 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
-use dervanta_types::{Block, FinalBlock, Height};
+use dervanta_types::{Block, FinalBlock};
 
 use super::execution_records::{ExecutionRecord, MAX_RECORD_COUNT};
 use super::execution_thread::{Execution, ExecutionThread};
-use super::{AppliedBlock, Chain, ChainError, ChainState, StoredChain, VerifiedSnapshot};
+use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
 use crate::membership_log::log_membership_event;
 use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
-
-/// The older snapshot is the fallback if the newer one is damaged.
-const RETAINED_SNAPSHOT_COUNT: usize = 2;
 
 /// The only handle that changes the chain. After an error the node must stop.
 pub struct ChainWriter {
@@ -80,7 +77,7 @@ impl ChainWriter {
         }
         // Nobody sees the result before the block is durable, so the two steps overlap.
         chain.stored.store.write_block(block)?;
-        chain.stored.store.blocks.sync()?;
+        chain.stored.store.logs.blocks.sync()?;
         let (mut state, mut applied_block) = execution.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
         let (state, results) = (Arc::new(state), &applied_block.results);
@@ -148,7 +145,7 @@ impl ChainWriter {
     pub fn repair_block(&mut self, block: &FinalBlock) -> Result<(), ChainError> {
         let (chain, height) = (&*self.chain, block.get_height());
         let _guard = chain.stored.store.pruning_lock.lock();
-        if !chain.stored.get_missing_heights(&chain.stored.store.blocks).contains(&height.0) {
+        if !chain.stored.get_missing_heights(&chain.stored.store.logs.blocks).contains(&height.0) {
             return Ok(());
         }
         let tip = chain.head.read_state().tip.clone();
@@ -191,37 +188,17 @@ impl Drop for ChainWriter {
     }
 }
 
-/// Replaces the state with `snapshot`, which is above the tip. An archive keeps its logs, with
-/// a gap, and so does a node whose stored blocks reach beyond `snapshot`. The caller has checked
-/// [`crate::StoredChain::may_install_snapshot`].
+/// Replaces the state with `snapshot`, which is above the tip. The logs keep their records, and the
+/// skipped heights become a gap.
 ///
 /// Recovery starts from the newest snapshot, so a crash at any step recovers either the old tip
 /// or `snapshot`.
 fn replace_state(chain: &Chain, snapshot: VerifiedSnapshot) -> Result<(), ChainError> {
     let (store, height) = (&chain.stored.store, snapshot.get_height());
-    store.results.sync()?;
-    store.history.sync_files()?;
-    // No certificate of the old tip can arrive while this lock is held.
-    let mut certificate_file = chain.head.lock_certificate_file();
-    if let Some(expired_height) = chain.stored.get_expired_height()
-        && expired_height < chain.stored.get_stored_height()
-    {
-        chain.stored.record_unlinked_ranges(expired_height, height)?;
-        chain.proofs.validator_owners.clear_owners()?;
-        certificate_file.clear_states().map_err(ChainError::Certificates)?;
-        chain.head.clear_signatures();
-    }
-    store.record_installation(height)?;
+    store.sync_results()?;
     snapshot.download.finish()?;
-    store.unlinked.set_base_height(height);
-    if chain.stored.is_archive()
-        || store.blocks.get_range().is_some_and(|range| *range.end() > height.0)
-    {
-        store.extend_logs(height, &snapshot.state.history)?;
-    } else {
-        store.remove_replaced_chain()?;
-        store.history.write_window(&snapshot.state.history)?;
-    }
+    store.manifest.edit_fields(|manifest| manifest.installed_height = height)?;
+    store.extend_logs(height, &snapshot.state.history)?;
 
     let state = Arc::new(snapshot.state);
     chain.publish_state(state.clone(), |pending| pending.remove_skipped(&state.ledger));
@@ -229,50 +206,19 @@ fn replace_state(chain: &Chain, snapshot: VerifiedSnapshot) -> Result<(), ChainE
 }
 
 fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainError> {
-    let (StoredChain { store, options, .. }, height) = (&*chain.stored, state.tip.height);
+    let (store, height) = (&chain.stored.store, state.tip.height);
     let mut snapshot = store.snapshots.begin_snapshot(height.0)?;
     state
         .write_snapshot(&mut snapshot)
         .map_err(|cause| ChainError::SnapshotWrite { height, cause })?;
     drop(state);
     // Recovery from this snapshot does not recompute the results at or below its height.
-    store.results.sync()?;
-    store.history.sync_files()?;
+    store.sync_results()?;
     // Nor does it read the certificates in the headers up to that height.
     chain.head.store_certified_states()?;
     snapshot.finish()?;
     chain.stored.snapshot_count.fetch_add(1, Ordering::Relaxed);
-    let index_base = chain.stored.find_index_base(height).unwrap_or(u64::MAX);
-    // A peer can verify a snapshot only if a certified state covers the block after it.
-    let certified_height =
-        chain.head.lock_certificate_file().get_states().logged.map(|state| state.get_height().0);
-    let provable_height = (store.snapshots.list_heights().into_iter())
-        .rfind(|&snapshot_height| Some(snapshot_height) < certified_height);
-    // Until such a state exists, only the state signatures in the headers of version 1 prove any.
-    let version2_height = chain.head.read_state().membership.get_version_2_height();
-    let replay_bases = chain.stored.list_replay_bases();
-    let is_needed = |height| {
-        height == index_base
-            || Some(height) == provable_height
-            || (provable_height.is_none() && height < version2_height.0)
-            || replay_bases.contains(&Height(height))
-    };
-    let old_heights =
-        store.snapshots.list_heights().into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
-    for old_height in old_heights.filter(|&old_height| !is_needed(old_height)) {
-        store.snapshots.remove_snapshot(old_height)?;
-    }
-    // With a single snapshot the fallback is genesis, which needs the whole log.
-    if let [older_height, _, ..] = store.snapshots.list_heights()[..]
-        && !store.is_archive()
-    {
-        let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
-        let needed_height = index_base.min(chain.stored.take_leased_height(height));
-        let first_height = Height(retained_height.min(older_height).min(needed_height));
-        chain.stored.store_pruned_roots(first_height).map_err(ChainError::PrunedRoots)?;
-        store.prune_before(first_height, chain.stored.genesis.header.parameters.evidence_period)?;
-    }
-    Ok(())
+    chain.stored.prune_store(height)
 }
 
 #[cfg(test)]

@@ -43,20 +43,12 @@ impl ChainSource for StaticChain {
         None
     }
 
-    fn has_withheld_height(&self, _: std::ops::RangeInclusive<Height>) -> bool {
-        false
-    }
-
     fn has_blocks(&self, _: std::ops::RangeInclusive<Height>) -> bool {
         false
     }
 
     fn find_block_id(&self, _: Height) -> Option<BlockId> {
         None
-    }
-
-    fn is_height_unverified(&self, _: Height) -> bool {
-        false
     }
 
     fn start_replay(self: Arc<Self>, _: Height) -> Option<Box<dyn Replay>> {

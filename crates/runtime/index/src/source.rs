@@ -44,15 +44,8 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns whether the node has stored every block of `heights`. It can open each of its files.
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool;
 
-    /// Returns whether the node withholds any of `heights`, because a snapshot has replaced blocks
-    /// that may be forged.
-    fn has_withheld_height(&self, heights: RangeInclusive<Height>) -> bool;
-
     /// Returns the ID of the final block of `height`, if the node has a record of it.
     fn find_block_id(&self, height: Height) -> Option<BlockId>;
-
-    /// Returns whether the block of `height` would extend an expired tip, and so may be forged.
-    fn is_height_unverified(&self, height: Height) -> bool;
 
     /// Starts a replay at a state in memory that is at or below `height`, or else at the state of
     /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.

@@ -92,16 +92,7 @@ impl NodeCore {
                 FileStore::new(&data_directory),
                 derive_seed("key-setup"),
             ),
-            executor: Executor {
-                chain,
-                host,
-                writer,
-                inputs,
-                registry,
-                duties,
-                pinned_block,
-                required_checkpoints: Arc::default(),
-            },
+            executor: Executor { chain, host, writer, inputs, registry, duties, pinned_block },
         })
     }
 }

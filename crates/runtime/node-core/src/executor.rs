@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::Input;
-use dervanta_sync::{PinnedBlock, RequiredCheckpoints};
+use dervanta_sync::PinnedBlock;
 use dervanta_types::{FinalBlock, TransactionId};
 use tracing::info;
 
@@ -23,8 +23,6 @@ pub struct Executor {
     pub inputs: Box<dyn StateInputs>,
     /// The handle through which synchronization repairs blocks.
     pub writer: ChainWriter,
-    /// The checkpoints that the chain must contain.
-    pub required_checkpoints: Arc<RequiredCheckpoints>,
     pub(crate) chain: Arc<Chain>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) registry: RegistryFollower,
@@ -75,13 +73,11 @@ impl Executor {
     }
 
     fn execute_next_block(&mut self, block: &FinalBlock) -> Result<()> {
-        self.required_checkpoints.check_header(&block.block.header)?;
         if let Some(pinned_block) = &self.pinned_block {
             pinned_block.check_header(&block.block.header)?;
         }
         self.post_lane_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
         let results = self.writer.apply_block(block)?.results;
-        self.required_checkpoints.check_chain(&*self.chain)?;
         let mut included_ids = self.chain.verifier.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
         self.report_progress(included_ids)?;

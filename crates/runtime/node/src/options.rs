@@ -5,6 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use clap::{Arg, ArgAction};
 use dervanta_api::TrustedProxy;
 use dervanta_chain::Rules;
@@ -74,6 +75,10 @@ pub struct NodeOptions {
     /// Minimum number of recent blocks to keep; by default 640 s of rounds, and at least 128.
     #[arg(long, value_name = "COUNT")]
     pub retained_blocks: Option<u64>,
+    /// Disk space for recent blocks and their results, such as 500MiB. By default 16GiB, or only
+    /// what --retained-blocks needs if that is set.
+    #[arg(long, value_name = "SIZE")]
+    pub retained_bytes: Option<ByteSize>,
     /// A trusted checkpoint, or HEIGHT:BLOCK_ID. The node stops if the chain contradicts it. It needs
     /// a current checkpoint to start if its own state is older than the evidence period.
     #[arg(long, value_name = "CHECKPOINT")]
@@ -112,6 +117,8 @@ pub(crate) struct PoolSizes {
 /// The defaults with 5 s rounds, in heights.
 const REFERENCE_SNAPSHOT_INTERVAL: u64 = 120;
 const REFERENCE_RETAINED_BLOCK_COUNT: u64 = 128;
+/// About ten hours at 3,000 transactions a second, in which an archive can return without a loss.
+const DEFAULT_RETAINED_BYTES: u64 = 16 << 30;
 
 impl NodeOptions {
     /// Fails if `signal_version` exceeds the versions of `rules`.
@@ -169,6 +176,11 @@ impl NodeOptions {
     pub(crate) fn get_retained_block_count(&self, parameters: &Parameters) -> u64 {
         let scaled_count = parameters.scale_period(REFERENCE_RETAINED_BLOCK_COUNT);
         self.retained_blocks.unwrap_or(scaled_count.max(REFERENCE_RETAINED_BLOCK_COUNT))
+    }
+
+    pub(crate) fn get_retained_bytes(&self) -> u64 {
+        let default_bytes = if self.retained_blocks.is_some() { 0 } else { DEFAULT_RETAINED_BYTES };
+        self.retained_bytes.map_or(default_bytes, |size| size.as_u64())
     }
 
     pub(crate) fn get_pool_sizes(&self) -> PoolSizes {

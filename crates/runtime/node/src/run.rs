@@ -38,7 +38,7 @@ use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
 use crate::safety_log::lock_safety_log;
-use crate::sync::{restore_tip_trust, start_sync};
+use crate::sync::start_sync;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -74,6 +74,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         is_archive: options.archive,
         snapshot_interval: options.get_snapshot_interval(&genesis.header.parameters),
         retained_block_count: options.get_retained_block_count(&genesis.header.parameters),
+        retained_bytes: options.get_retained_bytes(),
         rules,
         verification_pool: admission_pool,
     };
@@ -81,7 +82,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let submit = create_submit_callback(move |input| submit_mailbox.post_input(input));
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     chain.head.check_protocol_support()?;
-    restore_tip_trust(&chain, &options.data_directory)?;
 
     let peer_runtime = build_runtime("peers", pool_sizes.peers, 0)?;
     peer_runtime.spawn(release_free_pages_periodically());
@@ -154,7 +154,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         NodeCore::start(config, (chain, writer), safety, host.clone(), |inputs| Box::new(inputs))?;
     // Between two blocks, the synchronization thread may take the lock.
     let executor = Arc::new(Mutex::new(executor));
-    start_sync(&options, &genesis, identity, &host, executor.clone())?;
+    start_sync(&options, identity, &host, executor.clone())?;
     peer_runtime.spawn(host.clone().run_data_path(lanes));
     host.spawn_thread("key-setup", |host| host.run_key_setup(key_setup))?;
     host.spawn_thread("publisher", |host| host.run_publisher(publications))?;

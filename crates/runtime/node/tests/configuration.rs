@@ -51,6 +51,7 @@ fn example_has_every_option_with_its_default() {
         index_retention: None,
         snapshot_interval: None,
         retained_blocks: None,
+        retained_bytes: None,
         checkpoint: None,
         checkpoint_file: None,
         checkpoint_urls: Vec::new(),

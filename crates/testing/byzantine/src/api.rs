@@ -156,10 +156,6 @@ impl StatusSource for FaultyBackend {
         status
     }
 
-    fn has_unverified_blocks(&self) -> bool {
-        self.backend.status.has_unverified_blocks()
-    }
-
     fn get_diagnosis(&self) -> DiagnosisResponse {
         self.backend.status.get_diagnosis()
     }

@@ -193,6 +193,7 @@ fn open_producer(options: &SoakOptions, devnet: &Devnet) -> Result<Producer> {
         is_archive: true,
         snapshot_interval: options.snapshot_interval,
         retained_block_count: 0,
+        retained_bytes: 0,
         rules: Rules::default(),
         verification_pool: Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build()?),
     };

@@ -15,7 +15,7 @@ use super::flooded_server::{FloodedServer, create_identity_key};
 use crate::download::MAX_MINORITY_CHUNK_COUNT;
 use crate::environment::Effect;
 use crate::fetcher::{Fetcher, FetcherConfig, LocalState};
-use crate::message::{BlockProof, ChunkId, Offer, Offers, SyncMessage, SyncRequest};
+use crate::message::{BlockProof, ChunkId, Offers, SnapshotOffer, SyncMessage, SyncRequest};
 use crate::request_queue::REQUEST_LIFETIME;
 use crate::trust::FinalityVerifier;
 use crate::{CheckpointError, PinnedBlock};
@@ -58,7 +58,7 @@ enum Response {
 pub struct StubVerifier;
 
 impl FinalityVerifier for StubVerifier {
-    fn verify_finality(&mut self, _: &Header, certificate: &Certificate) -> FinalityVerdict {
+    fn verify_certificate(&mut self, _: &Header, certificate: &Certificate) -> FinalityVerdict {
         if certificate.signature == VALID_SIGNATURE {
             FinalityVerdict::Proven
         } else {
@@ -72,6 +72,14 @@ impl FinalityVerifier for StubVerifier {
 
     fn verify_block_proof(&self, height: Height, _: &BlockProof) -> Option<BlockId> {
         Some(create_block(height).block.header.compute_id())
+    }
+
+    fn find_block_id(&self, _: Height) -> Option<BlockId> {
+        None
+    }
+
+    fn get_target_height(&self) -> Option<Height> {
+        None
     }
 
     fn find_stored_certificate(&self, _: &Header) -> Option<Certificate> {
@@ -335,6 +343,7 @@ impl Simulation {
             Effect::RepairResults(height, _) => {
                 panic!("the results of height {height} are not damaged")
             }
+            Effect::ExecuteBlock(_) => panic!("the tip has not expired"),
             Effect::BanPeer(peer, cause) => {
                 assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause:?}");
                 self.banned_peers.insert(peer);
@@ -403,7 +412,7 @@ impl Simulation {
                 };
                 let create_offer = |height: Height| {
                     let FinalBlock { block, certificate } = load_block(behavior, height.get_next());
-                    Offer {
+                    SnapshotOffer {
                         height,
                         manifest: manifest.clone(),
                         anchor: block.header,
@@ -438,9 +447,10 @@ impl Simulation {
                 SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
             }
             SyncRequest::Dealing(_) => SyncMessage::Dealing(None),
-            SyncRequest::HistoryRecord(_) | SyncRequest::ResultsChunk(_) => {
-                SyncMessage::HistoryRecord(None)
-            }
+            SyncRequest::HistoryRecord(_)
+            | SyncRequest::HistoryLeaves(_)
+            | SyncRequest::BlockProofs { .. }
+            | SyncRequest::ResultsChunk(_) => SyncMessage::HistoryRecord(None),
         }
     }
 }

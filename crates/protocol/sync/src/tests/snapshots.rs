@@ -285,13 +285,3 @@ fn small_network_confirms_a_download_with_its_first_survey() {
     simulation.run_for(95).unwrap();
     simulation.run_until(|state| state.height == Height(240));
 }
-
-#[test]
-fn ignores_snapshots_below_the_minimum_height() {
-    for (min_height, expected_count) in [(240, 1), (241, 0)] {
-        let mut simulation = Simulation::new(8, vec![Correct; 3]);
-        simulation.fetcher.set_min_snapshot_height(Height(min_height));
-        simulation.run_for(20).unwrap();
-        assert_eq!(simulation.download_heights.len(), expected_count);
-    }
-}

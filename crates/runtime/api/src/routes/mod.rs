@@ -66,7 +66,6 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
         .merge(marketplace::build_marketplace_router())
         .merge(compress_responses(statements::build_statement_router(), context))
         .merge(events::build_event_router())
-        .route_layer(middleware::from_fn_with_state(context.clone(), withhold_unverified_data))
         .merge(genesis::build_genesis_router().route_layer(middleware::map_response(allow_caching)))
         .merge(openapi::build_document_router())
         .route_layer(middleware::from_fn_with_state(context.clone(), limit_requests))
@@ -112,18 +111,6 @@ async fn limit_requests(
 ) -> HttpResult<Response> {
     let _permit = context.reserve_quota(Resource::Requests, 1)?;
     Ok(next.run(request).await)
-}
-
-/// It checks twice, because an unverified block can arrive or be replaced while a request waits.
-async fn withhold_unverified_data(
-    State(context): ContextState,
-    request: Request,
-    next: Next,
-) -> HttpResult<Response> {
-    context.check_verified()?;
-    let response = next.run(request).await;
-    context.check_verified()?;
-    Ok(response)
 }
 
 /// The URLs lack the chain ID, so a longer `max-age` would outlast a relaunch behind the same host.

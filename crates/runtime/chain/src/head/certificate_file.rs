@@ -44,13 +44,6 @@ impl CertificateFile {
         self.states
     }
 
-    /// Durably empties both slots.
-    pub fn clear_states(&mut self) -> io::Result<()> {
-        self.states = CertifiedStates::default();
-        self.file.set_len(0)?;
-        self.file.sync_all()
-    }
-
     /// Makes `states` durable, unless the stored ones are as new.
     pub fn write_states(&mut self, states: CertifiedStates) -> io::Result<()> {
         if get_heights(&states) <= get_heights(&self.states) {

@@ -81,7 +81,7 @@ impl ChainHead {
     }
 
     /// Returns the newest state whose certificate has arrived and has a key path. Its height never
-    /// falls, but a snapshot that replaces unverified blocks removes it.
+    /// falls.
     pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
         self.tracker.lock().get_certified_states().newest
     }

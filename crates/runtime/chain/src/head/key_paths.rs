@@ -13,10 +13,6 @@ impl KeySource for ChainHead {
     }
 
     fn read_checkpoint(&self) -> ReadResult<CheckpointResponse> {
-        if self.is_unverified() {
-            let message = "the node has not matched its chain with its own checkpoints yet";
-            return Err(self.create_error(ErrorCode::NotSynced, message.into()).into());
-        }
         Ok(CheckpointResponse::new(
             self.get_genesis().chain_id,
             self.read_state().create_checkpoint(),

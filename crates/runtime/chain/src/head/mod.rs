@@ -14,7 +14,6 @@ use std::sync::Arc;
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_state::Rules;
-use dervanta_sync::TipTrust;
 use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{Certificate, EventId, Height};
@@ -144,23 +143,14 @@ impl ChainHead {
         self.certificate_file.lock()
     }
 
-    /// Removes the certified states and the beacons of a chain that may be forged.
-    pub(crate) fn clear_signatures(&self) {
-        self.tracker.lock().clear_signatures();
-    }
-
     /// Sets the `voting` field of the status.
     pub fn set_voting(&self, is_voting: bool) {
         self.tracker.lock().set_voting(is_voting);
     }
 
-    /// Applies the verdict of the operator's checkpoints.
-    pub fn set_tip_trust(&self, trust: TipTrust) {
-        self.tracker.lock().set_tip_trust(trust);
-    }
-
-    pub(crate) fn is_unverified(&self) -> bool {
-        self.tracker.lock().is_unverified()
+    /// Lets the node extend an expired tip until the Unix time `expiry_ms`, since the chain is paused.
+    pub fn set_pause_expiry(&self, expiry_ms: Option<u64>) {
+        self.tracker.lock().set_pause_expiry(expiry_ms);
     }
 
     /// Returns whether the node may vote and accept blocks. Validators whose bonds have unlocked can

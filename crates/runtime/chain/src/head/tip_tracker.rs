@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
-use dervanta_sync::TipTrust;
 use dervanta_types::api::{ProtocolStatus, StatusResponse};
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
@@ -37,7 +36,8 @@ pub(super) struct TipTracker {
     /// Freeing a state is too slow to happen under the lock.
     unused_states: Vec<Arc<ChainState>>,
     is_voting: bool,
-    trust: TipTrust,
+    /// The Unix time until which a trusted statement of a pause keeps an expired tip's bonds locked.
+    pause_expiry_ms: Option<u64>,
     max_key_age_ms: u64,
     clock: Arc<dyn NodeClock>,
     /// How far a block's timestamp can be ahead of the clock of a synced node.
@@ -69,7 +69,7 @@ impl TipTracker {
             visible_statement: genesis.create_statement(),
             unused_states: Vec::new(),
             is_voting: false,
-            trust: TipTrust::default(),
+            pause_expiry_ms: None,
             max_key_age_ms: genesis.header.get_max_key_age_ms(),
             clock,
             clock_tolerance_ms,
@@ -103,20 +103,14 @@ impl TipTracker {
         self.is_voting = is_voting;
     }
 
-    pub fn set_tip_trust(&mut self, trust: TipTrust) {
-        self.trust = trust;
+    pub fn set_pause_expiry(&mut self, expiry_ms: Option<u64>) {
+        self.pause_expiry_ms = expiry_ms;
     }
 
-    pub fn is_unverified(&self) -> bool {
-        self.trust.is_unverified
-    }
-
-    /// It reads the clock itself, because a suspended machine wakes with an outdated `trust`.
     pub fn may_follow_chain(&self) -> bool {
-        let age_ms =
-            self.clock.get_unix_time_ms().saturating_sub(self.tip_state.get_confirmed_time_ms());
-        !self.trust.is_suspended
-            && (age_ms <= self.max_key_age_ms || self.trust.may_extend_expired_tip)
+        let now_ms = self.clock.get_unix_time_ms();
+        now_ms.saturating_sub(self.tip_state.get_confirmed_time_ms()) <= self.max_key_age_ms
+            || Some(now_ms) <= self.pause_expiry_ms
     }
 
     pub fn insert_beacon(&mut self, height: Height, beacon: BlsSignature) {
@@ -139,13 +133,6 @@ impl TipTracker {
         replayed_state.inspect(|state| self.retain_if_certified(state));
         stored.iter_states().for_each(|state| self.insert_certificate(state.certificate));
         self.publish_progress();
-    }
-
-    /// Removes the certified states and the beacons of a chain that may be forged.
-    pub fn clear_signatures(&mut self) {
-        self.certified_states = CertifiedStates::default();
-        self.replace_visible_state(None);
-        self.beacons.clear();
     }
 
     /// Returns the certified states that inserting `certificate` would give.
@@ -227,7 +214,6 @@ impl TipTracker {
     pub fn is_synced(&self) -> bool {
         let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
         self.caught_up_height.is_some()
-            && !self.trust.is_unverified
             && !self.read_clock().is_behind
             && age_ms <= self.max_tip_age_ms
             && self.get_time_since_arrival() <= Duration::from_millis(self.max_tip_age_ms)

@@ -18,7 +18,6 @@ use dervanta_types::{AccountId, ChainId, Created, Header, Height, Outcome, Valid
 use parking_lot::Mutex;
 
 use super::ProofService;
-use crate::ChainError;
 
 /// Holds a checksum, and then [`FORMAT_VERSION`] and the owners by ID.
 const FILE_NAME: &str = "validator-owners";
@@ -53,13 +52,6 @@ impl ValidatorOwners {
         if membership.iter_validators().any(|(id, _)| Some(id) > last_id) {
             self.insert_owners(list_owners(membership));
         }
-    }
-
-    /// Durably removes every owner, because a forged chain can have assigned the same IDs.
-    pub fn clear_owners(&self) -> Result<(), ChainError> {
-        let (mut searched_heights, mut owners) = (self.searched_heights.lock(), self.owners.lock());
-        (*searched_heights, *owners) = Default::default();
-        Ok(write_file_atomically(&self.path, &[], 0o644)?)
     }
 
     fn get_owner(&self, id: ValidatorId) -> Option<AccountId> {

@@ -34,6 +34,7 @@ fn open_test_chain(directory: &std::path::Path) -> (Arc<Chain>, ChainWriter) {
         is_archive: false,
         snapshot_interval: 1,
         retained_block_count: 1,
+        retained_bytes: 0,
         verification_pool: Arc::new(
             rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap(),
         ),

@@ -138,12 +138,15 @@ async fn start_upgraded_node(fixture: &Fixture, certified_height: u64) -> Node {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: no snapshot has a proof")]
-async fn known_issue_upgrade_in_a_pause_proves_no_snapshot_above_the_last_state_signature() {
+async fn upgrade_in_a_pause_proves_a_snapshot_above_the_last_state_signature() {
     let fixture = create_fixture();
     let node = start_upgraded_node(&fixture, 8).await;
-    assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(10), Height(20)]);
-    assert!(!list_proven_offers(&node).is_empty(), "known issue: no snapshot has a proof");
+    let checkpoint = node.chain.head.read_state().create_checkpoint();
+    let offers =
+        OfferCache::default().list_offers(&*node.chain, Height(0), checkpoint.height, None);
+    let proof = offers.snapshots[0].anchor_proof.as_ref().unwrap();
+    assert!(checkpoint.has_history_root(&fixture.genesis.chain_id, &proof.root));
+    assert!(proof.entry.is_under_root(&proof.root));
 }
 
 #[tokio::test]

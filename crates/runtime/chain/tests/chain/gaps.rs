@@ -273,31 +273,6 @@ async fn archive_keeps_its_history_across_a_snapshot_sync_and_fills_the_gap() {
     archive.assert_complete_after_repair(node, "after the backfill").await;
 }
 
-/// The path of height 1 needs the record of height 32, whose block only the archive would keep.
-#[tokio::test]
-async fn archive_proves_the_heights_below_a_gap_with_a_pruning_peers_history_records() {
-    let mut archive = Archive::create().await;
-    archive.sync_with_gap().await;
-    let node = archive.fixture.start_node().await;
-    node.chain.stored.find_lost_records();
-    node.certify_state();
-    assert_eq!(node.api.get_refusal("/v1/history/blocks/1").await, (503, Unavailable));
-
-    archive.fixture.options.data_directory.set_file_name("peer");
-    archive.fixture.options.is_archive = false;
-    let mut peer = archive.fixture.start_node().await;
-    archive.blocks.iter().for_each(|block| peer.apply_block(block));
-    peer.certify_state();
-    assert_eq!(peer.api.get_refusal("/v1/history/blocks/32").await, (410, Pruned));
-    while let Some(height) = node.chain.stored.list_repairable_history_heights().pop() {
-        let record = peer.chain.stored.read_history_record(height).unwrap();
-        assert!(node.chain.stored.repair_history_record(&record).unwrap());
-    }
-    let response: api::HistoryResponse<LeafProof<HistoryEntry>> =
-        node.api.get_json("/v1/history/blocks/1").await;
-    assert!(response.proof.is_under_root(&response.state.unwrap().summary.history));
-}
-
 #[tokio::test]
 async fn index_waits_at_a_gap_and_skips_it_once_no_peer_supplies_its_blocks() {
     let archive = Archive::create().await;

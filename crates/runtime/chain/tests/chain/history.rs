@@ -111,7 +111,7 @@ async fn pruning_node_refers_to_an_archive_for_old_heights_and_draws() {
 }
 
 #[tokio::test]
-async fn replaces_a_lost_segment_only_with_true_records_from_the_highest() {
+async fn replaces_a_lost_segment_only_with_true_records() {
     let (fixture, node, _) = start_aged_node(true).await;
     let reader = node.chain.stored.open_history(dervanta_api::Access::Disk);
     let records =
@@ -119,9 +119,9 @@ async fn replaces_a_lost_segment_only_with_true_records_from_the_highest() {
     let paths = std::fs::read_dir(fixture.get_data_path("history")).unwrap();
     std::fs::remove_file(paths.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
     assert!(records.iter().all(|record| node.chain.stored.is_history_damaged(record.get_height())));
-    assert!(!node.chain.stored.repair_history_record(&records[0]).unwrap());
-    for record in records.iter().rev() {
-        assert_eq!(node.chain.stored.list_repairable_history_heights(), [record.get_height()]);
+    // The leaves verify each record, whether or not the next one is stored.
+    for record in &records {
+        assert_eq!(node.chain.stored.list_repairable_history_heights(), [Height(32)]);
         let mut false_record = HistoryRecord::clone(record);
         false_record.entry.draw_root.hash.0[0] ^= 1;
         assert!(!node.chain.stored.repair_history_record(&false_record).unwrap());

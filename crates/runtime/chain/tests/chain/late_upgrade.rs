@@ -1,8 +1,5 @@
 //! What a node proves of the heights before an upgrade, if no archive has the heights after them.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use dervanta_storage::HeightLog;
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -26,14 +23,6 @@ struct Scenario {
 impl Scenario {
     /// The archive lacks the last `lag_height_count` blocks of the stored devnet of `version`.
     async fn create(version: u32, lag_height_count: u64) -> Self {
-        Self::with_expired_height(version, lag_height_count, None).await
-    }
-
-    async fn with_expired_height(
-        version: u32,
-        lag_height_count: u64,
-        expired_height: Option<Height>,
-    ) -> Self {
         let (mut fixture, directory) = unpack_devnet(version);
         let mut peer = fixture.start_node().await;
         let old_height = Height(peer.chain.head.get_height().0 - lag_height_count);
@@ -43,9 +32,7 @@ impl Scenario {
         copy_blocks(&peer, &mut archive, old_height);
         let payload = peer.chain.stored.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
         let anchor = peer.chain.stored.load_final_block(SNAPSHOT_HEIGHT.get_next()).unwrap();
-        archive.chain.stored.set_expired_height(expired_height);
         install_snapshot(&mut archive, &payload, &anchor.block.header);
-        archive.chain.stored.set_expired_height(None);
         archive.chain.stored.find_lost_records();
         archive.chain.stored.recompute_records(&mut Vec::new()).unwrap();
         assert!(!archive.chain.stored.recompute_records(&mut Vec::new()).unwrap());
@@ -72,68 +59,6 @@ impl Scenario {
     }
 }
 
-/// Commits blocks until one call of `link_signed_blocks` has seen a current tip.
-async fn link_at_current_tip(node: &mut Node) {
-    loop {
-        node.commit_empty_blocks(1);
-        let was_synced = node.api.is_synced().await;
-        node.chain.stored.link_signed_blocks().unwrap();
-        if was_synced && node.api.is_synced().await {
-            return;
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-}
-
-fn count_served_blocks(node: &Node, last_height: Height) -> u64 {
-    (1..=last_height.0)
-        .filter_map(|height| node.chain.stored.read_final_block(Height(height)))
-        .count() as u64
-}
-
-#[tokio::test]
-async fn history_record_of_a_peer_links_the_blocks_of_version_1() {
-    let scenario = Scenario::with_expired_height(1, 0, Some(Height(0))).await;
-    scenario.supply_history_records();
-    scenario.archive.chain.stored.link_ranges(None).unwrap();
-    assert_eq!(count_served_blocks(&scenario.archive, scenario.old_height), scenario.old_height.0);
-}
-
-#[tokio::test]
-async fn signature_of_a_bonded_group_verifies_withheld_blocks() {
-    let Scenario { archive, old_height, .. } =
-        &mut Scenario::with_expired_height(2, 0, Some(Height(0))).await;
-    assert_eq!(count_served_blocks(archive, *old_height), 0);
-    link_at_current_tip(archive).await;
-    assert_eq!(count_served_blocks(archive, *old_height), old_height.0 - 1);
-}
-
-#[tokio::test]
-async fn signature_verifies_no_other_block_and_none_at_an_old_tip() {
-    let (mut fixture, _directory) = unpack_devnet(2);
-    let peer = fixture.start_node().await;
-    let load_header =
-        |height| peer.chain.stored.load_final_block(Height(height)).unwrap().block.header;
-    fixture.options.data_directory.set_file_name("archive-data");
-    let mut archive = fixture.start_node().await;
-    copy_blocks(&peer, &mut archive, Height(10));
-    // The forged blocks carry the signatures of the true ones.
-    for header in [11, 12, 13].map(load_header) {
-        let mut block = archive.build_block(&[], header.timestamp_ms);
-        Arc::make_mut(&mut block.block.header).parent_state_signature =
-            Some(header.parent_state_signature.unwrap());
-        archive.apply_block(&block);
-    }
-    archive.chain.stored.set_expired_height(Some(Height(0)));
-    let payload = peer.chain.stored.read_snapshot_chunk(Height(64), 0).unwrap();
-    install_snapshot(&mut archive, &payload, &load_header(65));
-    archive.chain.stored.set_expired_height(None);
-    assert!(!archive.chain.stored.link_signed_blocks().unwrap());
-    assert_eq!(count_served_blocks(&archive, Height(13)), 0);
-    link_at_current_tip(&mut archive).await;
-    assert_eq!(count_served_blocks(&archive, Height(13)), 10);
-}
-
 #[tokio::test]
 async fn recomputes_the_history_of_version_1_without_the_first_block_of_version_2() {
     for lag_height_count in [0, 3] {
@@ -158,14 +83,14 @@ async fn known_issue_late_archive_proves_no_draw_of_version_1() {
     );
 }
 
-/// Peers of release d33159a prune each history record with its block.
 #[tokio::test]
-#[should_panic(expected = "known issue: a proof below a gap needs the gap's history records")]
-async fn known_issue_gap_without_history_records_breaks_earlier_proofs() {
-    assert!(
-        Scenario::create(2, 0).await.has_proof("/v1/history/blocks/1").await,
-        "known issue: a proof below a gap needs the gap's history records"
-    );
+async fn gap_without_history_records_breaks_no_earlier_proof() {
+    let scenario = Scenario::create(2, 0).await;
+    let (archive, peer) = (&scenario.archive.chain.stored, &scenario.peer.chain.stored);
+    for height in archive.list_repairable_leaf_heights() {
+        assert!(archive.repair_leaves(peer.read_leaf_run(height).unwrap()).unwrap());
+    }
+    assert!(scenario.has_proof("/v1/history/blocks/1").await);
 }
 
 #[tokio::test]
@@ -181,16 +106,4 @@ async fn known_issue_upgraded_index_describes_no_block_that_was_pruned() {
     api.get_json::<serde_json::Value>("/v1/blocks/5/transactions").await;
     let status = api.build_get("/v1/blocks/5").send().await.unwrap().status();
     assert_eq!(status, 200, "known issue: earlier releases indexed no header");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: no stored header signs the last block below the gap")]
-async fn known_issue_last_block_below_a_gap_stays_withheld() {
-    let Scenario { archive, old_height, .. } =
-        &mut Scenario::with_expired_height(2, 0, Some(Height(0))).await;
-    link_at_current_tip(archive).await;
-    assert!(
-        archive.chain.stored.read_final_block(*old_height).is_some(),
-        "known issue: no stored header signs the last block below the gap"
-    );
 }

@@ -80,6 +80,7 @@ impl Fixture {
             is_archive: true,
             snapshot_interval: 10,
             retained_block_count: 5,
+            retained_bytes: 0,
             verification_pool: Arc::new(pool),
         };
         let limits = ApiLimits::default();

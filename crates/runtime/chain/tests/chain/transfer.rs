@@ -5,13 +5,12 @@ use std::fs;
 use dervanta_chain::{ChainError, VerifiedSnapshot};
 use dervanta_crypto::{Hash, hash_bytes};
 use dervanta_state::{SnapshotError, State};
-use dervanta_storage::{HeightLog, SnapshotManifest, SnapshotStore};
+use dervanta_storage::{HeightLog, SnapshotManifest};
 use dervanta_types::*;
 
 use crate::support::*;
 
 const SNAPSHOT_HEIGHT: Height = Height(90);
-/// Above the first segment, so that the installation removes more than one.
 const OLD_HEIGHT: usize = 45;
 
 /// A peer's chain, and a node that has stopped at `OLD_HEIGHT`.
@@ -65,7 +64,7 @@ pub fn install_snapshot(node: &mut Node, payload: &[u8], anchor: &Header) {
 }
 
 /// Runs an installation until it fails to replace or remove `file_name`, and stops `node`.
-pub async fn interrupt_installation(
+async fn interrupt_installation(
     fixture: &Fixture,
     mut node: Node,
     snapshot: VerifiedSnapshot,
@@ -78,10 +77,6 @@ pub async fn interrupt_installation(
     node.stop_node().await;
     fs::remove_dir(&path).unwrap();
     bytes.inspect(|bytes| fs::write(&path, bytes).unwrap());
-}
-
-pub fn format_snapshot_name(height: u64) -> String {
-    format!("snapshots/{height:020}.snapshot")
 }
 
 #[tokio::test]
@@ -141,44 +136,41 @@ async fn installs_snapshot_once_and_continues_from_it() {
         assert_eq!(node.writer.install_snapshot(snapshot).unwrap(), expected_is_installed);
     }
     scenario.blocks[SNAPSHOT_HEIGHT.0 as usize..].iter().for_each(|block| node.apply_block(block));
-    assert_eq!(fs::read(scenario.fixture.get_data_path("installed-snapshot")).unwrap(), b"90");
+    assert_eq!(node.chain.stored.get_oldest_height(), SNAPSHOT_HEIGHT.get_next());
+    node.certify_state();
+    assert_eq!(node.api.get_refusal("/v1/blocks/50").await, (410, api::ErrorCode::Pruned));
+    node.api.get_json::<api::BlockResponse>("/v1/blocks/45").await;
     let statement = node.get_statement();
     node.stop_node().await;
     assert_eq!(scenario.fixture.start_node().await.get_statement(), statement);
 }
 
-/// Stops an installation at each of its files, and then repeats each prefix of its removal of the
-/// logs. No prefix lowers the height.
+/// Stops an installation at each of its files.
 #[tokio::test]
-async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
-    let mut file_names = vec!["installed-snapshot".to_owned()];
-    file_names.extend([90, 30, 40].map(format_snapshot_name));
-    for (write_count, expected_height) in [45, 45, 90, 90, 90, 90, 90, 90].into_iter().enumerate() {
+async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot_with_every_block() {
+    for (file_name, expected_height) in [
+        ("history-leaves/incomplete-pages".to_owned(), 45),
+        (format!("snapshots/{:020}.snapshot", 90), 45),
+        ("manifest".to_owned(), 90),
+        (format!("blocks/{:020}.segment", 90), 90),
+        (format!("results/{:020}.segment", 90), 90),
+        (format!("history/{:020}.segment", 58), 90),
+    ] {
         let scenario = Scenario::create().await;
         let Scenario { fixture, blocks, payload } = &scenario;
         let node = fixture.start_node().await;
         let snapshot = verify_payload(&node, payload, scenario.get_anchor()).unwrap();
-        let file_index = write_count.min(file_names.len() - 1);
-        interrupt_installation(fixture, node, snapshot, &file_names[file_index]).await;
-        let open_log = |name| HeightLog::open(fixture.get_data_path(name)).unwrap();
-        let writes: [&dyn Fn() -> dervanta_storage::Result<()>; 4] = [
-            &|| SnapshotStore::open(fixture.get_data_path("snapshots"))?.remove_snapshot(40),
-            &|| open_log("blocks").truncate_after(32),
-            &|| open_log("blocks").clear(),
-            &|| open_log("results").clear(),
-        ];
-        writes[..write_count - file_index].iter().for_each(|write| write().unwrap());
+        interrupt_installation(fixture, node, snapshot, &file_name).await;
 
         let mut node = fixture.start_node().await;
+        let stored = &node.chain.stored;
+        assert_eq!(stored.get_height(), Height(expected_height), "{file_name}");
+        stored.find_lost_records();
         assert_eq!(
-            node.chain.head.get_height(),
-            Height(expected_height),
-            "write_count {write_count}"
+            stored.list_block_gaps(),
+            Vec::from_iter((expected_height == 90).then_some(46..=90))
         );
-        // Lost records below the snapshot would stop the index, and with it the pruning.
-        let mut gaps = node.chain.stored.list_block_gaps();
-        gaps.retain(|gap| *gap.start() < SNAPSHOT_HEIGHT.0);
-        assert_eq!(gaps, [], "write_count {write_count}");
+        assert_eq!(stored.load_final_block(Height(1)).as_ref(), blocks.first());
         node.apply_block(&blocks[expected_height as usize]);
     }
 }

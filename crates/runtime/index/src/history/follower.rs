@@ -176,13 +176,6 @@ impl HistoryFollower {
     fn append_next_block(&mut self, index: &Index) -> HistoryResult<bool> {
         let chain = &*index.chain;
         let store_height = index.history_height.lock().expect(STORE_IS_OPEN);
-        // Either block may be the forged one, and so may those that the replay has executed.
-        if chain.is_height_unverified(store_height)
-            && read_store(index).compare_tip(chain)? == Some(false)
-        {
-            self.replay = None;
-            return Ok(false);
-        }
         let Some(replay) = self.replay.as_deref_mut() else {
             self.replay = index.chain.clone().start_replay(store_height);
             return Ok(self.replay.is_some());
@@ -198,11 +191,6 @@ impl HistoryFollower {
         let store = read_store(index);
         let is_match = store.compare_tip(chain)?;
         if is_match == Some(false) {
-            // The chain may have executed that block just now, or a snapshot may have replaced it.
-            if chain.is_height_unverified(store_height) || store.compare_tip(chain)? != is_match {
-                self.replay = None;
-                return Ok(true);
-            }
             return Err(HistoryError::Incompatible {
                 directory: store.get_partition(store_height.get_next()).keyspace.path().to_owned(),
                 cause: format!("its block of height {store_height} differs from the chain's"),

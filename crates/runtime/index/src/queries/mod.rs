@@ -241,12 +241,10 @@ impl Index {
         Ok(from_height.unwrap_or_default().max(Height(1)))
     }
 
-    /// Returns whether no visible row of `store`, nor its base state, comes from a withheld or
-    /// replaced block.
+    /// Returns whether the last block of `store` is the chain's. An earlier release may have indexed
+    /// forged blocks.
     fn is_verified(&self, store: &HistoryStore) -> bool {
-        // The block after the store's height may be appended during the read.
-        !self.chain.has_withheld_height(store.get_base_height()..=store.get_height().get_next())
-            && matches!(self.check_result(store.compare_tip(&*self.chain)), Ok(Some(true)))
+        matches!(self.check_result(store.compare_tip(&*self.chain)), Ok(Some(true)))
     }
 
     fn read_state<T>(

@@ -38,10 +38,7 @@ pub(crate) fn advance_records(index: &Index) -> bool {
         return false;
     }
     match &mut *index.records.write() {
-        // A withheld ledger may be no ancestor of `ledger`.
-        Some(records) if !index.chain.has_withheld_height(records.ledger.get_height()..=height) => {
-            records.replace_ledger(ledger);
-        }
+        Some(records) => records.replace_ledger(ledger),
         records => {
             *records = Some(RecordIndex::new(ledger));
             tracing::info!(%height, duration = ?start_time.elapsed(), "built the record index");

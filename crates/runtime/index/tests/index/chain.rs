@@ -28,8 +28,6 @@ pub struct Availability {
     pub damaged_height: Option<Height>,
     /// The height whose block ID differs from the one that the index has stored.
     pub replaced_height: Option<Height>,
-    /// The blocks above this height are unverified.
-    pub expired_height: Option<Height>,
     pub pending_id: Option<TransactionId>,
     /// Whether a replay panics at its next block.
     pub is_replay_faulty: bool,
@@ -117,10 +115,6 @@ impl ChainSource for TestChain {
         Some(self.availability.lock().base_height.max(snapshot_height))
     }
 
-    fn has_withheld_height(&self, _: RangeInclusive<Height>) -> bool {
-        false
-    }
-
     fn has_blocks(&self, heights: RangeInclusive<Height>) -> bool {
         self.availability.lock().damaged_height.is_none_or(|height| !heights.contains(&height))
     }
@@ -129,10 +123,6 @@ impl ChainSource for TestChain {
         self.comparison_count.fetch_add(1, Ordering::Relaxed);
         let is_replaced = self.availability.lock().replaced_height == Some(height);
         (height <= self.get_height()).then_some(BlockId([is_replaced.into(); 32]))
-    }
-
-    fn is_height_unverified(&self, height: Height) -> bool {
-        self.availability.lock().expired_height.is_some_and(|expired| expired < height)
     }
 
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {

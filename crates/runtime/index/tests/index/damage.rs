@@ -440,7 +440,7 @@ fn quarantines_a_full_partition_whose_last_block_differs_only_once() {
 }
 
 #[test]
-fn quarantines_no_partition_until_the_differing_block_is_verified() {
+fn quarantines_only_a_partition_whose_last_block_differs_from_the_chains() {
     for is_block_forged in [true, false] {
         let scenario = Scenario { chain: TestChain::new(5), directory: TempDir::new().unwrap() };
         let (chain, quarantine_path) = (&scenario.chain, scenario.get_path("quarantine"));
@@ -449,20 +449,10 @@ fn quarantines_no_partition_until_the_differing_block_is_verified() {
         node.wait_until(|| node.index.get_history_height() == Some(Height(20)));
         drop(node);
         chain.execute_random_blocks(2);
-        chain.availability.lock().replaced_height = Some(Height(20));
-        chain.availability.lock().expired_height = Some(Height(19));
-        chain.comparison_count.store(0, Ordering::Relaxed);
+        chain.availability.lock().replaced_height = is_block_forged.then_some(Height(20));
 
         let node = Node::start(chain, scenario.directory.path());
-        node.wait_until(|| {
-            chain.comparison_count.load(Ordering::Relaxed) > 20 || quarantine_path.exists()
-        });
-        assert!(!quarantine_path.exists());
-        assert_eq!(node.index.get_history_height(), Some(Height(20)));
-
-        chain.availability.lock().replaced_height.take_if(|_| is_block_forged);
-        chain.availability.lock().expired_height = None;
         node.check_history(Height(1));
-        assert_eq!(quarantine_path.exists(), !is_block_forged);
+        assert_eq!(quarantine_path.exists(), is_block_forged);
     }
 }

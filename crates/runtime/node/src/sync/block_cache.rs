@@ -33,9 +33,6 @@ impl BlockCache {
         request: BlockRequest,
     ) -> (BlockPiece, usize) {
         let (height, mut read_bytes) = (request.get_height(), 0);
-        if chain.stored.get_expired_height().is_some_and(|expired_height| expired_height < height) {
-            return (BlockPiece::Unavailable(request), 0);
-        }
         let index = self.0.iter().position(|(entry, _)| entry.height == height);
         let entry = index.and_then(|index| Some(self.0.remove(index)?.0)).or_else(|| {
             let record = chain.stored.read_final_block(height)?;

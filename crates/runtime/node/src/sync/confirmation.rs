@@ -3,20 +3,17 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use dervanta_storage::write_file_atomically;
-use dervanta_types::{ChainId, Checkpoint, GenesisHeader};
+use dervanta_storage::{StoragePath, write_file_atomically};
+use dervanta_sync::{CheckpointSource, PauseStatement};
+use dervanta_types::{ChainId, Checkpoint};
 use serde::{Deserialize, Serialize};
 
-use crate::json_file::read_json_file;
 use crate::keys::{KeyDirectory, KeyError};
 
 /// Name of the [`Confirmation`] in the key directory, which is never part of a backup.
 const CONFIRMATION_FILE_NAME: &str = "confirmed-checkpoint.json";
 
-/// The operator's statement that the chain had not advanced beyond `checkpoint` at one time.
-///
-/// No bond unlocks during a pause, so the keys age from that time. A stored confirmation therefore
-/// expires like any checkpoint.
+/// The stored form of a [`PauseStatement`].
 #[derive(Serialize, Deserialize)]
 struct Confirmation {
     checkpoint: Checkpoint,
@@ -48,15 +45,17 @@ pub fn confirm_checkpoint(
     Ok(write_file_atomically(key_directory.join(CONFIRMATION_FILE_NAME), &bytes, 0o644)?)
 }
 
-/// Returns the checkpoint whose confirmation in `key_directory` has not expired at `now_ms`, unless
-/// it names another chain.
-pub(super) fn load_confirmed_checkpoint(
-    key_directory: &Path,
-    genesis: &GenesisHeader,
-    now_ms: u64,
-) -> Option<Checkpoint> {
-    let Confirmation { checkpoint, confirmation_time_ms, chain_id } =
-        read_json_file(&key_directory.join(CONFIRMATION_FILE_NAME)).ok()?;
-    let is_current = now_ms.abs_diff(confirmation_time_ms) <= genesis.get_max_key_age_ms();
-    (is_current && chain_id.is_none_or(|id| id == genesis.compute_chain_id())).then_some(checkpoint)
+/// Returns the confirmation in `key_directory`, unless it names another chain than `local_chain_id`.
+pub(super) fn load_confirmation(
+    key_directory: &StoragePath,
+    local_chain_id: ChainId,
+) -> Option<PauseStatement> {
+    let bytes = key_directory.join(CONFIRMATION_FILE_NAME).read_file().ok()??;
+    let Confirmation { checkpoint, confirmation_time_ms: time_ms, chain_id } =
+        serde_json::from_slice(&bytes).ok()?;
+    (chain_id.is_none_or(|id| id == local_chain_id)).then_some(PauseStatement {
+        checkpoint,
+        time_ms,
+        source: CheckpointSource::Confirmation,
+    })
 }

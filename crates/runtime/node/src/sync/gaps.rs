@@ -1,58 +1,102 @@
-//! Finds the gaps in the logs, recomputes what the blocks yield, and reports what stays missing.
+//! Finds the gaps in the logs, restores what the disk yields, and reports what stays missing.
 
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use dervanta_chain::Chain;
-use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use dervanta_chain::{ChainError, StoredChain};
+use dervanta_sync::{PinnedBlock, ResultsDigest};
 use dervanta_types::Height;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer's copy of a record costs less than a replay, which starts if none arrives for this long.
 const PEER_REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 /// Blocks count as unavailable after this long without any change of the gaps.
-const FIRST_WARNING_DELAY: Duration = Duration::from_secs(60);
-const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this long, they no longer count as unavailable until that timeout has passed again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 
-/// Returns only if a write fails.
-pub(super) fn fill_gaps(chain: &Chain) -> anyhow::Result<()> {
-    lower_thread_priority(CLIENT_NICE_INCREMENT);
-    chain.stored.find_lost_records();
-    chain.stored.index_earlier_results()?;
-    let (mut excluded_heights, mut previous_gaps) = (Vec::new(), Vec::new());
-    let (mut replay_time, mut warning_time) = (Instant::now(), Instant::now());
-    let (mut previous_requests, mut is_link_due) = (Default::default(), false);
-    loop {
-        sleep(POLL_INTERVAL);
-        let requests =
-            (chain.stored.list_damaged_results(), chain.stored.list_repairable_history_heights());
-        if requests != previous_requests {
-            let has_request = requests != Default::default();
-            replay_time = Instant::now() + PEER_REPAIR_TIMEOUT * u32::from(has_request);
-            previous_requests = requests;
+/// The part of repair that needs no peer. One step can execute many blocks.
+pub struct GapFiller {
+    pinned_block: Option<PinnedBlock>,
+    has_started: bool,
+    excluded_heights: Vec<Height>,
+    block_gaps: Vec<RangeInclusive<u64>>,
+    leaf_heights: Vec<Height>,
+    peer_requests: (Vec<ResultsDigest>, Vec<Height>),
+    replay_time: Duration,
+    /// The start of the current attempt to get `block_gaps`.
+    attempt_time: Duration,
+    has_attempt_failed: bool,
+}
+
+impl GapFiller {
+    /// `pinned_block` may name a block that only `import/` has.
+    pub fn new(pinned_block: Option<PinnedBlock>) -> Self {
+        let (excluded_heights, block_gaps, leaf_heights, peer_requests) = Default::default();
+        Self {
+            pinned_block,
+            has_started: false,
+            excluded_heights,
+            block_gaps,
+            leaf_heights,
+            peer_requests,
+            replay_time: Duration::ZERO,
+            attempt_time: Duration::ZERO,
+            has_attempt_failed: false,
         }
-        if Instant::now() >= replay_time {
-            chain.stored.recompute_records(&mut excluded_heights)?;
+    }
+
+    /// Does what is due at the monotonic time `now`, and returns the delay until the next step.
+    pub fn run_step(&mut self, chain: &StoredChain, now: Duration) -> Result<Duration, ChainError> {
+        let is_first_step = !std::mem::replace(&mut self.has_started, true);
+        if is_first_step {
+            chain.find_lost_records();
+            chain.index_earlier_results()?;
         }
-        let gaps = chain.stored.list_block_gaps();
-        if gaps != previous_gaps {
-            chain.stored.set_unavailable_height(None);
-            (previous_gaps, warning_time) = (gaps, Instant::now() + FIRST_WARNING_DELAY);
-        } else if let Some(gap) = gaps.last().filter(|_| Instant::now() >= warning_time) {
-            warning_time = Instant::now() + WARNING_INTERVAL;
-            chain.stored.set_unavailable_height(Some(Height(*gap.end())));
-            tracing::warn!(
-                event = "blocks_unavailable",
-                first_height = gap.start(),
-                last_height = gap.end(),
-                gap_count = gaps.len(),
-                "no validator or seed has supplied these missing blocks; add an archive that has \
-                 them as --seed"
-            );
-            is_link_due = !chain.stored.link_signed_blocks()?;
-            chain.stored.report_withheld_ranges();
-        } else if is_link_due {
-            is_link_due = !chain.stored.link_signed_blocks()?;
+        chain.restore_leaves()?;
+        let (gaps, leaf_heights) = (chain.list_block_gaps(), chain.list_repairable_leaf_heights());
+        if is_first_step || gaps != self.block_gaps || leaf_heights != self.leaf_heights {
+            chain.import_former_records(self.pinned_block)?;
+        }
+        self.leaf_heights = leaf_heights;
+        self.report_unavailable_blocks(chain, now, gaps);
+        let requests = (chain.list_damaged_results(), chain.list_repairable_history_heights());
+        if requests != self.peer_requests {
+            self.replay_time =
+                now + PEER_REPAIR_TIMEOUT * u32::from(requests != Default::default());
+            self.peer_requests = requests;
+        }
+        if now >= self.replay_time {
+            chain.recompute_records(&mut self.excluded_heights)?;
+        }
+        Ok(POLL_INTERVAL)
+    }
+
+    fn report_unavailable_blocks(
+        &mut self,
+        chain: &StoredChain,
+        now: Duration,
+        gaps: Vec<RangeInclusive<u64>>,
+    ) {
+        if gaps != self.block_gaps || now >= self.attempt_time + RETRY_INTERVAL {
+            chain.set_unavailable_height(None);
+            (self.block_gaps, self.attempt_time, self.has_attempt_failed) = (gaps, now, false);
+        } else if let Some(gap) = gaps.last()
+            && now >= self.attempt_time + UNAVAILABILITY_TIMEOUT
+            && !std::mem::replace(&mut self.has_attempt_failed, true)
+        {
+            chain.set_unavailable_height(Some(Height(*gap.end())));
+            // A pruning node promises none of the blocks that it has skipped.
+            if chain.is_archive() || *gap.end() >= chain.get_oldest_height().0 {
+                tracing::warn!(
+                    event = "blocks_unavailable",
+                    first_height = gap.start(),
+                    last_height = gap.end(),
+                    gap_count = gaps.len(),
+                    "no validator or seed has supplied these missing blocks; add an archive that \
+                     has them as --seed"
+                );
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use dervanta_chain::{Chain, SnapshotLeases};
 use dervanta_consensus::Message;
 use dervanta_membership::participant::{DealingId, GroupStore};
 use dervanta_node_core::{FileStore, PeerMessage};
-use dervanta_sync::{OfferCache, SyncMessage, SyncRequest};
+use dervanta_sync::{OfferCache, SyncMessage, SyncRequest, prove_blocks};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::encoding::get_encoded_size;
 
@@ -77,6 +77,12 @@ impl Server {
             }
             SyncRequest::HistoryRecord(height) => {
                 SyncMessage::HistoryRecord(self.chain.stored.read_history_record(height))
+            }
+            SyncRequest::HistoryLeaves(last_height) => {
+                SyncMessage::HistoryLeaves(self.chain.stored.read_leaf_run(last_height))
+            }
+            SyncRequest::BlockProofs { first_height, root_height } => {
+                SyncMessage::BlockProofs(prove_blocks(&*self.chain, first_height, root_height))
             }
             SyncRequest::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))

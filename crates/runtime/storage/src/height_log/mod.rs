@@ -255,15 +255,12 @@ impl HeightLog {
         self.remove_files(removed_height).map(|()| removed_height.is_some())
     }
 
-    /// Returns the first height of the newest segments that together take at most `max_bytes`.
-    pub fn find_suffix_within(&self, max_bytes: u64) -> Option<u64> {
+    /// Returns the first height and the size in bytes of each segment whose size is readable.
+    pub fn list_segment_sizes(&self) -> Vec<(u64, u64)> {
         let first_heights = self.index.read().first_heights.clone();
-        let suffix = first_heights.into_iter().rev().scan(max_bytes, |free_bytes, height| {
-            let size_bytes = self.directory.get_file_path(height).read_size_bytes().ok()??;
-            *free_bytes = free_bytes.checked_sub(size_bytes)?;
-            Some(height)
-        });
-        suffix.last()
+        Vec::from_iter(first_heights.into_iter().filter_map(|height| {
+            Some((height, self.directory.get_file_path(height).read_size_bytes().ok()??))
+        }))
     }
 
     /// Estimates the size of `heights` from evenly spaced segments, unless one is not stored.

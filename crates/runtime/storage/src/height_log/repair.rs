@@ -6,7 +6,7 @@ use rangemap::RangeInclusiveSet;
 
 use super::segment::{MAX_SEGMENT_HEIGHTS, Segment, compute_first_height};
 use super::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
-use crate::error::Result;
+use crate::error::{Result, discard_corruption};
 use crate::file_system::keep_unreadable_file;
 use crate::record::validate_payload_size;
 
@@ -24,6 +24,35 @@ impl HeightLog {
     pub fn is_damaged(&self, height: u64) -> bool {
         self.get_range().is_some_and(|range| range.contains(&height))
             && self.damaged_heights.lock().contains(&height)
+    }
+
+    /// Returns the heights inside the range that are not known to be damaged.
+    pub fn get_intact_heights(&self) -> HeightSet {
+        let Some(range) = self.get_range() else { return HeightSet::new() };
+        self.damaged_heights.lock().gaps(&range).collect()
+    }
+
+    /// Returns whether `height` is among [`Self::get_intact_heights`].
+    pub fn is_intact(&self, height: u64) -> bool {
+        self.get_range().is_some_and(|range| range.contains(&height)) && !self.is_damaged(height)
+    }
+
+    /// Durably turns the records of `heights` into lost ones, one segment after another.
+    pub fn erase_records(&self, heights: RangeInclusive<u64>) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            // This includes the overlapping segments, which would otherwise supply the records.
+            let min_height = heights.start().saturating_sub(MAX_SEGMENT_HEIGHTS as u64 - 1);
+            let first_heights = Vec::from_iter(
+                self.index.read().first_heights.range(min_height..=*heights.end()).copied(),
+            );
+            for first_height in first_heights {
+                let segment = self.load_segment(self.index.read(), first_height);
+                if let Some(segment) = discard_corruption(segment)? {
+                    self.insert_repaired_segment(segment.rewrite_without(&heights)?);
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Adds `heights` to the damaged heights. A successful read or a write removes a height again.

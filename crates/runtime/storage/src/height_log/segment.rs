@@ -4,7 +4,7 @@
 //! It locates each record independently of the others, and marks where a torn tail can start.
 //! Records also carry their own height and length, so a scan replaces a damaged header.
 
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 
 use super::MAX_HEIGHT_RECORD_BYTES;
 use crate::error::{Result, StorageError, discard_corruption};
@@ -200,6 +200,16 @@ impl Segment {
             },
         };
         Self::create(self.file.get_storage_path(), self.first_height, last_height, read_payload)
+    }
+
+    /// Atomically replaces the file with a copy in which `heights` and damaged records are lost.
+    pub fn rewrite_without(&self, heights: &RangeInclusive<u64>) -> Result<Self> {
+        let read_payload = |height| match heights.contains(&height) {
+            true => Ok(None),
+            false => discard_corruption(self.read(height)),
+        };
+        let path = self.file.get_storage_path();
+        Self::create(path, self.first_height, self.get_last_height(), read_payload)
     }
 }
 

@@ -5,10 +5,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use dervanta_state::State;
-use dervanta_sync::LocalChain;
+use dervanta_sync::{HistoryLeaf, LocalChain};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    Certification, FinalBlock, Height, HistoryRecord, SNAPSHOT_CHUNK_BYTES, SnapshotManifest,
+    BlockId, Certification, FinalBlock, Height, HistoryRecord, SNAPSHOT_CHUNK_BYTES,
+    SnapshotManifest,
 };
 
 use crate::block_store::BlockStore;
@@ -38,6 +39,18 @@ impl LocalChain for StoreView {
 
     fn load_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>> {
         self.store.borrow().history_records.get(&height).cloned()
+    }
+
+    fn load_history_leaf(&self, height: Height) -> Option<HistoryLeaf> {
+        Some(HistoryLeaf::from(&*self.load_history_record(height)?))
+    }
+
+    fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        Some(self.load_final_block(height)?.block.header.compute_id())
+    }
+
+    fn has_block(&self, height: Height) -> bool {
+        self.store.borrow().get_block(height).is_some()
     }
 
     fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64> {

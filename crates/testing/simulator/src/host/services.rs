@@ -69,12 +69,7 @@ impl Services {
                 Hash(random.random()),
             ),
             group_store,
-            trust_root: TrustRoot::new(
-                Arc::clone(&chain),
-                keys.genesis_header.clone(),
-                None,
-                Arc::default(),
-            ),
+            trust_root: TrustRoot::new(Arc::clone(&chain), keys.genesis_header.clone()),
             chain,
             fetcher,
             chunks: BTreeMap::new(),
@@ -110,7 +105,10 @@ impl Services {
             SyncRequest::Dealing(id) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(id.group_id, &id.dealing_hash))
             }
-            SyncRequest::HistoryRecord(_) | SyncRequest::ResultsChunk(_) => {
+            SyncRequest::HistoryRecord(_)
+            | SyncRequest::HistoryLeaves(_)
+            | SyncRequest::BlockProofs { .. }
+            | SyncRequest::ResultsChunk(_) => {
                 unreachable!("no record is damaged")
             }
         };
@@ -248,7 +246,10 @@ impl Simulation {
                     None => services.fetcher.reject_snapshot(offer.height, &supporters),
                 }
             }
-            Effect::RequestBlock(..) | Effect::RepairBlock(_) | Effect::RepairResults(..) => {
+            Effect::RequestBlock(..)
+            | Effect::ExecuteBlock(_)
+            | Effect::RepairBlock(_)
+            | Effect::RepairResults(..) => {
                 unreachable!("no record is damaged")
             }
         }
@@ -271,7 +272,7 @@ impl Simulation {
 }
 
 /// Returns `state` with its commit certificate, if the anchor of `offer` extends it.
-fn attach_anchor(mut state: State, offer: &Offer) -> Option<State> {
+fn attach_anchor(mut state: State, offer: &SnapshotOffer) -> Option<State> {
     state.check_header(&offer.anchor).ok()?;
     state.tip.certificate = offer.anchor.parent_certificate.clone();
     verify_tip_certificate(&state, &state.chain_id).then_some(state)

@@ -174,6 +174,7 @@ impl Scenario {
             is_archive: true,
             snapshot_interval: 0,
             retained_block_count: 0,
+            retained_bytes: 0,
             verification_pool: rayon::ThreadPoolBuilder::new()
                 .num_threads(1)
                 .build()

@@ -236,6 +236,7 @@ fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, Chai
         is_archive: true,
         snapshot_interval: 0,
         retained_block_count: 0,
+        retained_bytes: 0,
         verification_pool: rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().into(),
     };
     std::fs::create_dir_all(&options.data_directory).unwrap();

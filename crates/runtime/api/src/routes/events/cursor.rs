@@ -118,7 +118,6 @@ impl Cursor {
 
     /// Advances by one page, and returns its events unless it has none.
     async fn read_page(&mut self) -> HttpResult<Option<Bytes>> {
-        self.context.check_verified()?;
         let next_id = self.find_next_id();
         let page = match self.get_account_source(next_id) {
             Some(source) => source.load_page(&self.context, &self.topics, next_id).await?,

@@ -1,5 +1,6 @@
 //! Tests of the root of trust with a stored chain, real keys and real checkpoint sources.
 
+mod catch_up;
 mod checkpoints;
 mod tip_trust;
 mod trust;

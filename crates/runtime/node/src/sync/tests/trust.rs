@@ -8,12 +8,12 @@ use std::time::Duration;
 use dervanta_block_fixture::create_block;
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{Chain, ChainOptions, ChainWriter, VerifiedSnapshot, open_chain};
+use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
 use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
+use dervanta_crypto::Hash;
 use dervanta_crypto::bls::aggregate_signatures;
 use dervanta_crypto::threshold::recover_signature;
-use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
@@ -81,33 +81,23 @@ impl Fixture {
         Self { identities, genesis, chain, writer, directory }
     }
 
+    /// Returns an empty archive of the same genesis.
+    pub fn create_peer(&self) -> Self {
+        let (genesis, directory) = (self.genesis.clone(), tempfile::tempdir().unwrap());
+        let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"), true);
+        Self { identities: self.identities.clone(), genesis, chain, writer, directory }
+    }
+
+    pub fn get_identity(&self, index: usize) -> Arc<Identity> {
+        Arc::new(self.identities[index].clone())
+    }
+
     pub fn create_sources(&self, checkpoint: Option<Checkpoint>) -> CheckpointSources {
-        self.create_sources_with(checkpoint, Vec::new(), Arc::default())
+        self.create_configured_sources(CheckpointConfig { checkpoint, ..Default::default() })
     }
 
-    pub fn create_sources_with(
-        &self,
-        checkpoint: Option<Checkpoint>,
-        urls: Vec<String>,
-        required_checkpoints: Arc<RequiredCheckpoints>,
-    ) -> CheckpointSources {
-        let config = CheckpointConfig { checkpoint, urls, ..CheckpointConfig::default() };
-        self.create_configured_sources(config, required_checkpoints)
-    }
-
-    pub fn create_configured_sources(
-        &self,
-        config: CheckpointConfig,
-        required_checkpoints: Arc<RequiredCheckpoints>,
-    ) -> CheckpointSources {
-        let (chain, data_directory) = (self.chain.clone(), self.get_path("data"));
-        CheckpointSources::new(
-            chain,
-            config,
-            required_checkpoints,
-            &data_directory,
-            self.get_path("keys"),
-        )
+    pub fn create_configured_sources(&self, config: CheckpointConfig) -> CheckpointSources {
+        CheckpointSources::new(self.chain.clone(), config, self.get_path("keys").into())
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -123,21 +113,13 @@ impl Fixture {
 
     /// Applies a block with `timestamp_ms`, as catch-up does with any that the genesis validators sign.
     pub fn apply_block(&mut self, timestamp_ms: u64) {
-        self.apply_signed_block(timestamp_ms, None);
-    }
-
-    /// Applies a block whose header carries `parent_state_signature`.
-    pub fn apply_signed_block(
-        &mut self,
-        timestamp_ms: u64,
-        parent_state_signature: Option<BlsSignature>,
-    ) {
         let tip = self.chain.head.read_state().tip.clone();
         let mut block = create_block(tip.height.get_next());
         let header = Arc::make_mut(&mut block.block.header);
         (header.parent_id, header.parent_state_root) = (tip.block_id, tip.state_root);
-        (header.timestamp_ms, header.parent_state_signature) =
-            (timestamp_ms, parent_state_signature);
+        (header.timestamp_ms, header.parent_certificate) = (timestamp_ms, tip.certificate);
+        let kind = VoteKind::Commit(header.compute_id());
+        block.certificate = self.sign_vote(Vote { kind, ..block.certificate.vote }, 3);
         self.writer.apply_block(&block).unwrap();
     }
 
@@ -148,28 +130,14 @@ impl Fixture {
             self.apply_block(
                 get_unix_time_ms().max(self.chain.head.read_state().tip.timestamp_ms + 1),
             );
-            self.writer.run_maintenance().unwrap();
-            self.writer.wait_for_snapshot().unwrap();
+            self.write_snapshot();
         }
     }
 
-    /// Downloads the snapshot of height 100 from another chain with this genesis and current blocks.
-    pub fn download_snapshot(&self) -> VerifiedSnapshot {
-        let (directory, height) = (tempfile::tempdir().unwrap(), Height(100));
-        let (chain, writer) = open_data_directory(&self.genesis, directory.path(), true);
-        let genesis = self.genesis.clone();
-        let mut peer = Self { identities: Vec::new(), genesis, chain, writer, directory };
-        (0..height.0).for_each(|_| peer.apply_block(get_unix_time_ms()));
-        peer.writer.run_maintenance().unwrap();
-        peer.writer.wait_for_snapshot().unwrap();
-        peer.apply_block(get_unix_time_ms());
-        let manifest = peer.chain.stored.read_snapshot_manifest(height).unwrap();
-        let mut download = self.chain.stored.begin_download(height, manifest).unwrap();
-        download
-            .write_chunk(0, &peer.chain.stored.read_snapshot_chunk(height, 0).unwrap())
-            .unwrap();
-        let anchor = peer.chain.stored.load_final_block(height.get_next()).unwrap().block.header;
-        self.chain.stored.verify_download(download, &anchor).unwrap()
+    /// Writes the tip's snapshot and prunes, if that is due.
+    pub fn write_snapshot(&mut self) {
+        self.writer.run_maintenance().unwrap();
+        self.writer.wait_for_snapshot().unwrap();
     }
 
     fn sign_vote(&self, vote: Vote, signer_count: usize) -> Certificate {
@@ -233,7 +201,7 @@ impl Fixture {
         let entry =
             prove_history_entry(height, height, |height| history.get_record(height).cloned())
                 .unwrap();
-        let offer = Offer {
+        let offer = SnapshotOffer {
             skipped_bytes: None,
             height: Height(height.0 - 1),
             manifest: Arc::new(SnapshotManifest { size_bytes: 1, chunk_hashes: vec![[0; 32]] }),
@@ -263,6 +231,7 @@ fn open_data_directory(
         is_archive,
         snapshot_interval: 10,
         retained_block_count: 10,
+        retained_bytes: 0,
         verification_pool: Arc::new(pool),
     };
     open_chain(genesis.clone(), options, Box::new(drop)).unwrap()
@@ -322,6 +291,17 @@ fn accepts_only_a_commit_quorum_of_a_known_set() {
     let FinalBlock { block, certificate } = create_block(Height(500));
     let finality =
         sources.trust_root.verify_finality(&block.header, &sign_vote(certificate.vote, 4));
+    assert_eq!(finality, FinalityVerdict::Unverifiable);
+}
+
+/// Repair and the anchor of a snapshot both rely on this verdict.
+#[test]
+fn commit_certificate_of_expired_validators_proves_no_block() {
+    let fixture = Fixture::new(YEAR_MS);
+    let FinalBlock { block, certificate } = create_block(Height(1));
+    let (certificate, mut sources) =
+        (fixture.sign_vote(certificate.vote, 4), fixture.create_sources(None));
+    let finality = sources.trust_root.verify_finality(&block.header, &certificate);
     assert_eq!(finality, FinalityVerdict::Unverifiable);
 }
 
@@ -414,13 +394,13 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
     let fixture = Fixture { identities: Vec::new(), genesis, chain, writer, directory };
     for (height, expected) in [
         (1, FinalityVerdict::Proven),
-        (2, FinalityVerdict::Proven),
+        (2, FinalityVerdict::Unverifiable),
         (30, FinalityVerdict::Unverifiable),
     ] {
         let FinalBlock { block, certificate } =
             peer_chain.stored.load_final_block(Height(height)).unwrap();
         let finality =
-            fixture.create_sources(None).trust_root.verify_finality(&block.header, &certificate);
+            fixture.create_sources(None).trust_root.verify_certificate(&block.header, &certificate);
         assert_eq!(finality, expected, "height {height}");
     }
     // A header of version 2 above the tip can have either signature tag.

@@ -4,12 +4,12 @@ use dervanta_state::State;
 use dervanta_storage::{SnapshotDownload, SnapshotManifest, StorageError};
 use dervanta_types::{FinalBlock, Header, Height};
 
-use super::{ChainError, ChainState, StoredChain};
+use crate::{BlockArchive, ChainError, ChainState, StoredChain};
 
 /// A staged snapshot that matches a final header, with the state that it holds.
 pub struct VerifiedSnapshot {
-    pub(super) download: SnapshotDownload,
-    pub(super) state: ChainState,
+    pub(crate) download: SnapshotDownload,
+    pub(crate) state: ChainState,
 }
 
 impl VerifiedSnapshot {
@@ -27,12 +27,12 @@ impl VerifiedSnapshot {
 impl StoredChain {
     /// Returns the decoded form of [`Self::read_final_block`].
     pub fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
-        (height <= self.head.get_height()).then(|| self.store.read_block(height))?
+        (height <= self.head.get_height()).then(|| self.store.logs.read_block(height))?
     }
 
     /// Estimates the size of the blocks above `base_height` up to `last_height`, if all are retained.
     pub fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64> {
-        self.store.blocks.estimate_bytes(base_height.0.checked_add(1)?..=last_height.0)
+        self.store.logs.blocks.estimate_bytes(base_height.0.checked_add(1)?..=last_height.0)
     }
 
     /// Returns the ascending heights of the stored snapshots.

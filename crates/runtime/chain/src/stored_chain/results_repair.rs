@@ -5,22 +5,21 @@ use dervanta_sync::ResultsDigest;
 use dervanta_types::encoding::{Versioned, encode_versioned};
 use dervanta_types::{BlockResults, Height};
 
-use super::{ChainError, StoredChain};
+use crate::{BlockArchive, ChainError, StoredChain};
 
 impl StoredChain {
     /// Returns the results of `height` in the current format, whichever release stored them.
     pub fn read_results_record(&self, height: Height) -> Option<Vec<u8>> {
-        let record = self.store.read_results_bytes(height)?;
+        let record = self.store.logs.read_results_bytes(height)?;
         if record.first() == Some(&BlockResults::FORMAT_VERSION) {
             return Some(record);
         }
-        self.store.read_results(height).map(|results| encode_versioned(&results))
+        self.store.logs.read_results(height).map(|results| encode_versioned(&results))
     }
 
     /// Opens the intact record of `height` for ranged reads, in the format in which it is stored.
     pub fn open_results_record(&self, height: Height) -> Option<RecordReader> {
-        let height = self.store.unlinked.filter_height(height)?;
-        let reader = self.store.results.open_record(height.0).ok()??;
+        let reader = self.store.logs.results.open_record(height.0).ok()??;
         reader.verify_checksum().is_ok().then_some(reader)
     }
 
@@ -29,23 +28,19 @@ impl StoredChain {
     pub fn scrub_results(&self, height: Height) -> Result<usize, ChainError> {
         let store = &self.store;
         let Some(digests) = &store.results_digests else { return Ok(0) };
-        let Some(results) = store.read_results(height) else { return Ok(0) };
+        let Some(results) = store.logs.read_results(height) else { return Ok(0) };
         let digest = ResultsDigest::from_record(height, &encode_versioned(&results));
         if digests.read_digest(height) != Some(digest) {
-            digests.write_digest(&digest).map_err(ChainError::ResultsDigests)?;
+            digests.write_digest(&digest)?;
         }
-        for record in &results.finished_draws {
-            if store.history.read_draw_height(record.draw_id) != Some(height) {
-                store.history.write_draw_height(record.draw_id, height)?;
-            }
-        }
+        store.index_finished_draws(&results)?;
         Ok(digest.size_bytes)
     }
 
     /// Performs [`Self::scrub_results`] for the heights without a digest, which the node executed
     /// while it was no archive.
     pub fn index_earlier_results(&self) -> Result<(), ChainError> {
-        let results = &self.store.results;
+        let results = &self.store.logs.results;
         let heights = results.get_range().filter(|_| self.is_archive()).into_iter().flatten();
         (heights.rev().map(Height))
             .filter(|&height| !results.is_damaged(height.0) && self.read_digest(height).is_none())
@@ -54,7 +49,7 @@ impl StoredChain {
 
     /// Returns the known digests at both ends of each run of missing results.
     pub fn list_damaged_results(&self) -> Vec<ResultsDigest> {
-        let gaps = self.get_missing_heights(&self.store.results).into_iter();
+        let gaps = self.get_missing_heights(&self.store.logs.results).into_iter();
         let mut heights = Vec::from_iter(gaps.flat_map(|gap| [*gap.start(), *gap.end()]));
         heights.dedup();
         heights.into_iter().filter_map(|height| self.read_digest(Height(height))).collect()
@@ -62,10 +57,10 @@ impl StoredChain {
 
     /// Stores `record` if it has the digest of the missing results of `height`.
     pub fn repair_results(&self, height: Height, record: &[u8]) -> Result<(), ChainError> {
-        if self.get_missing_heights(&self.store.results).contains(&height.0)
+        if self.get_missing_heights(&self.store.logs.results).contains(&height.0)
             && self.read_digest(height) == Some(ResultsDigest::from_record(height, record))
         {
-            self.store.results.write(height.0, record)?;
+            self.store.logs.results.write(height.0, record)?;
             tracing::info!(
                 event = "results_repaired",
                 height = height.0,

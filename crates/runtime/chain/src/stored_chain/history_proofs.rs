@@ -1,15 +1,15 @@
 //! Paths in the history tree: from the state's window if they are recent, else from the disk.
 
-use std::cell::Cell;
 use std::sync::Arc;
 
-use dervanta_api::{Access, ReadResult};
+use dervanta_api::{Access, ReadError, ReadResult};
 use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_sync::{HistoryLeaf, prove_record};
 use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 
-use super::StoredChain;
-use super::head::check_finality;
+use crate::StoredChain;
+use crate::head::check_finality;
 
 /// A view of the history up to one final height. It holds no lock.
 pub struct HistoryReader<'a> {
@@ -34,13 +34,13 @@ impl StoredChain {
 
 impl HistoryReader<'_> {
     /// Returns whether the tip has protocol version 1, whose heights enter the history after it.
-    pub(super) fn awaits_migration(&self) -> bool {
+    pub(crate) fn awaits_migration(&self) -> bool {
         self.history.get_root().leaf_count < self.tip_height.0
     }
 
     /// Returns the record of `height`.
     pub fn load_record(&self, height: Height) -> ReadResult<Arc<HistoryRecord>> {
-        let (chain, store) = (self.chain, &self.chain.store.history);
+        let chain = self.chain;
         if let Some(record) = self.history.get_record(height) {
             return Ok(record.clone());
         }
@@ -55,19 +55,23 @@ impl HistoryReader<'_> {
             );
             return Err(chain.head.create_error(ErrorCode::Unavailable, message).into());
         }
-        // A pruning node keeps older records only for its peers.
-        let first_height = chain.store.get_first_provable_height(chain.get_oldest_height().0);
-        if height.0 < first_height && !chain.is_archive() {
+        // An older record may still be stored, because the logs have different segment boundaries.
+        let is_indexed =
+            chain.holds.lock().min_provable_height.is_some_and(|first| first <= height);
+        if height.get_next() < chain.get_first_block_height() && !is_indexed && !chain.is_archive()
+        {
             return Err(chain.create_pruned_error("history entry", height).into());
         }
         self.access.require_disk()?;
-        let record = chain.store.read_history_record(height).map(Arc::new);
-        record.ok_or_else(|| chain.create_absence_error(&store.log, "history entry", height).into())
+        let record = chain.read_history_record(height);
+        record.ok_or_else(|| {
+            chain.create_absence_error(&chain.store.logs.history, "history entry", height).into()
+        })
     }
 
     /// Returns the history root of the state at `root_height`.
     pub fn load_root(&self, root_height: Height) -> ReadResult<MerkleRoot> {
-        Ok(self.load_record(root_height)?.compute_root())
+        Ok(self.load_leaf(root_height)?.into_root())
     }
 
     /// Proves the entry of `height` under [`Self::load_root`] of `root_height`.
@@ -76,15 +80,26 @@ impl HistoryReader<'_> {
         height: Height,
         root_height: Height,
     ) -> ReadResult<LeafProof<HistoryEntry>> {
-        let load_error = Cell::new(None);
-        let load_record =
-            |height| self.load_record(height).map_err(|error| load_error.set(Some(error))).ok();
-        prove_history_entry(height, root_height, load_record).ok_or_else(|| {
-            load_error.take().unwrap_or_else(|| {
+        let (record, mut load_error) = (self.load_record(height)?, None);
+        let load_leaf =
+            |height| self.load_leaf(height).map_err(|error| load_error = Some(error)).ok();
+        prove_record(&record, root_height, load_leaf).ok_or_else(|| {
+            load_error.unwrap_or_else(|| {
                 let message =
                     format!("the history of root_height {root_height} lacks height {height}");
                 self.chain.head.create_error(ErrorCode::InvalidRequest, message).into()
             })
         })
+    }
+
+    fn load_leaf(&self, height: Height) -> ReadResult<HistoryLeaf> {
+        match self.load_record(height) {
+            Err(ReadError::Api(error))
+                if matches!(error.code, ErrorCode::Pruned | ErrorCode::Unavailable) =>
+            {
+                Ok(self.chain.read_leaf_run(height).ok_or(error)?.compute_last_leaf())
+            }
+            record => Ok(HistoryLeaf::from(&*record?)),
+        }
     }
 }

@@ -1,18 +1,34 @@
 //! The stored blocks, results and snapshots, as they relate to the tip.
 
+mod backfill;
+mod gaps;
+mod history_proofs;
+mod history_repair;
+mod leases;
+mod pruning;
+mod results_repair;
+mod results_replay;
+mod retention;
+mod transfer;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_storage::HeightLog;
 use dervanta_types::api::{ApiError, ErrorCode};
-use dervanta_types::{DrawId, Height};
+use dervanta_types::{BlockId, DrawId, Height};
+use parking_lot::Mutex;
 
+pub use self::history_proofs::HistoryReader;
+pub use self::leases::SnapshotLeases;
+use self::pruning::RetentionHolds;
+pub use self::transfer::VerifiedSnapshot;
 use crate::ChainOptions;
 use crate::genesis::Genesis;
 use crate::head::{ChainHead, check_finality};
 use crate::recent::{IndexedResults, RecentBlocks};
-use crate::store::Store;
+use crate::store::{BlockArchive, ManifestFile, Store, get_recorded_id};
 
 /// The only access to stored blocks: their reads, repair and retention.
 pub struct StoredChain {
@@ -21,8 +37,9 @@ pub struct StoredChain {
     pub(crate) head: Arc<ChainHead>,
     pub(crate) store: Store,
     pub(crate) snapshot_count: AtomicU64,
-    /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
-    pub(crate) indexed_height: AtomicU64,
+    pub(crate) holds: Mutex<RetentionHolds>,
+    /// The highest missing block that no peer has supplied for a long time, or 0.
+    unavailable_height: AtomicU64,
     /// The final height at the start of this process.
     pub(crate) start_height: Height,
 }
@@ -44,7 +61,8 @@ impl StoredChain {
         Self {
             start_height: head.get_height(),
             snapshot_count: AtomicU64::new(0),
-            indexed_height: AtomicU64::new(u64::MAX),
+            holds: Mutex::default(),
+            unavailable_height: AtomicU64::new(0),
             genesis,
             options,
             head,
@@ -64,26 +82,54 @@ impl StoredChain {
     }
 
     /// Returns the lowest height in the block log, or the next height if no block is below that.
-    pub fn get_oldest_height(&self) -> Height {
-        let first_height = self.store.blocks.get_range().map_or(u64::MAX, |range| *range.start());
+    pub fn get_first_block_height(&self) -> Height {
+        let first_height =
+            self.store.logs.blocks.get_range().map_or(u64::MAX, |range| *range.start());
         Height(first_height).min(self.head.get_height().get_next())
     }
 
-    /// Returns whether the node holds blocks above an expired tip that no checkpoint has verified.
-    pub(crate) fn has_unverified_blocks(&self) -> bool {
-        self.get_expired_height().is_some_and(|height| height < self.get_stored_height())
+    /// Returns the height from which the node retains every record. A pruning node backfills the
+    /// blocks that a snapshot has skipped, but not their results.
+    pub fn get_oldest_height(&self) -> Height {
+        let installed_height = self.store.manifest.get_fields().installed_height;
+        let has_skipped = !self.is_archive() && installed_height <= self.head.get_height();
+        (self.get_first_block_height()).max(if has_skipped {
+            installed_height.get_next()
+        } else {
+            Height(0)
+        })
+    }
+
+    /// Returns the height of the executed tip.
+    pub fn get_height(&self) -> Height {
+        self.head.get_height()
+    }
+
+    /// Returns the manifest of the data directory.
+    pub fn get_manifest(&self) -> &ManifestFile {
+        &self.store.manifest
+    }
+
+    /// Returns the ID of the final block of `height`, if the tip or a stored record names it.
+    pub fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        let tip = self.head.read_state().get_statement();
+        let read_header = |height| Some(self.store.logs.read_block(height)?.block.header);
+        ((height == tip.height).then_some(tip.block_id))
+            .or_else(|| get_recorded_id(&*self.read_history_record(height)?))
+            .or_else(|| Some(read_header(height)?.compute_id()))
+            .or_else(|| Some(read_header(Height(height.0.checked_add(1)?))?.parent_id))
     }
 
     /// Returns the height at which the draw `id` finished, which the caller confirms in its results.
     pub(crate) fn read_draw_height(&self, id: DrawId) -> Option<Height> {
-        self.store.history.read_draw_height(id)
+        self.store.read_draw_height(id)
     }
 
     pub(crate) fn get_results_condition(&self, height: Height) -> RecordCondition {
-        let log = &self.store.results;
+        let log = &self.store.logs.results;
         if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
             RecordCondition::Absent
-        } else if self.store.unlinked.filter_height(height).is_none() || log.is_damaged(height.0) {
+        } else if log.is_damaged(height.0) {
             RecordCondition::Damaged
         } else {
             RecordCondition::Intact
@@ -91,12 +137,12 @@ impl StoredChain {
     }
 
     pub(crate) fn are_results_pruned(&self, height: Height) -> bool {
-        self.is_pruned(&self.store.results, height)
+        self.is_pruned(&self.store.logs.results, height)
     }
 
     /// Explains why the results of a final `height`, which hold `record_name`, are absent.
     pub(crate) fn create_results_error(&self, record_name: &str, height: Height) -> ApiError {
-        self.create_absence_error(&self.store.results, record_name, height)
+        self.create_absence_error(&self.store.logs.results, record_name, height)
     }
 
     /// Applies `read` to the block log, and explains why it found no block at `height`.
@@ -112,7 +158,9 @@ impl StoredChain {
         }
         check_finality(height, self.head.get_height())?;
         access.require_disk()?;
-        read().ok_or_else(|| self.create_absence_error(&self.store.blocks, "block", height).into())
+        read().ok_or_else(|| {
+            self.create_absence_error(&self.store.logs.blocks, "block", height).into()
+        })
     }
 
     /// Reads the results of `height` from the disk.
@@ -143,7 +191,8 @@ impl StoredChain {
     /// Returns whether the record of a final `height` is older than all that the node retains.
     pub(crate) fn is_pruned(&self, log: &HeightLog, height: Height) -> bool {
         height < self.get_oldest_height()
-            && !log.get_range().is_some_and(|range| range.contains(&height.0))
+            && !(self.is_archive()
+                && log.get_range().is_some_and(|range| range.contains(&height.0)))
     }
 
     /// Explains why `log` did not yield its record of a final `height`.
@@ -156,9 +205,8 @@ impl StoredChain {
         if self.is_pruned(log, height) {
             return self.create_pruned_error(record_name, height);
         }
-        let cause = self.store.unlinked.filter_height(height).map_or("unverified", |_| "damaged");
         let message = format!(
-            "the {record_name} of height {height} is {cause} at this node; use another node"
+            "the {record_name} of height {height} is damaged at this node; use another node"
         );
         self.head.create_error(ErrorCode::Unavailable, message)
     }

@@ -8,8 +8,8 @@ use dervanta_state::{BlockOutput, State};
 use dervanta_storage::HeightSet;
 use dervanta_types::Height;
 
-use super::recovery::load_snapshot;
-use super::{ChainError, StoredChain};
+use crate::recovery::load_snapshot;
+use crate::{BlockArchive, ChainError, StoredChain};
 
 impl StoredChain {
     /// Executes the lowest run of stored blocks that yields missing records, and returns whether
@@ -33,7 +33,7 @@ impl StoredChain {
         );
         let state = match base_height {
             Height(0) => self.genesis.load_state().map_err(ChainError::from),
-            _ => load_snapshot(&self.genesis, &self.store, base_height),
+            _ => load_snapshot(&self.genesis, &self.store.snapshots, base_height),
         };
         let cause = match state {
             Ok(state) => self.replay_from(state, excluded_heights)?,
@@ -73,8 +73,8 @@ impl StoredChain {
             {
                 return Ok(None);
             }
-            let Some(block) = store.read_block(height).map(|block| block.block) else {
-                let is_gap = self.get_unreadable_block_heights().contains(&height.0);
+            let Some(block) = store.logs.read_block(height).map(|block| block.block) else {
+                let is_gap = self.get_missing_block_heights().contains(&height.0);
                 return Ok((!is_gap).then(|| format!("cannot read block {height}")));
             };
             if let Err(error) = state.check_header(&block.header) {
@@ -89,12 +89,12 @@ impl StoredChain {
                 let last_height = self.get_version_2_height().get_previous().unwrap_or_default();
                 history_records = state.compute_version1_records(last_height);
             }
-            let missing_heights = self.get_missing_heights(&store.history.log);
+            let missing_heights = self.get_missing_heights(&store.logs.history);
             // The highest comes first, so that each write joins the segment of the previous one.
             (history_records.iter().rev())
                 .filter(|record| missing_heights.contains(&record.get_height().0))
-                .try_for_each(|record| store.history.write_record(record))?;
-            if self.get_missing_heights(&store.results).contains(&height.0) {
+                .try_for_each(|record| store.write_history_record(record))?;
+            if self.get_missing_heights(&store.logs.results).contains(&height.0) {
                 store.write_results(&executed_block.results)?;
             }
         }
@@ -102,7 +102,7 @@ impl StoredChain {
 
     /// Returns, for each gap that can be filled now, the blocks from its base up to its first height.
     fn list_replays(&self, excluded_heights: &[Height]) -> Vec<RangeInclusive<u64>> {
-        let missing_blocks = self.get_unreadable_block_heights();
+        let missing_blocks = self.get_missing_block_heights();
         let replays = self.get_incomplete_heights().into_iter().filter_map(|gap| {
             Some(self.find_base_height(*gap.start(), excluded_heights)?.get_next().0..=*gap.start())
         });
@@ -126,8 +126,8 @@ impl StoredChain {
             true => source_height,
             false => height.max(version_2_height),
         };
-        let mut heights = self.get_missing_heights(&self.store.results);
-        for gap in self.get_missing_heights(&self.store.history.log) {
+        let mut heights = self.get_missing_heights(&self.store.logs.results);
+        for gap in self.get_missing_heights(&self.store.logs.history) {
             heights.insert(find_source(*gap.start())..=find_source(*gap.end()));
         }
         heights
@@ -137,7 +137,7 @@ impl StoredChain {
     /// first of version 2, or else the highest one below whose block is stored.
     fn find_version1_history_source(&self) -> u64 {
         let height = self.get_version_2_height().0;
-        self.get_unreadable_block_heights().get(&height).map_or(height, |gap| gap.start() - 1)
+        self.get_missing_block_heights().get(&height).map_or(height, |gap| gap.start() - 1)
     }
 
     fn get_version_2_height(&self) -> Height {

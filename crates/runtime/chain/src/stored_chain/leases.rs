@@ -2,12 +2,11 @@
 //! blocks after it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use dervanta_storage::SnapshotReader;
 use dervanta_types::Height;
 
-use super::StoredChain;
+use crate::StoredChain;
 
 /// Leases on any removed snapshots. Each that stays open keeps its disk space.
 const SHARED_LEASE_COUNT: usize = 2;
@@ -15,9 +14,6 @@ const SHARED_LEASE_COUNT: usize = 2;
 /// which no request for another can take. Such a lease ends where the next of its length starts, so
 /// a download that needs longer reaches the start of a longer one within three attempts.
 const RESERVED_LEASE_LENGTHS: [u64; 3] = [4, 16, 64];
-/// Deferred pruning retains blocks of at most this many times the size of a snapshot. While a link
-/// that outruns the chain downloads a snapshot, the chain grows by less than that snapshot's size.
-const RETAINED_SIZE_FACTOR: u64 = 2;
 
 /// The open snapshots, each with the height of the tip at its last request.
 #[derive(Default)]
@@ -58,20 +54,5 @@ impl SnapshotLeases {
             shared_count += usize::from(is_useful && !is_reserved);
             is_useful && (is_reserved || shared_count <= SHARED_LEASE_COUNT)
         });
-    }
-}
-
-impl StoredChain {
-    /// Asks the next pruning to keep the blocks from `height`, which a peer is fetching.
-    pub fn defer_pruning(&self, height: Height) {
-        self.store.lowest_requested_height.fetch_min(height.0, Ordering::Relaxed);
-    }
-
-    /// Returns the first block to keep for the peers that have fetched since the last call.
-    pub(super) fn take_leased_height(&self, snapshot_height: Height) -> u64 {
-        let requested_height = self.store.lowest_requested_height.swap(u64::MAX, Ordering::Relaxed);
-        let manifest = self.read_snapshot_manifest(snapshot_height).unwrap_or_default();
-        let max_bytes = RETAINED_SIZE_FACTOR * manifest.size_bytes;
-        requested_height.max(self.store.blocks.find_suffix_within(max_bytes).unwrap_or(u64::MAX))
     }
 }

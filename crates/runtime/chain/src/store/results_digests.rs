@@ -3,12 +3,8 @@
 //! The history commits to receipts, retired IDs and finished draws, but not to the other fields of
 //! the results. The file needs no fsync, because the scrub restores a lost entry from the results.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
 use dervanta_crypto::{Hash, hash_bytes};
+use dervanta_storage::{DataFile, HeightSet, Result, StoragePath};
 use dervanta_sync::ResultsDigest;
 use dervanta_types::Height;
 
@@ -17,42 +13,39 @@ const ENTRY_BYTES: usize = 4 + 32 + 4;
 
 const FILE_NAME: &str = "results-digests";
 
-pub(crate) struct DigestFile(File);
+pub(crate) struct DigestFile(DataFile);
 
 /// Returns whether an archive in `directory` has executed a block of at least `min_height`.
-pub(crate) fn has_digest_from(directory: &Path, min_height: Height) -> io::Result<bool> {
-    match directory.join(FILE_NAME).metadata() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        metadata => Ok(metadata?.len() > get_entry_offset(min_height)),
-    }
+pub(crate) fn has_digest_from(directory: &StoragePath, min_height: Height) -> Result<bool> {
+    Ok(directory.join(FILE_NAME).read_size_bytes()? > Some(get_entry_offset(min_height)))
 }
 
 impl DigestFile {
-    pub fn open(directory: &Path) -> io::Result<Self> {
-        let path = directory.join(FILE_NAME);
-        File::options().read(true).write(true).create(true).truncate(false).open(path).map(Self)
+    pub fn open(directory: &StoragePath) -> Result<Self> {
+        DataFile::open_or_create(&directory.join(FILE_NAME)).map(Self)
     }
 
     /// Returns the digest of `height`, unless its entry is absent or damaged.
     pub fn read_digest(&self, height: Height) -> Option<ResultsDigest> {
-        let mut entry = [0; ENTRY_BYTES];
-        self.0.read_exact_at(&mut entry, get_entry_offset(height)).ok()?;
+        let entry = self.0.read_at(get_entry_offset(height), ENTRY_BYTES).ok()?;
         let (size, rest) = entry.split_first_chunk()?;
         let (size_bytes, hash) = (u32::from_le_bytes(*size) as usize, Hash(*rest.first_chunk()?));
         Some(ResultsDigest { height, size_bytes, hash })
             .filter(|digest| encode_entry(digest) == entry)
     }
 
-    pub fn write_digest(&self, digest: &ResultsDigest) -> io::Result<()> {
-        self.0.write_all_at(&encode_entry(digest), get_entry_offset(digest.height))
+    pub fn write_digest(&self, digest: &ResultsDigest) -> Result<()> {
+        self.0.write_at(get_entry_offset(digest.height), &encode_entry(digest))
     }
 
-    /// Durably erases the entries above `height`. The file keeps its size, for [`has_digest_from`].
-    pub fn erase_digests_after(&self, height: Height) -> io::Result<()> {
-        let size_bytes = self.0.metadata()?.len();
-        self.0.set_len(size_bytes.min(get_entry_offset(height.get_next())))?;
-        self.0.set_len(size_bytes)?;
-        self.0.sync_all()
+    /// Durably erases the entries in `directory`, if it has any, except those of `heights`.
+    pub fn erase_digests_outside(directory: &StoragePath, heights: &HeightSet) -> Result<()> {
+        let Some(size_bytes) = directory.join(FILE_NAME).read_size_bytes()? else { return Ok(()) };
+        let file = Self::open(directory)?;
+        (heights.gaps(&(0..=size_bytes / ENTRY_BYTES as u64)).flatten().map(Height))
+            .filter(|&height| file.read_digest(height).is_some())
+            .try_for_each(|height| file.0.write_at(get_entry_offset(height), &[0; ENTRY_BYTES]))?;
+        file.0.sync_data()
     }
 }
 

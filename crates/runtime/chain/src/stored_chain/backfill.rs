@@ -1,0 +1,104 @@
+//! Fills the gaps from archives other than peers, from the highest missing height down.
+
+use dervanta_storage::{HeightLog, HeightSet};
+use dervanta_sync::PinnedBlock;
+use dervanta_types::{FinalBlock, Height};
+
+use crate::store::{BlockLogs, HeightRecords, IMPORT_DIRECTORY_NAME, Link};
+use crate::{BlockArchive, ChainError, StoredChain};
+
+impl StoredChain {
+    /// Stores the history record and the block of `height` from an untrusted `archive`, each if it is
+    /// missing and the verified chain above names it. Returns whether it stores any.
+    ///
+    /// No hash covers all fields of the results, so [`Self::recompute_records`] restores those.
+    pub fn backfill_height(
+        &self,
+        archive: &impl BlockArchive,
+        height: Height,
+    ) -> Result<bool, ChainError> {
+        let logs = &self.store.logs;
+        let mut has_stored = false;
+        if self.is_missing(&logs.history, height)
+            && let Some(record) = archive.read_history_record(height)
+        {
+            has_stored = self.repair_history_record(&record)?;
+        }
+        if self.is_missing(&logs.blocks, height)
+            && let Some(child) = logs.read_block(height.get_next()).map(|child| child.block.header)
+            && let Some(certificate) = child.parent_certificate.clone()
+            && let Some(FinalBlock { block, .. }) = archive.read_block(height)
+            && block.header.compute_id() == child.parent_id
+            && block.is_body_consistent()
+        {
+            let write_block = || self.store.write_block(&FinalBlock { block, certificate });
+            has_stored |= self.write_if_missing(&logs.blocks, height, write_block)?;
+        }
+        Ok(has_stored)
+    }
+
+    /// Restores the missing records that the upgrade has moved to `import/`, and that the verified
+    /// chain or `pinned_block` now names. It changes no file there.
+    pub fn import_former_records(
+        &self,
+        pinned_block: Option<PinnedBlock>,
+    ) -> Result<(), ChainError> {
+        let directory = self.store.directory.join(IMPORT_DIRECTORY_NAME);
+        let archive = match BlockLogs::open(&directory, HeightLog::open_read_only) {
+            Ok(archive) => archive,
+            Err(error) => {
+                tracing::warn!(%error, "cannot open {directory}");
+                return Ok(());
+            }
+        };
+        let mut heights = HeightSet::new();
+        for (source, log) in archive.list_logs().into_iter().zip(self.store.logs.list_logs()) {
+            heights
+                .extend(source.get_intact_heights().intersection(&self.get_missing_heights(log)));
+        }
+        let pinned_height = pinned_block.map_or(0, |block| block.height.0);
+        for gap in heights.into_iter().rev() {
+            let pinned_range = gap.contains(&pinned_height).then(|| *gap.start()..=pinned_height);
+            for range in [gap].into_iter().chain(pinned_range) {
+                let (last_height, mut height_count) = (*range.end(), 0);
+                for height in range.rev().map(Height) {
+                    if !self.import_height(&archive, height, pinned_block)? {
+                        break;
+                    }
+                    height_count += 1;
+                }
+                if height_count > 0 {
+                    let message = "verified and restored records from import/";
+                    tracing::info!(event = "blocks_imported", last_height, height_count, message);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `archive` has a verified record of `height`.
+    fn import_height(
+        &self,
+        archive: &BlockLogs,
+        height: Height,
+        pinned_block: Option<PinnedBlock>,
+    ) -> Result<bool, ChainError> {
+        let pinned_id = pinned_block.filter(|pin| pin.height == height).map(|pin| pin.block_id);
+        let mut records = HeightRecords::read_from(archive, height);
+        records.retain_linked(Link {
+            block_id: self.find_block_id(height).or(pinned_id),
+            history_root: self.find_history_root(height),
+        });
+        let (store, logs) = (&self.store, &self.store.logs);
+        if let Some(results) = &records.results {
+            self.write_if_missing(&logs.results, height, || store.write_results(results))?;
+        }
+        if let Some(record) = &records.history_record {
+            self.write_if_missing(&logs.history, height, || store.write_history_record(record))?;
+        }
+        if let Some(block) = &records.block {
+            self.write_if_missing(&logs.blocks, height, || store.write_block(block))?;
+        }
+        Ok(records.list_presence().contains(&true))
+    }
+}

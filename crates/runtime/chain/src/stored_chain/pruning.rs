@@ -1,0 +1,65 @@
+//! Collects the inputs of retention, and carries out its plan.
+
+use dervanta_types::Height;
+
+use super::retention::{RetentionInputs, compute_retention_plan};
+use crate::{ChainError, StoredChain};
+
+/// What the readers of the store have asked pruning to keep.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RetentionHolds {
+    /// The lowest height that a peer has fetched since the last pruning.
+    leased_height: Option<Height>,
+    unpublished_height: Option<Height>,
+    /// The marketplace index has yet to store the blocks above this height.
+    pub indexed_height: Option<Height>,
+    /// The index serves the states from this height, whose proofs need their history records.
+    pub min_provable_height: Option<Height>,
+}
+
+impl StoredChain {
+    /// Asks the next pruning to keep the blocks from `height`, which a peer is fetching.
+    pub fn defer_pruning(&self, height: Height) {
+        let leased_height = &mut self.holds.lock().leased_height;
+        *leased_height = Some(leased_height.map_or(height, |other| other.min(height)));
+    }
+
+    /// Makes pruning keep every record from `height`, whatever its size. `None` ends that.
+    pub fn set_unpublished_height(&self, height: Option<Height>) {
+        self.holds.lock().unpublished_height = height;
+    }
+
+    /// Removes what the node no longer needs, after it has written the snapshot of `snapshot_height`.
+    pub(crate) fn prune_store(&self, snapshot_height: Height) -> Result<(), ChainError> {
+        let (store, logs) = (&self.store, &self.store.logs);
+        let leased_height = self.holds.lock().leased_height.take();
+        let holds = *self.holds.lock();
+        let certified_state = self.head.lock_certificate_file().get_states().logged;
+        let mut inputs = RetentionInputs {
+            snapshot_heights: self.list_snapshot_heights(),
+            certified_height: certified_state.map(|state| state.get_height()),
+            index_base: self.find_index_base(snapshot_height).map(Height),
+            replay_bases: self.list_replay_bases(),
+            leased_height,
+            unpublished_height: holds.unpublished_height,
+            is_archive: self.is_archive(),
+            retained_block_count: self.options.retained_block_count,
+            retained_bytes: self.options.retained_bytes,
+            ..RetentionInputs::default()
+        };
+        // An archive can have millions of files, and their sizes decide nothing.
+        if !self.is_archive() {
+            let manifest = self.read_snapshot_manifest(snapshot_height).unwrap_or_default();
+            inputs.newest_snapshot_bytes = manifest.size_bytes;
+            inputs.block_segments = logs.blocks.list_segment_sizes();
+            inputs.other_segments =
+                [logs.results.list_segment_sizes(), logs.history.list_segment_sizes()].concat();
+        }
+        let plan = compute_retention_plan(&inputs);
+        for height in plan.removed_snapshots {
+            store.snapshots.remove_snapshot(height.0)?;
+        }
+        (plan.first_retained_height)
+            .map_or(Ok(()), |height| store.prune_before(height, holds.min_provable_height))
+    }
+}

@@ -1,0 +1,135 @@
+//! A node with an expired tip among true and forged peers, each with the real service.
+
+use std::time::Duration;
+
+use dervanta_crypto::Hash;
+use dervanta_node_core::{FileStore, PeerMessage};
+use dervanta_sync::PinnedBlock;
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::{Checkpoint, Height, ValidatorId};
+
+use super::tip_trust::{configure_checkpoint, create_key_directory, start_sources};
+use super::trust::{Fixture, YEAR_MS};
+use crate::sync::checkpoint_sources::CheckpointConfig;
+use crate::sync::confirm_checkpoint;
+use crate::sync::service::{SyncConfig, SyncOutput, SyncService};
+
+const STEP: Duration = Duration::from_millis(50);
+
+/// Returns an empty node, and a true and a forged chain of `block_count` old blocks. The forgers hold
+/// every key, and their last block is current.
+fn create_nodes(block_count: u64, is_archive: bool) -> [Fixture; 3] {
+    let node = Fixture::with_options(YEAR_MS, is_archive);
+    let (mut peer, mut forger) = (node.create_peer(), node.create_peer());
+    for height in 1..=block_count {
+        peer.apply_block(node.genesis.header.timestamp_ms + 5000 * height);
+        forger.apply_block(node.genesis.header.timestamp_ms + 5000 * height - 1);
+    }
+    forger.apply_block(get_unix_time_ms());
+    [node, peer, forger]
+}
+
+/// Exchanges all messages for 100 s of virtual time, which exceeds an archive's wait for blocks.
+/// Only the first node has `checkpoints`.
+fn run_services(nodes: &mut [Fixture; 3], checkpoints: CheckpointConfig) {
+    let mut configs = [checkpoints].into_iter();
+    let mut services = [0, 1, 2].map(|index| {
+        let (node, identity) = (&nodes[index], nodes[index].get_identity(index));
+        let store = FileStore::new(node.get_path("data"));
+        let config = SyncConfig {
+            identity,
+            checkpoints: configs.next().unwrap_or_default(),
+            key_directory: node.get_path("keys").into(),
+            has_index: false,
+            seed: Hash::ZERO,
+        };
+        SyncService::start(node.chain.clone(), store, config).unwrap()
+    });
+    for now in (0..2000).map(|step| step * STEP) {
+        services[0].record_claim();
+        for (index, node) in nodes.iter_mut().enumerate() {
+            for output in services[index].poll_outputs(now, Vec::new(), |_| 0).unwrap() {
+                match output {
+                    SyncOutput::Send(peer, message) => {
+                        let message =
+                            PeerMessage::decode(&message.encode(), message.get_priority());
+                        if let Some(service) = services.get_mut(peer.to_index()) {
+                            service
+                                .handle_message(now, ValidatorId(index as u32), message.unwrap())
+                                .unwrap();
+                        }
+                    }
+                    SyncOutput::BanPeer(peer, cause) => assert_eq!(peer.0, 2, "{cause:?}"),
+                    SyncOutput::InstallSnapshot(snapshot) => {
+                        node.writer.install_snapshot(*snapshot).unwrap();
+                    }
+                    SyncOutput::ExecuteBlock(block)
+                        if block.get_height() > node.chain.stored.get_height() =>
+                    {
+                        node.writer.apply_block(&block).unwrap();
+                    }
+                    SyncOutput::RepairBlock(block) => node.writer.repair_block(&block).unwrap(),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+fn assert_same_blocks(node: &Fixture, peer: &Fixture) {
+    let [node, peer] = [node, peer].map(|fixture| &fixture.chain.stored);
+    assert_eq!(node.get_height(), peer.get_height());
+    for height in (1..=peer.get_height().0).map(Height) {
+        assert_eq!(node.load_final_block(height), peer.load_final_block(height), "height {height}");
+        assert_eq!(node.read_history_leaf(height), peer.read_history_leaf(height));
+    }
+    assert_eq!(node.list_repairable_leaf_heights(), []);
+}
+
+fn get_checkpoint(fixture: &Fixture) -> Checkpoint {
+    fixture.chain.head.read_state().create_checkpoint()
+}
+
+#[test]
+fn executes_only_the_blocks_that_a_confirmed_checkpoint_proves_if_no_snapshot_exists() {
+    let mut nodes = create_nodes(150, false);
+    create_key_directory(&nodes[0]);
+    let (key_directory, checkpoint) = (nodes[0].get_path("keys"), get_checkpoint(&nodes[1]));
+    confirm_checkpoint(&key_directory, checkpoint, None, get_unix_time_ms()).unwrap();
+    start_sources(&nodes[0], CheckpointConfig::default()).unwrap();
+    assert!(!nodes[0].chain.head.may_follow_chain());
+
+    run_services(&mut nodes, CheckpointConfig::default());
+    assert_same_blocks(&nodes[0], &nodes[1]);
+    assert!(nodes[0].chain.head.may_follow_chain());
+}
+
+/// No state of the true chain is certified, and its peer lacks the history record of height 4.
+#[test]
+fn installs_the_snapshot_that_its_checkpoint_proves_and_backfills_by_hash() {
+    for is_archive in [false, true] {
+        let [mut node, mut peer, mut forger] = create_nodes(99, is_archive);
+        (1..=3)
+            .for_each(|height| node.apply_block(node.genesis.header.timestamp_ms + 5000 * height));
+        peer.apply_block(peer.genesis.header.timestamp_ms + 500_000);
+        for fixture in [&mut peer, &mut forger] {
+            fixture.write_snapshot();
+            fixture.apply_block(get_unix_time_ms());
+        }
+        let peer = peer.restart_node(|directory| {
+            let log = dervanta_storage::HeightLog::open(directory.join("history")).unwrap();
+            log.erase_records(4..=4).unwrap();
+        });
+        let checkpoint = get_checkpoint(&peer);
+        let block_id = peer.chain.stored.find_block_id(Height(20)).unwrap();
+        let pinned_block = Some(PinnedBlock { height: Height(20), block_id });
+        let mut nodes = [node, peer, forger];
+        run_services(
+            &mut nodes,
+            CheckpointConfig { pinned_block, ..configure_checkpoint(checkpoint) },
+        );
+        assert_eq!(nodes[0].chain.stored.list_snapshot_heights(), [Height(100)]);
+        assert_eq!(nodes[0].chain.stored.get_manifest().get_fields().verified_block, pinned_block);
+        assert_same_blocks(&nodes[0], &nodes[1]);
+    }
+}
