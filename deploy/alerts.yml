@@ -63,3 +63,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} restarts repeatedly. Its last log line names the cause."
+
+      - alert: DervantaHistoryUnpublished
+        expr: dervanta_history_unpublished_heights > 256
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not publish its history. Check history_directory."

@@ -33,7 +33,7 @@ pub use fetcher::{Fetcher, FetcherConfig, LocalState};
 pub use history_leaves::{HistoryLeaf, LEAF_PAGE_LENGTH, LeafRun, prove_record};
 pub use local_chain::LocalChain;
 pub use message::{BlockProof, ChunkId, Offers, SnapshotOffer, SyncMessage, SyncRequest};
-pub use offers::{OfferCache, prove_blocks};
+pub use offers::{OfferCache, list_offered_heights, prove_blocks, read_offer};
 pub use pinned_block::PinnedBlock;
 pub use request_queue::RequestQueue;
 pub use results_repair::{RESULTS_CHUNK_BYTES, ResultsDigest};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::participant::DealingId;
-use dervanta_types::encoding::deserialize_bounded_list;
+use dervanta_types::encoding::{Versioned, deserialize_bounded_list};
 use dervanta_types::{
     Certificate, Certification, Header, Height, HistoryEntry, HistoryRecord, LeafProof,
     SnapshotManifest,
@@ -122,6 +122,11 @@ pub struct SnapshotOffer {
     pub anchor_proof: Option<Box<BlockProof>>,
     /// Estimated size of the blocks from the requester's tip to `height`, if the peer retains them.
     pub skipped_bytes: Option<u64>,
+}
+
+/// A history store holds it as the descriptor of a snapshot.
+impl Versioned for SnapshotOffer {
+    const FORMAT_VERSION: u8 = 1;
 }
 
 impl SyncMessage {

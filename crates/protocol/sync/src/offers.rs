@@ -27,16 +27,14 @@ impl OfferCache {
         let certification = chain.certify_state(trusted_height).map(Box::new);
         let certified_height = certification.as_ref().map(|proof| proof.state.get_height());
         let proven_height = certified_height.unwrap_or_default().max(trusted_height);
-        // Protocol version 1 has no history, so nothing proves its snapshots.
-        let first_provable_height = chain.read_state().membership.get_version_2_height();
-        let mut heights = chain.list_snapshot_heights();
-        heights.retain(|&height| height >= first_provable_height);
-        let heights = select_heights(&heights, proven_height);
+        let heights = select_heights(&list_offered_heights(chain), proven_height);
         let load_offer =
             |height| self.offers.get(&height).cloned().or_else(|| read_offer(chain, height));
         let mut snapshots: Vec<_> = heights.into_iter().filter_map(load_offer).collect();
         self.offers = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
 
+        // A checkpoint of version 1 has no history root.
+        let first_provable_height = chain.read_state().membership.get_version_2_height();
         let mut prover = BlockProver::new(chain);
         let mut prove_block = |height| {
             let root_height =
@@ -103,7 +101,15 @@ fn select_heights(heights: &[Height], proven_height: Height) -> Vec<Height> {
     selected_heights
 }
 
-fn read_offer(chain: &impl LocalChain, height: Height) -> Option<SnapshotOffer> {
+/// Returns the ascending heights of the stored snapshots, except those of protocol version 1, which
+/// has no history to prove them.
+pub fn list_offered_heights(chain: &impl LocalChain) -> Vec<Height> {
+    let first_height = chain.read_state().membership.get_version_2_height();
+    chain.list_snapshot_heights().into_iter().filter(|&height| height >= first_height).collect()
+}
+
+/// Returns the offer of the snapshot of `height`, without a proof of its anchor.
+pub fn read_offer(chain: &impl LocalChain, height: Height) -> Option<SnapshotOffer> {
     let manifest = Arc::new(chain.read_snapshot_manifest(height)?);
     let anchor = chain.load_final_block(height.get_next())?;
     Some(SnapshotOffer {

@@ -198,7 +198,7 @@ impl<C: LocalChain> TrustRoot<C> {
 
     /// Returns the highest checkpoint that proves blocks above the tip. A peer's comes last, because
     /// each survey replaces it, and so invalidates the proofs in transit.
-    fn find_target(&self) -> Option<Checkpoint> {
+    pub fn find_target(&self) -> Option<Checkpoint> {
         let tip_height = self.chain.read_state().tip.height;
         let is_target =
             |target: &Checkpoint| target.history_hash.is_some() && target.height > tip_height;

@@ -104,8 +104,8 @@ impl Publisher {
         }))
     }
 
-    /// An absent or damaged position only repeats comparisons.
-    fn load_position(&mut self) -> Result<Height> {
+    /// Reads the first unpublished height. An absent or damaged position only repeats comparisons.
+    pub fn load_position(&mut self) -> Result<Height> {
         let bytes = self.position_path.read_file()?.unwrap_or_default();
         Ok(*self.next_height.insert(serde_json::from_slice(&bytes).unwrap_or(Height(1))))
     }

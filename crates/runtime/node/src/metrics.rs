@@ -34,6 +34,7 @@ const UPLOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Metrics {
     pub height: Gauge,
     pub view: Gauge,
+    pub unpublished_heights: Gauge,
     pub bans: Counter,
     pub dkgs: Counter,
     pub dkg_cpu_seconds: Counter<f64, AtomicU64>,
@@ -91,6 +92,11 @@ impl Metrics {
         Self {
             height: register_metric(target, "consensus_height", "Height in progress"),
             view: register_metric(target, "consensus_view", "Current view"),
+            unpublished_heights: register_metric(
+                target,
+                "history_unpublished_heights",
+                "Final heights that history_directory lacks yet",
+            ),
             bans: register_metric(target, "peer_bans", "Peers cut off for invalid messages"),
             dkgs: register_metric(target, "dkgs", "DKGs whose dealings were all checked"),
             dkg_cpu_seconds: register_metric(target, "dkg_cpu_seconds", "CPU time as a DKG member"),

@@ -79,6 +79,12 @@ pub struct NodeOptions {
     /// what --retained-blocks needs if that is set.
     #[arg(long, value_name = "SIZE")]
     pub retained_bytes: Option<ByteSize>,
+    /// Directory to which the node publishes immutable segments and snapshots, for any web server.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub history_directory: Option<PathBuf>,
+    /// An untrusted http, https or file URL of a published history, for what peers lack. Repeatable.
+    #[arg(long = "history-url", value_name = "URL")]
+    pub history_urls: Vec<String>,
     /// A trusted checkpoint, or HEIGHT:BLOCK_ID. The node stops if the chain contradicts it. It needs
     /// a current checkpoint to start if its own state is older than the evidence period.
     #[arg(long, value_name = "CHECKPOINT")]

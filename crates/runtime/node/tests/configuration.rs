@@ -52,6 +52,8 @@ fn example_has_every_option_with_its_default() {
         snapshot_interval: None,
         retained_blocks: None,
         retained_bytes: None,
+        history_directory: None,
+        history_urls: Vec::new(),
         checkpoint: None,
         checkpoint_file: None,
         checkpoint_urls: Vec::new(),

@@ -16,6 +16,7 @@ use crate::files::format_path;
 /// The first nodes, up to this number, keep every block.
 pub const ARCHIVE_NODE_COUNT: usize = 2;
 const BYZANTINE_FILE_NAME: &str = "dervanta-byzantine";
+const RETAINED_BYTES: &str = "256MiB";
 const MAX_THREAD_COUNT: usize = 6;
 /// One worker in each of a node's four pools. With the two blocking threads of each of its two
 /// runtimes, the pools have at most 8 threads.
@@ -35,6 +36,10 @@ pub struct CommandBuilder<'a> {
     pub snapshot_interval: Option<u64>,
     /// Value of `--retained-blocks`.
     pub retained_blocks: Option<u64>,
+    /// Whether each node gets a small `--retained-bytes`, since all of them share one disk.
+    pub limits_retained_bytes: bool,
+    /// The archives' value of `--history-directory`.
+    pub history_directory: Option<PathBuf>,
     /// Value of `--log-format`.
     pub log_format: LogFormat,
     /// Whether each node gets `--partition-file`.
@@ -49,6 +54,8 @@ impl CommandBuilder<'_> {
         let partition_path = format_path(&layout.get_partition_path(index))?;
         let format_address =
             |service| Some(configuration.get_listen_address(index, service).to_string());
+        let history_directory =
+            self.history_directory.as_deref().filter(|_| index < ARCHIVE_NODE_COUNT);
         let valued_flags = [
             ("--genesis", Some(format_path(self.genesis_directory)?)),
             ("--key-directory", Some(format_path(&layout.get_key_directory(index))?)),
@@ -60,6 +67,8 @@ impl CommandBuilder<'_> {
             ("--region", configuration.get_region(index).map(|region| region.to_string())),
             ("--snapshot-interval", self.snapshot_interval.map(|value| value.to_string())),
             ("--retained-blocks", self.retained_blocks.map(|value| value.to_string())),
+            ("--retained-bytes", self.limits_retained_bytes.then(|| RETAINED_BYTES.to_owned())),
+            ("--history-directory", history_directory.map(format_path).transpose()?),
             ("--log-format", (self.log_format == LogFormat::Json).then(|| "json".to_owned())),
             ("--partition-file", self.has_partition_files.then_some(partition_path)),
         ];

@@ -98,6 +98,8 @@ impl DevnetDirectory {
             thread_count: compute_thread_count(total_count)?.min(MAX_DEVNET_THREAD_COUNT),
             snapshot_interval: options.snapshot_interval,
             retained_blocks: options.retained_blocks,
+            limits_retained_bytes: options.retained_blocks.is_none(),
+            history_directory: Some(layout.get_history_directory()),
             log_format: options.log_format,
             has_partition_files: options.has_partition_files,
         };

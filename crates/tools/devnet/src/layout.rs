@@ -32,6 +32,11 @@ impl Layout {
         self.0.join("genesis")
     }
 
+    /// Returns the directory to which the archives publish.
+    pub fn get_history_directory(&self) -> PathBuf {
+        self.0.join("history")
+    }
+
     /// Returns the directory of the wallet files.
     pub fn get_wallets_directory(&self) -> PathBuf {
         self.0.join("wallets")

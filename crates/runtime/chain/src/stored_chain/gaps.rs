@@ -65,6 +65,16 @@ impl StoredChain {
         self.get_missing_heights(&self.store.logs.results)
     }
 
+    /// Returns the heights with a missing record that peers or a replay can restore. Only an archive
+    /// restores results.
+    pub fn get_restorable_heights(&self) -> HeightSet {
+        let logs = &self.store.logs;
+        let logs = [&logs.blocks, &logs.history]
+            .into_iter()
+            .chain(self.is_archive().then_some(&logs.results));
+        logs.flat_map(|log| self.get_missing_heights(log)).collect()
+    }
+
     pub(crate) fn get_missing_block_heights(&self) -> HeightSet {
         self.get_missing_heights(&self.store.logs.blocks)
     }

@@ -85,7 +85,7 @@ async fn pruning_node_keeps_every_root_and_lets_an_archive_prove_the_heights_bel
 }
 
 /// The records of a node, as an untrusted source.
-struct PeerArchive<'a>(&'a StoredChain);
+pub struct PeerArchive<'a>(pub &'a StoredChain);
 
 impl BlockArchive for PeerArchive<'_> {
     fn read_block(&self, height: Height) -> Option<FinalBlock> {

@@ -4,6 +4,7 @@ use dervanta_storage::HeightLog;
 use dervanta_types::*;
 use tempfile::TempDir;
 
+use crate::history_leaves::PeerArchive;
 use crate::marketplace::{start_index, wait_for_history};
 use crate::stored_chains::{copy_blocks, unpack_devnet};
 use crate::support::*;
@@ -71,16 +72,20 @@ async fn recomputes_the_history_of_version_1_without_the_first_block_of_version_
     }
 }
 
+/// The draws of version 1 enter the history in the first blocks of a later version.
 #[tokio::test]
-#[should_panic(expected = "known issue: the draws of version 1 need the first blocks of version 2")]
-async fn known_issue_late_archive_proves_no_draw_of_version_1() {
-    let scenario = Scenario::create(1, 0).await;
+async fn late_archive_proves_a_draw_of_version_1_after_a_backfill_from_any_archive() {
+    let mut scenario = Scenario::create(1, 0).await;
     scenario.supply_history_records();
     assert!(scenario.has_proof("/v1/history/blocks/1").await);
-    assert!(
-        scenario.has_proof("/v1/history/draws/0").await,
-        "known issue: the draws of version 1 need the first blocks of version 2"
-    );
+    let Scenario { archive, peer, old_height, .. } = &mut scenario;
+    copy_blocks(peer, archive, SNAPSHOT_HEIGHT.get_next());
+    let (stored, source) = (&archive.chain.stored, PeerArchive(&peer.chain.stored));
+    for height in (old_height.0 + 1..=SNAPSHOT_HEIGHT.0).rev() {
+        assert!(stored.backfill_height(&source, Height(height)).unwrap());
+    }
+    assert!(stored.recompute_records(&mut Vec::new()).unwrap());
+    assert!(scenario.has_proof("/v1/history/draws/0").await);
 }
 
 #[tokio::test]

@@ -1,12 +1,17 @@
 //! Connects [`dervanta_sync`] to the peers, the disk and the operator's checkpoint sources.
 //!
-//! Only [`threads`] has threads, sockets and timers. The other parts take the time as an argument.
+//! Only [`threads`] and [`history_threads`] have threads, sockets and timers. The other parts take
+//! the time as an argument.
 
 mod block_cache;
 mod checkpoint_sources;
 mod checkpoint_urls;
 mod confirmation;
 mod gaps;
+mod history_download;
+mod history_source;
+mod history_threads;
+mod publication;
 mod results_cache;
 mod scrub;
 mod server;

@@ -18,7 +18,7 @@ use dervanta_sync::{
     SyncRequest, verify_tip_certificate,
 };
 use dervanta_types::api::SnapshotProgress;
-use dervanta_types::{Checkpoint, FinalBlock, Height, HistoryRecord, ValidatorId};
+use dervanta_types::{Checkpoint, FinalBlock, Header, Height, HistoryRecord, ValidatorId};
 use tracing::{info, warn};
 
 use super::checkpoint_sources::{CheckpointConfig, CheckpointSources};
@@ -106,6 +106,11 @@ impl SyncService {
     /// Handles the result of [`SyncOutput::DownloadCheckpoint`].
     pub fn handle_checkpoint(&mut self, result: Result<Checkpoint>) -> Result<()> {
         self.checkpoints.handle_download(result)
+    }
+
+    /// Returns a trusted checkpoint above the tip, whose history proves the blocks up to it.
+    pub fn find_target(&self) -> Option<Checkpoint> {
+        self.checkpoints.trust_root.find_target()
     }
 
     /// Returns the time of the next poll, unless an input comes first.
@@ -309,18 +314,7 @@ impl SyncService {
     ) -> Result<()> {
         let download = self.download.take().context("no snapshot is staged")?;
         info!(height = offer.height.0, peer_count = supporters.len(), "verifying the snapshot");
-        let result =
-            self.chain.stored.verify_download(download, &offer.anchor).and_then(|snapshot| {
-                if verify_tip_certificate(
-                    snapshot.get_state(),
-                    &self.chain.head.get_genesis().chain_id,
-                ) {
-                    return Ok(snapshot);
-                }
-                let cause = "its validators did not sign the anchor's parent_certificate".into();
-                Err(ChainError::InvalidSnapshot { anchor_height: offer.anchor.height, cause })
-            });
-        match result {
+        match verify_snapshot(&self.chain, download, &offer.anchor) {
             Ok(snapshot) => {
                 self.checkpoints.record_snapshot(offer.height)?;
                 self.outputs.push(SyncOutput::InstallSnapshot(Box::new(snapshot)));
@@ -334,4 +328,18 @@ impl SyncService {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Checks a complete `download` against the final header `anchor`, with its parent certificate.
+pub(super) fn verify_snapshot(
+    chain: &Chain,
+    download: SnapshotDownload,
+    anchor: &Header,
+) -> Result<VerifiedSnapshot, ChainError> {
+    let snapshot = chain.stored.verify_download(download, anchor)?;
+    if verify_tip_certificate(snapshot.get_state(), &chain.head.get_genesis().chain_id) {
+        return Ok(snapshot);
+    }
+    let cause = "its validators did not sign the anchor's parent_certificate".into();
+    Err(ChainError::InvalidSnapshot { anchor_height: anchor.height, cause })
 }

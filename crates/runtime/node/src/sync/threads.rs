@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use super::checkpoint_sources::CheckpointConfig;
 use super::gaps::GapFiller;
+use super::history_threads::{start_downloader, start_publisher};
 use super::scrub::Scrubber;
 use super::service::{SyncConfig, SyncOutput, SyncService};
 use crate::NodeOptions;
@@ -31,6 +32,7 @@ pub(crate) fn start_sync(
     host: &Arc<ThreadHost>,
     executor: Arc<Mutex<Executor>>,
 ) -> Result<()> {
+    start_publisher(options, &identity, host)?;
     let chain = &host.chain;
     let (genesis, origin) = (chain.head.get_genesis(), Instant::now());
     let config = SyncConfig {
@@ -54,7 +56,9 @@ pub(crate) fn start_sync(
         checkpoint_request: None,
         host: host.clone(),
         executor,
+        target: Arc::default(),
     };
+    start_downloader(options, host, thread.executor.clone(), thread.target.clone())?;
     host.spawn_thread("sync", move |_| thread.run_until_failure(origin))?;
 
     let parameters = &genesis.header.parameters;
@@ -85,6 +89,8 @@ struct SyncThread {
     checkpoint_request: Option<JoinHandle<Result<Checkpoint>>>,
     host: Arc<ThreadHost>,
     executor: Arc<Mutex<Executor>>,
+    /// The service's checkpoint above the tip, for the thread that reads history stores.
+    target: Arc<Mutex<Option<Checkpoint>>>,
 }
 
 impl SyncThread {
@@ -103,6 +109,7 @@ impl SyncThread {
             )?)
             .into_iter()
             .try_for_each(|output| self.perform_output(output))?;
+            *self.target.lock() = self.service.find_target();
             for event in
                 self.host.sync_inbox.wait_for_events(origin + self.service.get_next_deadline())
             {

@@ -181,8 +181,8 @@ impl Host {
     ) -> Result<Process> {
         let Self { options, configuration, layout, .. } = self;
         let default_thread_count = compute_thread_count(configuration.get_nodes_per_host())?;
-        let has_log_format =
-            options.node_arguments.iter().any(|argument| argument.starts_with("--log-format"));
+        let has_flag =
+            |prefix| options.node_arguments.iter().any(|argument| argument.starts_with(prefix));
         let builder = CommandBuilder {
             configuration,
             layout,
@@ -190,7 +190,13 @@ impl Host {
             thread_count: options.threads.unwrap_or(default_thread_count),
             snapshot_interval: None,
             retained_blocks: None,
-            log_format: if has_log_format { LogFormat::default() } else { LogFormat::Json },
+            limits_retained_bytes: !has_flag("--retained-"),
+            history_directory: None,
+            log_format: if has_flag("--log-format") {
+                LogFormat::default()
+            } else {
+                LogFormat::Json
+            },
             has_partition_files: has_partition_file,
         };
         let executable = executable.or(options.node_executable.as_deref());

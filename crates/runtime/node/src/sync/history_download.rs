@@ -1,0 +1,227 @@
+//! Takes from `history_urls` what the peers do not supply, and verifies it like a peer's data.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_chain::{BlockArchive, Chain, ChainError, VerifiedSnapshot};
+use dervanta_history_store::HistoryStore;
+use dervanta_sync::{FinalityVerifier, PinnedBlock, TrustRoot};
+use dervanta_transfer::FinalityVerdict;
+use dervanta_types::{BlockId, Checkpoint, FinalBlock, Height};
+
+use super::history_source::HistorySource;
+use super::service::verify_snapshot;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// The stores advance the tip only after the peers have failed to for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Applies instead during the download of a peer's snapshot, which faulty peers can prolong.
+const PEER_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// What the host passes to the executor before the next step.
+pub enum TipUpdate {
+    /// The block after the tip.
+    Block(FinalBlock),
+    /// A snapshot above the tip.
+    Snapshot(Box<VerifiedSnapshot>),
+}
+
+/// Reads the history stores. A step blocks for its requests.
+pub struct HistoryDownloader {
+    chain: Arc<Chain>,
+    sources: Vec<HistorySource>,
+    verifier: TrustRoot<Chain>,
+    pinned_block: Option<PinnedBlock>,
+    /// It stays until the tip reaches it, because a store lacks the newest heights.
+    checkpoint: Option<Checkpoint>,
+    /// The tip's height after the last update, so that another one shows the progress of peers.
+    expected_height: Height,
+    peer_progress_time: Duration,
+    /// The snapshots that were false or unreadable, each with the position of its source.
+    rejected_snapshots: BTreeSet<(usize, Height)>,
+}
+
+impl HistoryDownloader {
+    /// The chain must contain `pinned_block`.
+    pub fn new(
+        chain: Arc<Chain>,
+        stores: Vec<HistoryStore>,
+        pinned_block: Option<PinnedBlock>,
+    ) -> Self {
+        let sources = stores
+            .into_iter()
+            .zip(1..)
+            .map(|(store, position)| HistorySource::new(store, position));
+        Self {
+            sources: sources.collect(),
+            verifier: TrustRoot::new(chain.clone(), chain.head.get_genesis().header.clone()),
+            pinned_block,
+            checkpoint: None,
+            expected_height: chain.head.get_height(),
+            peer_progress_time: Duration::ZERO,
+            rejected_snapshots: BTreeSet::new(),
+            chain,
+        }
+    }
+
+    /// Backfills one height of each gap, and returns any update of the tip and the delay until the
+    /// next step. `checkpoint` is trusted, and `free_bytes` is the free space of the data directory.
+    pub fn run_step(
+        &mut self,
+        now: Duration,
+        checkpoint: Option<Checkpoint>,
+        free_bytes: u64,
+    ) -> anyhow::Result<(Option<TipUpdate>, Duration)> {
+        let (has_backfilled, height) = (self.backfill_gaps()?, self.chain.head.get_height());
+        if std::mem::replace(&mut self.expected_height, height) != height
+            || self.chain.head.is_synced()
+        {
+            self.peer_progress_time = now;
+        }
+        self.checkpoint =
+            self.checkpoint.into_iter().chain(checkpoint).find(|value| value.height > height);
+        let timeout = self
+            .chain
+            .diagnosis
+            .get_snapshot_progress()
+            .map_or(STALL_TIMEOUT, |_| PEER_DOWNLOAD_TIMEOUT);
+        let update = match now >= self.peer_progress_time + timeout {
+            true => self.fetch_update(free_bytes)?,
+            false => None,
+        };
+        let delay = if has_backfilled || update.is_some() { Duration::ZERO } else { POLL_INTERVAL };
+        Ok((update, delay))
+    }
+
+    fn backfill_gaps(&mut self) -> Result<bool, ChainError> {
+        let (stored, mut has_stored) = (&self.chain.stored, false);
+        let block_heights = stored.list_block_gaps().into_iter().map(|gap| Height(*gap.end()));
+        for height in
+            BTreeSet::from_iter(block_heights.chain(stored.list_repairable_history_heights()))
+        {
+            for index in 0..self.sources.len() {
+                if stored.backfill_height(&self.sources[index], height)? {
+                    // The sources that have failed go last.
+                    self.sources.rotate_left(index);
+                    has_stored = true;
+                    break;
+                }
+            }
+        }
+        Ok(has_stored)
+    }
+
+    /// An archive needs every block anyway, so it takes a snapshot only if no store has the next one.
+    fn fetch_update(&mut self, free_bytes: u64) -> anyhow::Result<Option<TipUpdate>> {
+        let is_archive = self.chain.stored.is_archive();
+        for is_block in [is_archive, !is_archive] {
+            for index in 0..self.sources.len() {
+                let update = match is_block {
+                    true => self
+                        .fetch_block(index)
+                        .map(|block| (block.get_height(), TipUpdate::Block(block))),
+                    false => (self.fetch_snapshot(index, free_bytes)?).map(|snapshot| {
+                        (snapshot.get_height(), TipUpdate::Snapshot(snapshot.into()))
+                    }),
+                };
+                if let Some((height, update)) = update {
+                    self.sources.rotate_left(index);
+                    self.expected_height = height;
+                    return Ok(Some(update));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn prove_block_id(&self, source: &HistorySource, height: Height) -> Option<BlockId> {
+        source.prove_block_id(height, &self.checkpoint?, &self.chain.head.get_genesis().chain_id)
+    }
+
+    fn fetch_block(&mut self, source_index: usize) -> Option<FinalBlock> {
+        let (source, height) = (&self.sources[source_index], self.expected_height.get_next());
+        let proven_id = match self.chain.head.may_follow_chain() {
+            true => None,
+            false => Some(self.prove_block_id(source, height)?),
+        };
+        let FinalBlock { block, certificate } = source.read_block(height)?;
+        if proven_id.is_none_or(|block_id| block_id == block.header.compute_id())
+            && self.verifier.verify_certificate(&block.header, &certificate)
+                == FinalityVerdict::Proven
+            && block.is_body_consistent()
+        {
+            return Some(FinalBlock { block, certificate });
+        }
+        source.report_failure(format!("its block of height {height} is not the final one"));
+        None
+    }
+
+    /// Tries the newest snapshot of a source between the tip and the checkpoint.
+    fn fetch_snapshot(
+        &mut self,
+        source_index: usize,
+        free_bytes: u64,
+    ) -> anyhow::Result<Option<VerifiedSnapshot>> {
+        let source = &self.sources[source_index];
+        let Some((height, anchor_id)) = self.find_snapshot(source) else { return Ok(None) };
+        let skipped_heights = self.expected_height.get_next()..=height;
+        if let Some(pin) = self.pinned_block.filter(|pin| skipped_heights.contains(&pin.height)) {
+            let Some(block_id) = self.prove_block_id(source, pin.height) else { return Ok(None) };
+            pin.check_block(pin.height, block_id)?;
+            self.chain
+                .stored
+                .get_manifest()
+                .edit_fields(|manifest| manifest.verified_block = Some(pin))?;
+        }
+        match self.download_snapshot(source, height, anchor_id, free_bytes) {
+            Err(error @ ChainError::InvalidSnapshot { .. }) => {
+                source.report_failure(error);
+                self.rejected_snapshots.insert((source.position, height));
+                Ok(None)
+            }
+            snapshot => Ok(Some(snapshot?)),
+        }
+    }
+
+    /// Returns the height of a snapshot, and the proven ID of the next block.
+    fn find_snapshot(&self, source: &HistorySource) -> Option<(Height, BlockId)> {
+        let heights = self.expected_height.get_next()..self.checkpoint?.height;
+        let height = source.read_manifest()?.snapshot_heights.into_iter().rfind(|&height| {
+            heights.contains(&height)
+                && !self.rejected_snapshots.contains(&(source.position, height))
+        })?;
+        Some((height, self.prove_block_id(source, height.get_next())?))
+    }
+
+    fn download_snapshot(
+        &self,
+        source: &HistorySource,
+        height: Height,
+        anchor_id: BlockId,
+        free_bytes: u64,
+    ) -> Result<VerifiedSnapshot, ChainError> {
+        let reject_snapshot = |cause: &str| ChainError::InvalidSnapshot {
+            anchor_height: height.get_next(),
+            cause: cause.into(),
+        };
+        let offer = (source.read_offer(height))
+            .filter(|offer| {
+                offer.anchor.compute_id() == anchor_id && offer.manifest.is_well_formed()
+            })
+            .ok_or_else(|| reject_snapshot("its descriptor is missing or false"))?;
+        // A false manifest is detected only after its download, and a full disk stops the node.
+        if offer.manifest.size_bytes > free_bytes / 2 {
+            return Err(reject_snapshot("it exceeds half of the free space of data_directory"));
+        }
+        let mut download = self.chain.stored.begin_download(height, (*offer.manifest).clone())?;
+        for index in download.list_missing_chunks() {
+            if !download
+                .write_chunk(index, &source.read_chunk(height, index).unwrap_or_default())?
+            {
+                return Err(reject_snapshot(&format!("chunk {index} is missing or false")));
+            }
+        }
+        verify_snapshot(&self.chain, download, &offer.anchor)
+    }
+}

@@ -1,0 +1,113 @@
+//! One of `history_urls`, as an untrusted archive.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use dervanta_chain::BlockArchive;
+use dervanta_history_store::{HistoryStore, RecordKind, StoreManifest};
+use dervanta_membership::MAX_BLOCK_BYTES;
+use dervanta_storage::MAX_HEIGHT_RECORD_BYTES;
+use dervanta_sync::{HistoryLeaf, SnapshotOffer, prove_record};
+use dervanta_types::encoding::{Versioned, decode_versioned};
+use dervanta_types::*;
+
+const MAX_HISTORY_RECORD_BYTES: usize = 1 << 20;
+/// Headers and certificates add less than this to a block's body.
+const MAX_BLOCK_OVERHEAD_BYTES: usize = 4 << 20;
+/// A failed chunk costs the whole download.
+const CHUNK_ATTEMPT_COUNT: usize = 3;
+
+/// Logs each failed read, and treats its object as absent.
+pub(super) struct HistorySource {
+    store: HistoryStore,
+    /// The position among `history_urls`, from 1. The log omits a URL, which may hold a password.
+    pub position: usize,
+    /// The leaves of the last valid path, most of which the path of the next height shares.
+    path_leaves: RefCell<BTreeMap<Height, HistoryLeaf>>,
+}
+
+impl HistorySource {
+    pub fn new(store: HistoryStore, position: usize) -> Self {
+        Self { store, position, path_leaves: RefCell::default() }
+    }
+
+    pub fn report_failure(&self, error: impl Display) {
+        tracing::warn!(event = "history_url_failed", position = self.position, %error, "cannot use --history-url");
+    }
+
+    pub fn read_manifest(&self) -> Option<StoreManifest> {
+        self.check_result(self.store.read_manifest())
+    }
+
+    pub fn read_offer(&self, height: Height) -> Option<SnapshotOffer> {
+        let bytes = self.check_result(self.store.read_snapshot_descriptor(height))??;
+        self.check_result(decode_versioned(&bytes))
+    }
+
+    pub fn read_chunk(&self, height: Height, index: usize) -> Option<Vec<u8>> {
+        (0..CHUNK_ATTEMPT_COUNT)
+            .find_map(|_| self.check_result(self.store.read_snapshot_chunk(height, index)))?
+    }
+
+    /// Returns the ID of the block of `height`, if the published records link it to `checkpoint`.
+    pub fn prove_block_id(
+        &self,
+        height: Height,
+        checkpoint: &Checkpoint,
+        chain_id: &ChainId,
+    ) -> Option<BlockId> {
+        let (previous_leaves, mut leaves) = (self.path_leaves.take(), BTreeMap::new());
+        let mut load_leaf = |height| {
+            let leaf = (previous_leaves.get(&height).cloned())
+                .or_else(|| Some(HistoryLeaf::from(&self.read_history_record(height)?)))?;
+            Some(leaves.entry(height).or_insert(leaf).clone())
+        };
+        let root = load_leaf(checkpoint.height)?.into_root();
+        let proof = prove_record(&self.read_history_record(height)?, checkpoint.height, load_leaf)?;
+        if !(checkpoint.has_history_root(chain_id, &root) && proof.is_under_root(&root)) {
+            self.report_failure(format!(
+                "its history of height {height} differs from the checkpoint's"
+            ));
+            return None;
+        }
+        self.path_leaves.replace(leaves);
+        let HistoryBlock::Recorded(block) = proof.leaf.block else { return None };
+        Some(block.block_id)
+    }
+
+    fn read_record<T: Versioned + serde::de::DeserializeOwned>(
+        &self,
+        height: Height,
+        kind: RecordKind,
+        max_bytes: usize,
+    ) -> Option<T> {
+        let bytes = self.check_result(self.store.read_record(height, kind, max_bytes))??;
+        self.check_result(decode_versioned(&bytes))
+    }
+
+    fn check_result<T>(&self, result: Result<T, impl Display>) -> Option<T> {
+        result.map_err(|error| self.report_failure(error)).ok()
+    }
+}
+
+impl BlockArchive for HistorySource {
+    fn read_block(&self, height: Height) -> Option<FinalBlock> {
+        self.read_record(
+            height,
+            RecordKind::Block,
+            MAX_BLOCK_BYTES as usize + MAX_BLOCK_OVERHEAD_BYTES,
+        )
+        .filter(|block: &FinalBlock| block.get_height() == height)
+    }
+
+    fn read_results(&self, height: Height) -> Option<BlockResults> {
+        self.read_record(height, RecordKind::Results, MAX_HEIGHT_RECORD_BYTES)
+            .filter(|results: &BlockResults| results.height == height)
+    }
+
+    fn read_history_record(&self, height: Height) -> Option<HistoryRecord> {
+        self.read_record(height, RecordKind::HistoryRecord, MAX_HISTORY_RECORD_BYTES)
+            .filter(|record: &HistoryRecord| record.get_height() == height)
+    }
+}

@@ -1,0 +1,84 @@
+//! The threads that write `history_directory` and read `history_urls`.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use dervanta_history_store::HistoryStore;
+use dervanta_membership::Identity;
+use dervanta_node_core::Executor;
+use dervanta_types::Checkpoint;
+use parking_lot::Mutex;
+
+use super::history_download::{HistoryDownloader, TipUpdate};
+use super::publication::HistoryPublisher;
+use crate::NodeOptions;
+use crate::host::ThreadHost;
+
+/// Starts to publish, if `options` name a directory. Call it before the executor applies a block.
+pub(super) fn start_publisher(
+    options: &NodeOptions,
+    identity: &Identity,
+    host: &Arc<ThreadHost>,
+) -> Result<()> {
+    let Some(directory) = &options.history_directory else { return Ok(()) };
+    let name = identity.signing_key.get_public_key().to_string();
+    let mut publisher = HistoryPublisher::new(&host.chain, directory.into(), &name);
+    let (data_directory, origin) = (options.data_directory.clone(), Instant::now());
+    host.spawn_thread("history-writer", move |host| {
+        lower_thread_priority(CLIENT_NICE_INCREMENT);
+        loop {
+            let delay =
+                publisher.run_step(&host.chain, origin.elapsed(), read_free_bytes(&data_directory));
+            let height_count = publisher.count_unpublished_heights(&host.chain);
+            host.peers.metrics.unpublished_heights.set(height_count as i64);
+            sleep(delay);
+        }
+    })
+}
+
+/// Starts to read the stores that `options` name. `checkpoint` holds a trusted one above the tip.
+pub(super) fn start_downloader(
+    options: &NodeOptions,
+    host: &Arc<ThreadHost>,
+    executor: Arc<Mutex<Executor>>,
+    checkpoint: Arc<Mutex<Option<Checkpoint>>>,
+) -> Result<()> {
+    if options.history_urls.is_empty() {
+        return Ok(());
+    }
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).thread_name("history-http").enable_all().build()?;
+    let open_store = |(url, position): (&String, usize)| {
+        HistoryStore::from_url(url, host.chain.head.get_genesis().chain_id, runtime.handle())
+            .with_context(|| format!("URL {position} of history_urls is malformed"))
+    };
+    let stores = options.history_urls.iter().zip(1..).map(open_store).collect::<Result<_>>()?;
+    let mut downloader =
+        HistoryDownloader::new(host.chain.clone(), stores, options.get_pinned_block());
+    let (data_directory, origin) = (options.data_directory.clone(), Instant::now());
+    // It executes blocks under the executor's lock, so its priority stays normal.
+    host.spawn_thread("history-reader", move |_| {
+        let _runtime = runtime;
+        loop {
+            let (checkpoint, free_bytes) = (*checkpoint.lock(), read_free_bytes(&data_directory));
+            let (update, delay) = downloader.run_step(origin.elapsed(), checkpoint, free_bytes)?;
+            match update {
+                Some(TipUpdate::Block(block)) => executor.lock().execute_block(&block)?,
+                Some(TipUpdate::Snapshot(snapshot)) => {
+                    executor.lock().install_snapshot(*snapshot)?
+                }
+                None => sleep(delay),
+            }
+        }
+    })
+}
+
+/// Returns `u64::MAX` if the file system does not report its free space.
+fn read_free_bytes(directory: &Path) -> u64 {
+    rustix::fs::statvfs(directory)
+        .map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
+}

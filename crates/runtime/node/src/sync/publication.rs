@@ -1,0 +1,168 @@
+//! Publishes the stored chain to `history_directory`. No failure here stops the node.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use dervanta_chain::Chain;
+use dervanta_history_store::{
+    HistoryStoreError, Publication, PublishedChain, Publisher, RecordKind,
+};
+use dervanta_storage::{HeightSet, StoragePath};
+use dervanta_sync::{list_offered_heights, read_offer};
+use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::{FinalBlock, Height};
+use tracing::{info, warn};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Objects are immutable, so publication waits at a gap until its repair has stalled for this long.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
+/// With less free space in the data directory, pruning no longer keeps the unpublished records.
+pub const MIN_FREE_BYTES: u64 = 4 << 30;
+
+/// Drives a [`Publisher`], and makes pruning wait for it.
+pub struct HistoryPublisher {
+    publisher: Publisher,
+    /// The heights whose records the node is restoring, with the time of their last change.
+    incomplete_heights: Option<(HeightSet, Duration)>,
+    /// The gaps that publication has passed. Each is published again once it is filled.
+    skipped_heights: HeightSet,
+    is_holding: bool,
+}
+
+impl HistoryPublisher {
+    /// Call it before `chain` can prune. `name` must differ between the publishers of `directory`.
+    pub fn new(chain: &Chain, directory: StoragePath, name: &str) -> Self {
+        let publisher = Publisher::new(directory, chain.head.get_genesis().chain_id, name);
+        chain.stored.set_unpublished_height(Some(publisher.get_unpublished_height()));
+        Self {
+            publisher,
+            incomplete_heights: None,
+            skipped_heights: HeightSet::new(),
+            is_holding: true,
+        }
+    }
+
+    /// Returns the number of final heights of `chain` above the last published segment.
+    pub fn count_unpublished_heights(&self, chain: &Chain) -> u64 {
+        chain
+            .head
+            .get_height()
+            .get_next()
+            .0
+            .saturating_sub(self.publisher.get_unpublished_height().0)
+    }
+
+    /// Publishes at most one object, and returns the delay until the next step. `free_bytes` is the
+    /// free space of the data directory.
+    pub fn run_step(&mut self, chain: &Chain, now: Duration, free_bytes: u64) -> Duration {
+        let result = self.publish_object(chain, now);
+        let (height, is_holding) =
+            (self.publisher.get_unpublished_height(), free_bytes >= MIN_FREE_BYTES);
+        chain.stored.set_unpublished_height(is_holding.then_some(height));
+        if std::mem::replace(&mut self.is_holding, is_holding)
+            && !is_holding
+            && !chain.stored.is_archive()
+        {
+            let message =
+                "data_directory is nearly full, so pruning no longer waits for publication";
+            warn!(event = "history_hold_released", height = height.0, free_bytes, message);
+        }
+        match result {
+            Ok(None) => return POLL_INTERVAL,
+            Ok(Some(Publication::Segment(heights))) => {
+                let (first_height, last_height) = (heights.start().0, heights.end().0);
+                info!(
+                    event = "history_published",
+                    first_height, last_height, "published a segment"
+                );
+            }
+            Ok(Some(Publication::Gap(heights))) => {
+                let (first_height, last_height) = (heights.start().0, heights.end().0);
+                let message =
+                    "the node lacks records of these heights, and has published the others";
+                warn!(event = "history_incomplete", first_height, last_height, message);
+            }
+            Ok(Some(Publication::Snapshot(height))) => {
+                info!(event = "snapshot_published", height = height.0, "published a snapshot");
+            }
+            Err(error) => {
+                warn!(event = "history_publication_failed", %error, "cannot write history_directory");
+                return RETRY_INTERVAL;
+            }
+        }
+        Duration::ZERO
+    }
+
+    fn publish_object(
+        &mut self,
+        chain: &Chain,
+        now: Duration,
+    ) -> Result<Option<Publication>, HistoryStoreError> {
+        if self.incomplete_heights.is_none() {
+            chain.stored.find_lost_records();
+        }
+        // The tip's results may be unwritten. A snapshot's gap is known before it moves the tip.
+        let mut end_height = chain.head.get_height().0;
+        let heights = chain.stored.get_restorable_heights();
+        self.incomplete_heights.take_if(|(previous, _)| *previous != heights);
+        let (heights, change_time) = &*self.incomplete_heights.get_or_insert((heights, now));
+        for gap in self.skipped_heights.clone().into_iter().filter(|gap| !heights.overlaps(gap)) {
+            self.publisher.rewind_to(Height(*gap.start()))?;
+            self.skipped_heights.remove(gap);
+        }
+        let next_height = self.publisher.load_position()?;
+        for gap in heights.iter() {
+            if *gap.start() < next_height.0 {
+                self.skipped_heights.insert(gap.clone());
+            } else if now < *change_time + REPAIR_TIMEOUT {
+                end_height = end_height.min(*gap.start());
+            }
+        }
+        let last_height = Height(end_height.saturating_sub(1));
+        self.publisher.run_step(&PublishedRange { chain, last_height })
+    }
+}
+
+struct PublishedRange<'a> {
+    chain: &'a Chain,
+    last_height: Height,
+}
+
+impl PublishedChain for PublishedRange<'_> {
+    fn get_heights(&self) -> RangeInclusive<Height> {
+        let stored = &self.chain.stored;
+        // An archive backfills every height below its log.
+        (if stored.is_archive() { Height(1) } else { stored.get_first_block_height() })
+            ..=self.last_height
+    }
+
+    fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>> {
+        let stored = &self.chain.stored;
+        match kind {
+            RecordKind::Block => stored.read_final_block(height),
+            RecordKind::Results => stored.read_results_record(height),
+            RecordKind::HistoryRecord => {
+                Some(encode_versioned(&*stored.read_history_record(height)?))
+            }
+        }
+    }
+
+    fn are_records_equivalent(&self, kind: RecordKind, local: &[u8], published: &[u8]) -> bool {
+        let decode_block = |bytes| Some(decode_versioned::<FinalBlock>(bytes).ok()?.block);
+        kind == RecordKind::Block && decode_block(local) == decode_block(published)
+    }
+
+    fn get_snapshot_height(&self) -> Option<Height> {
+        list_offered_heights(self.chain).into_iter().rfind(|&height| height <= self.last_height)
+    }
+
+    fn describe_snapshot(&self, height: Height) -> Option<(Vec<u8>, usize)> {
+        let offer = read_offer(self.chain, height)?;
+        Some((encode_versioned(&offer), offer.manifest.chunk_hashes.len()))
+    }
+
+    fn read_snapshot_chunk(&self, height: Height, index: usize) -> Option<Vec<u8>> {
+        self.chain.stored.read_snapshot_chunk(height, index)
+    }
+}

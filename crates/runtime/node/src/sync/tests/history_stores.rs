@@ -1,0 +1,153 @@
+//! Publication to a directory, and nodes that have no other source than true and forged stores.
+
+use std::fs;
+use std::time::Duration;
+
+use dervanta_history_store::{HistoryStore, RecordKind};
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::{Checkpoint, Height};
+
+use super::trust::{Fixture, YEAR_MS};
+use crate::logging::capture::capture_events;
+use crate::sync::history_download::{HistoryDownloader, TipUpdate};
+use crate::sync::publication::{HistoryPublisher, MIN_FREE_BYTES};
+
+fn create_publisher(node: &Fixture) -> HistoryPublisher {
+    HistoryPublisher::new(&node.chain, node.get_path("history").into(), "test")
+}
+
+fn publish_objects(
+    publisher: &mut HistoryPublisher,
+    node: &Fixture,
+    seconds: u64,
+    free_bytes: u64,
+) {
+    while publisher.run_step(&node.chain, Duration::from_secs(seconds), free_bytes).is_zero() {}
+}
+
+fn open_store(node: &Fixture) -> HistoryStore {
+    HistoryStore::new(
+        dervanta_storage::StoragePath::from(node.get_path("history")),
+        node.genesis.chain_id,
+    )
+}
+
+/// Applies blocks up to `last_height`, each `offset_ms` after its round's start, with their snapshots.
+fn extend_chain(node: &mut Fixture, last_height: u64, offset_ms: u64) {
+    for height in node.chain.stored.get_height().0 + 1..=last_height {
+        node.apply_block(node.genesis.header.timestamp_ms + 5000 * height + offset_ms);
+        node.write_snapshot();
+    }
+}
+
+/// Returns an archive that has published 128 heights and the snapshot of height 70, with the
+/// checkpoint of height 100.
+fn publish_chain(node: &Fixture, offset_ms: u64) -> (Fixture, Checkpoint) {
+    let mut archive = node.create_peer();
+    let mut publisher = create_publisher(&archive);
+    let checkpoints = [75, 100, 135].map(|height| {
+        extend_chain(&mut archive, height, offset_ms);
+        publish_objects(&mut publisher, &archive, 0, MIN_FREE_BYTES);
+        archive.chain.head.read_state().create_checkpoint()
+    });
+    (archive, checkpoints[1])
+}
+
+fn download_history(node: &mut Fixture, sources: &[&Fixture], checkpoint: Option<Checkpoint>) {
+    let stores = sources.iter().map(|source| open_store(source)).collect();
+    let mut downloader = HistoryDownloader::new(node.chain.clone(), stores, None);
+    loop {
+        match downloader.run_step(Duration::from_secs(60), checkpoint, u64::MAX).unwrap() {
+            (Some(TipUpdate::Block(block)), _) => _ = node.writer.apply_block(&block).unwrap(),
+            (Some(TipUpdate::Snapshot(snapshot)), _) => {
+                _ = node.writer.install_snapshot(*snapshot).unwrap()
+            }
+            (None, Duration::ZERO) => {}
+            (None, _) => return,
+        }
+    }
+}
+
+fn assert_blocks(node: &Fixture, peer: &Fixture, first_height: u64, last_height: u64) {
+    let [node, peer] = [node, peer].map(|fixture| &fixture.chain.stored);
+    assert_eq!((node.get_first_block_height().0, node.get_height().0), (first_height, last_height));
+    for height in (first_height..=last_height).map(Height) {
+        assert_eq!(node.load_final_block(height), peer.load_final_block(height), "height {height}");
+    }
+}
+
+#[test]
+fn node_without_a_responsive_peer_syncs_from_the_true_store_and_takes_nothing_from_a_forged_one() {
+    for (is_archive, first_height) in [(false, 70), (true, 1)] {
+        let mut node = Fixture::with_options(YEAR_MS, is_archive);
+        let ((peer, checkpoint), (forger, _)) = (publish_chain(&node, 0), publish_chain(&node, 1));
+        download_history(&mut node, &[&peer], None);
+        let events = capture_events(|| download_history(&mut node, &[&forger], Some(checkpoint)));
+        assert_eq!(events[0]["event"], "history_url_failed");
+        assert_eq!(node.chain.stored.get_height(), Height(0));
+
+        download_history(&mut node, &[&forger, &peer], Some(checkpoint));
+        assert_blocks(&node, &peer, first_height, 100);
+    }
+}
+
+#[test]
+fn unexpired_tip_follows_the_commit_certificates_of_a_store() {
+    let mut node = Fixture::new(3_600_000);
+    let (peer, _) = publish_chain(&node, 0);
+    download_history(&mut node, &[&peer], None);
+    assert_blocks(&node, &peer, 1, 128);
+}
+
+#[test]
+fn archive_publishes_its_gap_once_a_store_has_supplied_the_blocks() {
+    let mut node = Fixture::with_options(YEAR_MS, true);
+    let (peer, _) = publish_chain(&node, 0);
+    let (stored, height) = (&peer.chain.stored, Height(130));
+    let mut download = node
+        .chain
+        .stored
+        .begin_download(height, stored.read_snapshot_manifest(height).unwrap())
+        .unwrap();
+    download.write_chunk(0, &stored.read_snapshot_chunk(height, 0).unwrap()).unwrap();
+    let anchor = stored.load_final_block(height.get_next()).unwrap();
+    let snapshot = node.chain.stored.verify_download(download, &anchor.block.header).unwrap();
+    node.writer.install_snapshot(snapshot).unwrap();
+    node.writer.apply_block(&anchor).unwrap();
+
+    let mut publisher = create_publisher(&node);
+    for (seconds, expected_count) in [(0, 131), (119, 131), (120, 3)] {
+        publish_objects(&mut publisher, &node, seconds, MIN_FREE_BYTES);
+        assert_eq!(publisher.count_unpublished_heights(&node.chain), expected_count);
+    }
+    // Only peers have the blocks above the last segment.
+    for height in [130, 129].map(Height) {
+        node.writer.repair_block(&stored.load_final_block(height).unwrap()).unwrap();
+    }
+    download_history(&mut node, &[&peer], None);
+    assert!(node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
+    publish_objects(&mut publisher, &node, 121, MIN_FREE_BYTES);
+    for kind in [RecordKind::Block, RecordKind::Results, RecordKind::HistoryRecord] {
+        for height in (1..=128).map(Height) {
+            let read_record =
+                |node| open_store(node).read_record(height, kind, 1 << 20).unwrap().unwrap();
+            assert_eq!(read_record(&node), read_record(&peer), "{kind:?} of height {height}");
+        }
+    }
+}
+
+#[test]
+fn pruning_waits_for_a_failing_directory_while_the_disk_has_space() {
+    let mut node = Fixture::new(0);
+    fs::write(node.get_path("history"), []).unwrap();
+    let mut publisher = create_publisher(&node);
+    for (free_bytes, expected_height) in [(MIN_FREE_BYTES, 1), (MIN_FREE_BYTES - 1, 129)] {
+        let events = capture_events(|| publish_objects(&mut publisher, &node, 0, free_bytes));
+        assert_eq!(events.last().unwrap()["event"], "history_publication_failed");
+        for _ in 0..70 {
+            node.apply_block(get_unix_time_ms());
+            node.write_snapshot();
+        }
+        assert_eq!(node.chain.stored.get_first_block_height(), Height(expected_height));
+    }
+}
