@@ -81,6 +81,9 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         Some(PauseReason::LocalWork | PauseReason::Other) | None => {
             return "This node waits for a disk write or for the execution of a block.".to_owned();
         }
+        Some(PauseReason::CheckpointRequired) => {
+            return format!("This node receives no consensus message of height {height}.");
+        }
         Some(PauseReason::Commit) => {
             return format!("Height {height} has a prepared block, and waits for commit votes.");
         }
@@ -89,10 +92,6 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         Some(PauseReason::Prepare) => "prepare votes",
         Some(PauseReason::Skip) => "skip votes",
     };
-    if diagnosis.checkpoint_required {
-        // The `view` of a suspended node can be below that of the other validators.
-        return format!("Height {height} waits for {subject}.");
-    }
     format!("Height {height} waits for {subject} in view {view}.")
 }
 
@@ -103,6 +102,9 @@ fn describe_shortfall(shortfall: &Shortfall) -> String {
         Some(id) => format!(
             "It needs {step} shares from {required_count} of the {signer_count} members of group {id}"
         ),
+        None if shortfall.step == PauseReason::CheckpointRequired => {
+            format!("The chain needs {required_count} of {signer_count} validators that can vote")
+        }
         None => format!("It needs {step} votes from {required_count} of {signer_count} validators"),
     };
     match &shortfall.tally {

@@ -202,10 +202,12 @@ impl Monitor {
             });
         // A group below its threshold lets views time out, and each starts without a proposal.
         let is_between_proposals = progress.step == PauseReason::Proposal && progress.is_view_new;
-        if !(is_between_proposals && stall.reason == PauseReason::Notarization) {
+        if host.is_suspended {
+            stall.reason = PauseReason::CheckpointRequired;
+        } else if !(is_between_proposals && stall.reason == PauseReason::Notarization) {
             stall.reason = progress.step;
         }
-        let steps = list_step_roles(replica, select_query_steps(stall.reason, progress));
+        let steps = list_step_roles(replica, host, select_query_steps(stall.reason, progress));
         let has_steps = !steps.is_empty();
 
         let is_allowed = has_steps && stall.open_query.is_none() && now >= stall.next_query_time;
@@ -219,8 +221,10 @@ impl Monitor {
             let validators = host.validators.clone();
             let beacon_roles = replica.get_step_roles(PauseReason::Beacon);
             let query = Query::new(height, view, steps, validators, self.query_timeout)
-                .with_beacon_roles(beacon_roles.filter(|_| stall.reason != PauseReason::Beacon))
-                .with_quorum_roles(create_quorum_roles(host));
+                .with_beacon_roles(
+                    beacon_roles
+                        .filter(|_| stall.reason != PauseReason::Beacon && !host.is_suspended),
+                );
             stall.open_query = Some(query);
             stall.next_query_time = now + self.query_interval;
             stall.next_scrape_time = now + scrape_interval;
@@ -229,14 +233,16 @@ impl Monitor {
 
         let reason = (stall.last_query.as_ref().filter(|_| has_steps))
             .map_or(stall.reason, |query| query.find_waiting_step(stall.reason, progress.view));
-        let reports_skip =
-            progress.is_skip_overdue && !matches!(reason, PauseReason::Beacon | PauseReason::Skip);
-        let mut steps =
-            list_step_roles(replica, [Some(reason), reports_skip.then_some(PauseReason::Skip)]);
-        if reason == PauseReason::Skip && steps.is_empty() {
-            // A replica without the beacon has no roles for votes.
-            steps.extend(create_quorum_roles(host).map(|roles| (reason, roles)));
-        }
+        let reports_skip = progress.is_skip_overdue
+            && !matches!(
+                reason,
+                PauseReason::Beacon | PauseReason::Skip | PauseReason::CheckpointRequired
+            );
+        let steps = list_step_roles(
+            replica,
+            host,
+            [Some(reason), reports_skip.then_some(PauseReason::Skip)],
+        );
         let describe_step = |(step, roles): &(PauseReason, StepRoles)| Shortfall {
             step: *step,
             group_id: roles.group_id,
@@ -281,8 +287,7 @@ impl Monitor {
     }
 }
 
-/// Marks `diagnosis` as that of a suspended validator. Released clients reject an unknown
-/// `participation`, and `awaiting_fence` is their only value for a non-voter with a complete log.
+/// Marks `diagnosis` as that of a suspended validator.
 pub(super) fn add_checkpoint_requirement(diagnosis: &mut DiagnosisResponse) {
     diagnosis.checkpoint_required = true;
     if diagnosis.participation != Participation::IncompleteLog {
@@ -290,14 +295,14 @@ pub(super) fn add_checkpoint_requirement(diagnosis: &mut DiagnosisResponse) {
     }
 }
 
-/// Returns the roles of a vote without its collectors, if `host` is suspended.
-fn create_quorum_roles(host: &HostStatus) -> Option<StepRoles> {
-    host.is_suspended.then(|| StepRoles {
+/// Returns the roles of a vote without collectors, so that a tally counts the available voters.
+fn create_quorum_roles(host: &HostStatus) -> StepRoles {
+    StepRoles {
         group_id: None,
         signers: host.validators.to_vec(),
         required_count: compute_quorum(host.validators.len()),
         collectors: Vec::new(),
-    })
+    }
 }
 
 /// Returns `reason`, and the later steps that can supersede it. Vote steps
@@ -307,15 +312,21 @@ fn select_query_steps(reason: PauseReason, progress: &RoundProgress) -> [Option<
     [
         Some(reason),
         (reason == PauseReason::Commit).then_some(PauseReason::Prepare),
-        (is_vote || progress.is_skip_overdue).then_some(PauseReason::Skip),
+        (is_vote || (progress.is_skip_overdue && reason != PauseReason::CheckpointRequired))
+            .then_some(PauseReason::Skip),
     ]
 }
 
 /// Returns those of `steps` that collect signatures, with their roles.
 fn list_step_roles(
     replica: &Replica,
+    host: &HostStatus,
     steps: impl IntoIterator<Item = Option<PauseReason>>,
 ) -> Vec<(PauseReason, StepRoles)> {
     let steps = steps.into_iter().flatten();
-    steps.filter_map(|step| Some((step, replica.get_step_roles(step)?))).collect()
+    let get_roles = |step| match step {
+        PauseReason::CheckpointRequired => Some(create_quorum_roles(host)),
+        _ => replica.get_step_roles(step),
+    };
+    steps.filter_map(|step| Some((step, get_roles(step)?))).collect()
 }

@@ -32,10 +32,6 @@ pub(super) struct Query {
     beacon_roles: Option<StepRoles>,
     /// Whether the beacon has replaced the initial `steps`.
     is_beacon_lost: bool,
-    /// See [`Self::with_quorum_roles`].
-    quorum_roles: Option<StepRoles>,
-    /// Whether `quorum_roles` have become the roles of the skip step.
-    is_node_outdated: bool,
     pending_peers: BTreeSet<ValidatorId>,
     pending_link_peers: BTreeSet<ValidatorId>,
     reports: BTreeMap<ValidatorId, CollectorReport>,
@@ -77,8 +73,6 @@ impl Query {
             steps,
             beacon_roles: None,
             is_beacon_lost: false,
-            quorum_roles: None,
-            is_node_outdated: false,
             pending_peers: BTreeSet::new(),
             pending_link_peers: BTreeSet::new(),
             reports: BTreeMap::new(),
@@ -92,23 +86,6 @@ impl Query {
         Self { beacon_roles, ..self }
     }
 
-    /// Makes the query count the validators that can vote if most answers have a beacon or a view
-    /// that this node lacks. A suspended node receives neither, and the beacon selects the
-    /// collectors, so `quorum_roles` has none.
-    pub fn with_quorum_roles(self, quorum_roles: Option<StepRoles>) -> Self {
-        Self { quorum_roles, ..self }
-    }
-
-    /// Returns whether most answers of nodes that are not suspended have the beacon, and a view of
-    /// at least `min_view`.
-    fn has_majority_reached(&self, min_view: View) -> bool {
-        let reports = self.reports.values().filter(|report| !report.is_suspended());
-        let reached_count = (reports.clone())
-            .filter(|report| !report.lacks_beacon() && report.get_view() >= min_view)
-            .count();
-        2 * reached_count > reports.count()
-    }
-
     /// Starts the next batch once the previous one has been answered or has timed out.
     pub fn poll_batch(&mut self, now: Duration, sampler: &mut Sampler) -> QueryPoll {
         let is_batch_open = self.batch_deadline.is_some_and(|deadline| now < deadline);
@@ -119,14 +96,6 @@ impl Query {
         let no_beacon_count = reports.iter().filter(|report| report.lacks_beacon()).count();
         if let Some(roles) = self.beacon_roles.take_if(|_| 2 * no_beacon_count > reports.len()) {
             (self.steps, self.is_beacon_lost) = (vec![(PauseReason::Beacon, roles)], true);
-        }
-        let lacks_beacon = matches!(self.steps.first(), Some((PauseReason::Beacon, _)));
-        let is_outdated =
-            self.has_majority_reached(if lacks_beacon { View(0) } else { self.view.get_next() });
-        if let Some(roles) = self.quorum_roles.take_if(|_| is_outdated) {
-            self.steps.retain(|(step, _)| *step != PauseReason::Skip);
-            self.steps.push((PauseReason::Skip, roles));
-            self.is_node_outdated = true;
         }
         let recipients = self.select_recipients(sampler);
         if recipients.is_empty() {
@@ -171,16 +140,6 @@ impl Query {
         let lacks_skip_quorum = self
             .compute_tally(PauseReason::Skip, view)
             .is_some_and(|tally| tally.missing_count > 0);
-        if self.is_node_outdated && self.view == view {
-            return if lacks_skip_quorum {
-                PauseReason::Skip
-            } else if self.has_majority_reached(view.get_next()) {
-                // A quorum ends each view without a block while the group is below its threshold.
-                PauseReason::Notarization
-            } else {
-                local_step
-            };
-        }
         // A validator proposes once in a view, even across a restart, so only the next view has a new
         // proposal. The step has no signers, and therefore no partition.
         if local_step == PauseReason::Proposal && lacks_skip_quorum {
@@ -330,6 +289,7 @@ fn select_signers(
         PauseReason::Proposal
         | PauseReason::BlockDownload
         | PauseReason::LocalWork
+        | PauseReason::CheckpointRequired
         | PauseReason::Other => None,
     }
 }

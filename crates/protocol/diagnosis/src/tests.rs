@@ -233,80 +233,43 @@ fn create_suspended_report() -> CollectorReport {
         .mark_suspension(true)
 }
 
-/// Runs the query of a suspended node that waits for `local_step` in view 0. The first
-/// `confirmed_count` validators wait for `step` in `view`, and the others are suspended.
-fn complete_suspended_query(
-    local_step: PauseReason,
-    confirmed_count: u32,
-    step: PauseReason,
-    view: View,
-) -> Query {
-    let group_id = (local_step == PauseReason::Beacon).then_some(GroupId(0));
-    let steps = vec![(local_step, create_roles(group_id, 0..16))];
-    let mut query = Query::new(HEIGHT, View(0), steps, [].into(), Duration::ZERO)
-        .with_quorum_roles(Some(create_roles(None, 0..0)));
-    let progress = RoundProgress { step, view, ..create_progress(Participation::Fallback) };
-    let report = CollectorReport::from_progress(&progress, create_report(0, 100).signatures);
-    let mut sampler = Sampler::new(Hash::ZERO);
-    while let QueryPoll::Send { recipients, .. } = query.poll_batch(Duration::ZERO, &mut sampler) {
-        for id in recipients {
-            let is_confirmed = id.0 < confirmed_count;
-            query.add_report(
-                id,
-                if is_confirmed { report.clone() } else { create_suspended_report() },
-            );
-        }
-    }
-    query
-}
-
+/// The count does not depend on the step or the view of the confirmed validators.
 #[test]
-fn suspended_node_without_the_current_beacon_or_view_counts_available_voters() {
-    for (local_step, view) in [(PauseReason::Beacon, View(0)), (PauseReason::Prepare, View(1))] {
-        let query = complete_suspended_query(local_step, 180, PauseReason::Prepare, view);
-        assert_eq!(query.find_waiting_step(local_step, View(0)), PauseReason::Skip);
-        let tally = query.compute_tally(PauseReason::Skip, View(0)).unwrap();
-        assert_eq!((tally.missing_count, tally.collector_count), (21, 0));
-        assert_eq!(tally.absent_validators, Vec::from_iter((180..300).map(ValidatorId)));
-    }
-}
-
-#[test]
-fn suspended_node_reports_the_beacon_only_if_confirmed_validators_lack_it() {
+fn suspended_node_counts_available_voters_and_infers_no_step() {
+    let reason = PauseReason::CheckpointRequired;
     for (confirmed_count, step, view) in [
-        (0, PauseReason::Beacon, View(0)),
-        (100, PauseReason::Beacon, View(1)),
+        (90, PauseReason::Prepare, View(0)),
+        (180, PauseReason::Beacon, View(1)),
         (201, PauseReason::Notarization, View(3)),
     ] {
-        let query = complete_suspended_query(PauseReason::Beacon, confirmed_count, step, view);
-        assert_eq!(query.find_waiting_step(PauseReason::Beacon, View(0)), step);
+        let steps = vec![(reason, create_roles(None, 0..0))];
+        let mut query = Query::new(HEIGHT, View(0), steps, [].into(), Duration::ZERO);
+        let progress = RoundProgress { step, view, ..create_progress(Participation::Fallback) };
+        let report = CollectorReport::from_progress(&progress, create_report(0, 100).signatures);
+        let mut sampler = Sampler::new(Hash::ZERO);
+        while let QueryPoll::Send { recipients, .. } =
+            query.poll_batch(Duration::ZERO, &mut sampler)
+        {
+            for id in recipients {
+                let is_confirmed = id.0 < confirmed_count;
+                query.add_report(
+                    id,
+                    if is_confirmed { report.clone() } else { create_suspended_report() },
+                );
+            }
+        }
+        assert_eq!(query.find_waiting_step(reason, View(0)), reason);
+        let tally = query.compute_tally(reason, View(0)).unwrap();
+        assert_eq!(
+            (tally.seen_count, tally.missing_count),
+            (confirmed_count, 201 - confirmed_count)
+        );
+        assert_eq!(tally.absent_validators[0], ValidatorId(confirmed_count));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the notarization step has no tally")]
-fn known_issue_suspended_node_lists_no_absent_group_members() {
-    let step = PauseReason::Notarization;
-    let query = complete_suspended_query(PauseReason::Beacon, 201, step, View(3));
-    let tally = query.compute_tally(step, View(0));
-    assert!(tally.is_some(), "known issue: the notarization step has no tally");
-}
-
-#[test]
-#[should_panic(expected = "known issue: released nodes never flag a missing beacon")]
-fn known_issue_suspended_node_misses_the_beacon_of_released_validators() {
-    // This step yields the flags that a released node sends while it waits for the beacon.
-    let query = complete_suspended_query(PauseReason::Beacon, 90, PauseReason::Prepare, View(0));
-    let step = query.find_waiting_step(PauseReason::Beacon, View(0));
-    assert_eq!(
-        step,
-        PauseReason::Beacon,
-        "known issue: released nodes never flag a missing beacon"
-    );
-}
-
-#[test]
-fn suspended_validator_reports_a_participation_that_released_clients_parse() {
+fn suspended_validator_reports_that_it_needs_a_checkpoint_to_vote() {
     for (participation, expected_label) in [
         (Participation::Voting, "awaiting_fence"),
         (Participation::Fallback, "awaiting_fence"),

@@ -84,6 +84,8 @@ pub enum PauseReason {
     BlockDownload,
     /// This node's own work: a disk write or the execution of a block.
     LocalWork,
+    /// This node needs a checkpoint, and so sees no step. It counts the validators that can vote.
+    CheckpointRequired,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,

@@ -21,6 +21,7 @@ const PAUSE_REASONS = [
   'skip',
   'block_download',
   'local_work',
+  'checkpoint_required',
 ] as const;
 const PARTICIPATIONS = [
   'voting',

@@ -122,6 +122,7 @@ impl Replica {
             PauseReason::Proposal
             | PauseReason::BlockDownload
             | PauseReason::LocalWork
+            | PauseReason::CheckpointRequired
             | PauseReason::Other => None,
         }
     }
