@@ -1,0 +1,34 @@
+# Permanent history leaves, and retention by bytes
+
+## Problem
+
+The path of a height needs the records of about one later height for each level of the history tree. A gap that no peer could fill therefore broke proofs of heights below it. Pruning nodes kept 16,384 further records for that, and blocks for only 11 to 21 minutes, so an outage of the archives lost history for good. A separate ring file kept old roots for comparing checkpoints.
+
+## Options
+
+The sizes are computed for one year of 5 s rounds, which is 6.3 million heights.
+
+| Option | Size | Verdict |
+| --- | --- | --- |
+| Keep every history record | About 4.5 GB | The frontier in each record is redundant. |
+| Keep the whole tree | 404 MB | Fastest paths, but backfill and repair must handle inner nodes. |
+| A flat file of leaf hashes | 202 MB | A path hashes the whole file, or needs a second file of subtree roots. |
+| **Pages of 1,024 leaves, each with the frontier before it** | 204 MB | Chosen. |
+
+A page alone yields the frontier of each of its heights, which is what the existing path algorithm reads from a record. The root of its last height authenticates all of it, so a node backfills from its own state downward. Whole pages are records of a `HeightLog`, and get its checksums and repair. With 256 leaves a path would hash a quarter as much, but a year's backfill would take 24,600 round trips instead of 6,160. Paths use records where those exist, so the hashing is rare.
+
+My first design stored incomplete pages in that log too. Telling them from whole ones then needed a read of every page at each start. They are now in one small file, and the missing heights follow from the log's own damage tracking.
+
+After an upgrade without any archive, every node lacks the early leaves for ever, and all ask the same seeds. The interval between requests therefore grows to 10 minutes.
+
+## Retention
+
+`compute_retention_plan` is a pure function of the segment sizes and of what readers hold. An explicit `retained_blocks` turns the default of 16 GiB off, because an operator who set it has sized the disk for it.
+
+A publisher's hold ends below 4 GiB of free space. The logs are pruned from their low end, so that loses the oldest unpublished blocks, and the publisher reports them.
+
+## Reading a store
+
+A store's results are not imported. The history commits to receipts, retired IDs and finished draws, but not to the other fields, so an archive executes the blocks instead. A store's commit certificates are not stored below the tip either, since each child holds a verified one.
+
+Published objects are immutable. A returning archive that published at once would write partial segments for a gap that it is about to fill, so it waits until the repair has stalled for two minutes.
