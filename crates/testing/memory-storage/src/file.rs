@@ -26,7 +26,7 @@ impl MemoryFile {
 
 impl OpenFile for MemoryFile {
     fn read_size_bytes(&self) -> io::Result<u64> {
-        Ok(self.inode.lock().content.bytes.len() as u64)
+        Ok(self.inode.lock().content.cached.get_size_bytes() as u64)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -34,8 +34,10 @@ impl OpenFile for MemoryFile {
         if inode.is_unreadable {
             return Err(create_device_error());
         }
-        let tail = inode.content.bytes.get(offset as usize..).unwrap_or_default();
-        buffer.copy_from_slice(tail.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
+        if buffer.len() > inode.content.cached.get_size_bytes().saturating_sub(offset as usize) {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        inode.content.cached.read_at(offset as usize, buffer);
         Ok(())
     }
 

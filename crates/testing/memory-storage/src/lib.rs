@@ -5,6 +5,7 @@
 
 mod content;
 mod disk;
+mod extents;
 mod file;
 mod namespace;
 mod system_calls;

@@ -36,7 +36,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_entry_kind(&self, path: &Path) -> io::Result<EntryKind> {
         Ok(match self.disk.lock().namespace.find_entry(path)? {
-            Entry::File(inode) => EntryKind::File(inode.lock().content.bytes.len() as u64),
+            Entry::File(inode) => {
+                EntryKind::File(inode.lock().content.cached.get_size_bytes() as u64)
+            }
             Entry::Directory(_) => EntryKind::Directory,
         })
     }
