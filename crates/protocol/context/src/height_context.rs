@@ -48,16 +48,8 @@ impl ContextBuilder {
             .map(|group| self.load_group(membership, group, &load_polynomial));
         let active_groups = active_groups.collect::<Result<Arc<[_]>, _>>()?;
         self.groups = active_groups.iter().map(|group| (group.id, group.clone())).collect();
-        let parent = ParentBlock {
-            version: tip.version,
-            statement: state.get_statement(),
-            time: tip.time.clone(),
-            beacon: tip.beacon,
-            certificate: tip.certificate.clone(),
-            receipt_root: tip.receipt_root,
-        };
         Ok(HeightContext {
-            parent,
+            parent: describe_tip(state),
             version: state.get_next_version(),
             parameters: state.get_parameters().clone(),
             parent_validators,
@@ -96,5 +88,18 @@ impl ContextBuilder {
         let loaded = Arc::new(SigningGroup { id: group.id, members: group.members.clone(), keys });
         self.groups.insert(group.id, loaded.clone());
         Ok(loaded)
+    }
+}
+
+/// Returns the tip of `state` as the parent of the next block.
+pub fn describe_tip(state: &State) -> ParentBlock {
+    let tip = &state.tip;
+    ParentBlock {
+        version: tip.version,
+        statement: state.get_statement(),
+        time: tip.time.clone(),
+        beacon: tip.beacon,
+        certificate: tip.certificate.clone(),
+        receipt_root: tip.receipt_root,
     }
 }

@@ -14,13 +14,9 @@ use crate::genesis::GenesisError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes the fields of its variant")]
 pub enum ChainError {
-    #[error("cannot write state-certificates: {0}")]
-    Certificates(std::io::Error),
-    #[error("cannot access next-beacons: {0}")]
-    NextBeacons(std::io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("cannot start the thread that executes blocks: {0}")]
+    #[error("cannot start the threads that execute blocks and write snapshots: {0}")]
     ThreadStart(#[from] rayon::ThreadPoolBuildError),
     #[error("cannot load the genesis state: {0}")]
     Genesis(#[from] GenesisError),

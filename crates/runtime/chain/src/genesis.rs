@@ -8,16 +8,18 @@
 //! | `polynomial-<group>.bin` | a group's public polynomial | the group's `polynomial_hash` |
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter};
-use std::path::{Path, PathBuf};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::path::PathBuf;
 
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_ledger::{Ledger, LedgerSnapshotError};
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
 use dervanta_state::{State, compute_genesis_summary, migration};
-use dervanta_storage::{DirectoryLock, StorageError, read_file_within, write_file_atomically};
+use dervanta_storage::{
+    DataFile, DirectoryLock, FileCursor, StagedFile, StorageError, StoragePath,
+    write_file_atomically,
+};
 use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
@@ -59,12 +61,12 @@ pub enum GenesisError {
 }
 
 impl GenesisError {
-    fn new_io(path: &Path, cause: io::Error) -> Self {
-        Self::Io { path: path.to_owned(), cause }
+    fn new_io(path: &StoragePath, cause: io::Error) -> Self {
+        Self::Io { path: path.get_path().into(), cause }
     }
 
-    fn new_invalid(path: &Path, cause: impl ToString) -> Self {
-        Self::Invalid { path: path.to_owned(), cause: cause.to_string() }
+    fn new_invalid(path: &StoragePath, cause: impl ToString) -> Self {
+        Self::Invalid { path: path.get_path().into(), cause: cause.to_string() }
     }
 }
 
@@ -77,7 +79,7 @@ pub struct Genesis {
     pub header: GenesisHeader,
     /// Hash of `header`.
     pub chain_id: ChainId,
-    directory: PathBuf,
+    directory: StoragePath,
     polynomial_hashes: BTreeMap<GroupId, Hash>,
 }
 
@@ -86,7 +88,7 @@ impl Genesis {
     ///
     /// The header is written last, so an interrupted call leaves no genesis and can be repeated.
     pub fn write(
-        directory: &Path,
+        directory: impl Into<StoragePath>,
         ceremony: &CeremonyOutput,
         ledger: &Ledger,
         timestamp_ms: u64,
@@ -97,7 +99,7 @@ impl Genesis {
 
     /// Performs [`Self::write`] with a `header` of [`Self::build_header`].
     pub fn write_with_header(
-        directory: &Path,
+        directory: impl Into<StoragePath>,
         ceremony: &CeremonyOutput,
         ledger: &Ledger,
         header: &GenesisHeader,
@@ -113,10 +115,11 @@ impl Genesis {
         if bonded_coins != expected {
             return Err(GenesisError::BondMismatch { bonded_coins, expected });
         }
+        let directory = &directory.into();
         let _lock = DirectoryLock::acquire(directory)?;
         let header_path = directory.join(HEADER_FILE_NAME);
         if header_path.exists() {
-            return Err(GenesisError::AlreadyExists { path: header_path });
+            return Err(GenesisError::AlreadyExists { path: header_path.get_path().into() });
         }
 
         write_ledger(&directory.join(LEDGER_FILE_NAME), ledger)?;
@@ -161,7 +164,8 @@ impl Genesis {
     }
 
     /// Loads the header in `directory`, and checks the membership state against it.
-    pub fn open(directory: &Path) -> Result<Self, GenesisError> {
+    pub fn open(directory: impl Into<StoragePath>) -> Result<Self, GenesisError> {
+        let directory = &directory.into();
         let header_path = directory.join(HEADER_FILE_NAME);
         let header: GenesisHeader = serde_json::from_slice(&read_file(&header_path)?)
             .map_err(|cause| GenesisError::new_invalid(&header_path, cause))?;
@@ -192,20 +196,20 @@ impl Genesis {
 
     /// Returns the path of the ledger file, which is the only large one.
     pub fn get_ledger_path(&self) -> PathBuf {
-        self.directory.join(LEDGER_FILE_NAME)
+        self.directory.get_path().join(LEDGER_FILE_NAME)
     }
 
     /// Durably writes a rebuilt `ledger` to the ledger file. Calls must not overlap.
     pub fn restore_ledger(&self, ledger: &Ledger) -> Result<(), GenesisError> {
-        let path = self.get_ledger_path();
+        let path = self.directory.join(LEDGER_FILE_NAME);
         self.check_ledger(ledger)?;
         write_ledger(&path, ledger)
     }
 
     /// Loads the state at height 0.
     pub fn load_state(&self) -> Result<State, GenesisError> {
-        let path = self.get_ledger_path();
-        let file = File::open(&path).map_err(|cause| GenesisError::new_io(&path, cause))?;
+        let path = self.directory.join(LEDGER_FILE_NAME);
+        let file = FileCursor::from(DataFile::open_read_only(&path)?);
         let reader = BufReader::with_capacity(BUFFER_BYTES, file);
         let Some(summary) = self.header.state.get_summary() else {
             let membership_bytes = read_file(&self.directory.join(MEMBERSHIP_FILE_NAME))?;
@@ -235,7 +239,7 @@ impl Genesis {
         let expected = self.header.state.get_summary().map(|summary| summary.ledger);
         check_commitment(
             Some(ledger.get_summary()) == expected,
-            &self.get_ledger_path(),
+            &self.directory.join(LEDGER_FILE_NAME),
             "state.ledger",
         )
     }
@@ -252,7 +256,10 @@ impl Genesis {
     }
 }
 
-fn read_membership(directory: &Path, header: &GenesisHeader) -> Result<Membership, GenesisError> {
+fn read_membership(
+    directory: &StoragePath,
+    header: &GenesisHeader,
+) -> Result<Membership, GenesisError> {
     let path = directory.join(MEMBERSHIP_FILE_NAME);
     if header.version == 1 {
         return migration::read_genesis_membership(header, &read_file(&path)?)
@@ -266,39 +273,39 @@ fn read_membership(directory: &Path, header: &GenesisHeader) -> Result<Membershi
     Ok(membership)
 }
 
-fn get_polynomial_path(directory: &Path, group_id: GroupId) -> PathBuf {
+fn get_polynomial_path(directory: &StoragePath, group_id: GroupId) -> StoragePath {
     directory.join(format!("polynomial-{group_id}.bin"))
 }
 
 /// Streams `ledger` to a temporary file, so that a file at `path` is always complete.
-fn write_ledger(path: &Path, ledger: &Ledger) -> Result<(), GenesisError> {
-    let temporary_path = path.with_added_extension("tmp");
-    let write_snapshot = || {
-        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, File::create(&temporary_path)?);
-        ledger.write_snapshot(&mut writer)?;
-        writer.into_inner()?.sync_all()?;
-        fs::rename(&temporary_path, path)
-    };
-    write_snapshot().map_err(|cause| GenesisError::new_io(path, cause))
+fn write_ledger(path: &StoragePath, ledger: &Ledger) -> Result<(), GenesisError> {
+    let staged = StagedFile::create(path, FILE_MODE)?;
+    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, FileCursor::from(staged.file.clone()));
+    let result = ledger.write_snapshot(&mut writer).and_then(|()| writer.flush());
+    result.map_err(|cause| GenesisError::new_io(path, cause))?;
+    Ok(staged.publish(path).map(drop)?)
 }
 
-fn read_file(path: &Path) -> Result<Vec<u8>, GenesisError> {
-    read_file_within(path, MAX_FILE_BYTES).map_err(|cause| GenesisError::new_io(path, cause))
+fn read_file(path: &StoragePath) -> Result<Vec<u8>, GenesisError> {
+    path.read_file_within(MAX_FILE_BYTES).map_err(|cause| GenesisError::new_io(path, cause))
 }
 
-fn read_versioned_file<T: DeserializeOwned>(path: &Path, version: u8) -> Result<T, GenesisError> {
+fn read_versioned_file<T: DeserializeOwned>(
+    path: &StoragePath,
+    version: u8,
+) -> Result<T, GenesisError> {
     decode_with_version(version, &read_file(path)?)
         .map_err(|cause| GenesisError::new_invalid(path, cause))
 }
 
 fn check_commitment(
     is_match: bool,
-    path: &Path,
+    path: &StoragePath,
     commitment: &'static str,
 ) -> Result<(), GenesisError> {
     if is_match {
         Ok(())
     } else {
-        Err(GenesisError::CommitmentMismatch { path: path.to_owned(), commitment })
+        Err(GenesisError::CommitmentMismatch { path: path.get_path().into(), commitment })
     }
 }

@@ -13,7 +13,6 @@ mod certified_states;
 pub mod clock;
 mod error;
 mod execution_records;
-mod execution_thread;
 pub mod genesis;
 mod head;
 mod index_source;
@@ -23,6 +22,7 @@ pub mod priority;
 mod proofs;
 mod recent;
 mod recovery;
+mod runtime;
 mod shared_diagnosis;
 mod state;
 mod store;
@@ -37,17 +37,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use dervanta_state::{Rules, Tip};
+use dervanta_storage::StoragePath;
 
 use self::clock::NodeClock;
 pub use self::error::{ChainError, UpgradeError};
 use self::execution_records::ExecutionRecords;
-use self::execution_thread::ExecutionThread;
 use self::genesis::Genesis;
 use self::head::CertificateRecovery;
 pub use self::head::{ChainHead, load_next_beacon};
 use self::mempool::PendingSet;
 pub use self::mempool::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, Mempool, SubmitCallback};
 use self::proofs::{DroppedDraws, ProofService};
+pub use self::runtime::{ChainRuntime, Task, TaskThread};
 pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
@@ -102,30 +103,41 @@ pub fn open_chain(
     options: ChainOptions,
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
-    let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
-    let execution_thread = ExecutionThread::start_thread()?;
+    open_chain_with(genesis, options, ChainRuntime::start_threads()?, submit)
+}
+
+/// Performs [`open_chain`] on `runtime`.
+pub fn open_chain_with(
+    genesis: Arc<Genesis>,
+    options: ChainOptions,
+    runtime: ChainRuntime,
+    submit: SubmitCallback,
+) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
+    let directory = StoragePath::new(runtime.file_system.clone(), &options.data_directory);
+    let store = Store::open(&directory, &genesis.chain_id, options.is_archive)?;
     // The genesis ledger is released before recovery loads another one.
     let dropped_draws = match store.is_archive() {
-        true => execution_thread.run_task(|| DroppedDraws::load(&genesis)),
+        true => runtime.run_ledger_task(|| DroppedDraws::load(&genesis)),
         false => DroppedDraws::default(),
     };
-    let mut certificates = CertificateRecovery::open(&options.data_directory, genesis.chain_id)?;
-    let state = Arc::new(execution_thread.run_task(|| {
+    let mut certificates = CertificateRecovery::open(&directory, genesis.chain_id)?;
+    let state = Arc::new(runtime.run_ledger_task(|| {
         recovery::recover_state(&genesis, &options.rules, &store, &mut certificates)
     })?);
-    let head = Arc::new(ChainHead::open(genesis.clone(), &options, state, certificates)?);
+    let head =
+        Arc::new(ChainHead::open(genesis.clone(), &options, &directory, state, certificates)?);
     let mempool = Arc::new(Mempool::new(head.clone(), options.verification_pool.clone(), submit));
     let stored = Arc::new(StoredChain::new(genesis, options, head.clone(), store));
     let chain = Arc::new(Chain {
         proofs: Arc::new(ProofService::new(stored.clone(), mempool.clone(), dropped_draws)),
-        verifier: EntryVerifier::new(head.clone()),
+        verifier: EntryVerifier::new(head.clone(), runtime.order_secret),
         execution_records: Arc::default(),
         diagnosis: SharedDiagnosis::default(),
         head,
         mempool,
         stored,
     });
-    Ok((chain.clone(), ChainWriter::new(chain, execution_thread)))
+    Ok((chain.clone(), ChainWriter::new(chain, runtime)))
 }
 
 /// Returns the state after the newest block in the data directory of a stopped node, and changes no

@@ -26,6 +26,19 @@ pub fn lower_thread_priority(nice_increment: i32) {
 #[cfg(not(target_os = "linux"))]
 pub fn lower_thread_priority(_nice_increment: i32) {}
 
+/// Starts `thread_count` threads of the name `name`, whose priority is lower by `nice_increment`.
+pub fn build_pool(
+    name: &'static str,
+    thread_count: usize,
+    nice_increment: i32,
+) -> Result<rayon::ThreadPool, rayon::ThreadPoolBuildError> {
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |_| name.into())
+        .start_handler(move |_| lower_thread_priority(nice_increment))
+        .build()
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use rustix::process::getpriority_process;

@@ -2,7 +2,7 @@
 //!
 //! They run on the caller's thread pool, so that work for votes never queues behind clients.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use dervanta_context::find_admission;
 use dervanta_crypto::ed25519::{self, SignedMessage};
@@ -14,8 +14,6 @@ use rayon::prelude::*;
 
 use crate::ChainState;
 use crate::head::ChainHead;
-
-static ORDER_SECRET: LazyLock<Hash> = LazyLock::new(|| Hash(rand::random()));
 
 /// Number of signatures from which a verification takes a further thread.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
@@ -78,11 +76,12 @@ impl<'a> SignedEntry<'a> {
 pub struct EntryVerifier {
     chain_id: ChainId,
     head: Arc<ChainHead>,
+    order_secret: Hash,
 }
 
 impl EntryVerifier {
-    pub(crate) fn new(head: Arc<ChainHead>) -> Self {
-        Self { chain_id: head.get_genesis().chain_id, head }
+    pub(crate) fn new(head: Arc<ChainHead>, order_secret: Hash) -> Self {
+        Self { chain_id: head.get_genesis().chain_id, head, order_secret }
     }
 
     /// Returns whether every entry is well formed, has signers that exist at the tip, and has valid
@@ -143,7 +142,7 @@ impl EntryVerifier {
         let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
             let state = self.head.read_state();
             let results = entries.iter().map(|&(id, ref entry)| {
-                let admission = find_admission(&state, &id, entry, &ORDER_SECRET)
+                let admission = find_admission(&state, &id, entry, &self.order_secret)
                     .filter(|_| !has_stale_signer(&state, entry, check_height))?;
                 // The peer may have verified the entry with an earlier key.
                 let is_excusable = has_stale_signer(&state, entry, Height(0));

@@ -1,63 +1,70 @@
 //! Applies final blocks, writes snapshots and prunes the logs.
 
-use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
-use dervanta_types::{Block, FinalBlock};
+use dervanta_types::{Block, BlockId, FinalBlock};
 
 use super::execution_records::{ExecutionRecord, MAX_RECORD_COUNT};
-use super::execution_thread::{Execution, ExecutionThread};
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
 use crate::membership_log::log_membership_event;
-use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
+use crate::runtime::{ChainRuntime, TaskHandle};
+
+/// The execution of one block on a clone of the state. Nothing else sees its result.
+struct Execution {
+    block_id: BlockId,
+    task: TaskHandle<(ChainState, AppliedBlock)>,
+}
 
 /// The only handle that changes the chain. After an error the node must stop.
 pub struct ChainWriter {
     chain: Arc<Chain>,
     /// The tip's results, until they are in the results log. Readers have them in memory.
     unwritten_results: Option<AppliedBlock>,
-    execution_thread: ExecutionThread,
+    runtime: ChainRuntime,
     /// The execution of a block that is not final yet.
     speculation: Option<Execution>,
     /// The tip's parent, which is freed after the tip is published.
     parent_state: Option<Arc<ChainState>>,
-    snapshot_thread: Option<JoinHandle<Result<(), ChainError>>>,
+    snapshot: Option<TaskHandle<Result<(), ChainError>>>,
 }
 
 impl ChainWriter {
-    pub(super) fn new(chain: Arc<Chain>, execution_thread: ExecutionThread) -> Self {
+    pub(super) fn new(chain: Arc<Chain>, runtime: ChainRuntime) -> Self {
         Self {
             chain,
             unwritten_results: None,
-            execution_thread,
+            runtime,
             speculation: None,
             parent_state: None,
-            snapshot_thread: None,
+            snapshot: None,
         }
     }
 
     /// Starts to execute a verified candidate for the next block, whose result
     /// [`Self::apply_block`] reuses. It changes nothing that a reader or a restart can see.
     pub fn prepare_block(&mut self, block: Block) {
-        _ = self.speculation.take().map(Execution::wait_for_result);
+        _ = self.speculation.take().map(|execution| execution.task.wait_for_result());
         self.speculation = self.start_execution(block).ok();
     }
 
     /// Starts to execute `block`, if it extends the tip.
     fn start_execution(&self, block: Block) -> Result<Execution, ChainError> {
-        let (state, rules) =
+        let (mut state, rules) =
             (ChainState::clone(&self.chain.head.read_state()), self.chain.stored.options.rules);
         rules.check_next_block(&state)?;
         state.check_header(&block.header)?;
-        Ok(self.execution_thread.start_execution(
-            rules,
-            state,
-            block,
-            self.chain.execution_records.is_recording(),
-        ))
+        let (block_id, has_trace) =
+            (block.header.compute_id(), self.chain.execution_records.is_recording());
+        let execute_block = move || {
+            let applied_block = state.trace_block(&rules, &block, has_trace);
+            (state, applied_block)
+        };
+        Ok(Execution {
+            block_id,
+            task: TaskHandle::queue_task(&self.runtime.ledger_thread, execute_block),
+        })
     }
 
     /// Makes the next block durable, executes it and publishes the new state.
@@ -78,7 +85,7 @@ impl ChainWriter {
         // Nobody sees the result before the block is durable, so the two steps overlap.
         chain.stored.store.write_block(block)?;
         chain.stored.store.logs.blocks.sync()?;
-        let (mut state, mut applied_block) = execution.wait_for_result();
+        let (mut state, mut applied_block) = execution.task.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
         let (state, results) = (Arc::new(state), &applied_block.results);
         if let Some(trace) = applied_block.trace.take() {
@@ -107,7 +114,7 @@ impl ChainWriter {
         self.chain.head.publish_deferred_certificate()?;
         self.chain.head.release_unused_states();
         self.chain.execution_records.retain_newest_records(MAX_RECORD_COUNT);
-        if self.snapshot_thread.as_ref().is_some_and(JoinHandle::is_finished) {
+        if self.snapshot.as_ref().is_some_and(TaskHandle::is_finished) {
             self.wait_for_snapshot()?;
         }
         let Some(parent_state) = self.parent_state.take() else { return Ok(()) };
@@ -120,8 +127,7 @@ impl ChainWriter {
 
     /// Waits until the snapshot in progress, if any, is durable and the logs are pruned.
     pub fn wait_for_snapshot(&mut self) -> Result<(), ChainError> {
-        let Some(thread) = self.snapshot_thread.take() else { return Ok(()) };
-        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
+        self.snapshot.take().map_or(Ok(()), TaskHandle::wait_for_result)
     }
 
     /// Replaces the chain with `snapshot` if that is above the tip, and returns whether it is.
@@ -166,16 +172,12 @@ impl ChainWriter {
     /// Writes the snapshot of `state` on its own thread, unless the previous one is still in progress.
     fn start_snapshot(&mut self, state: Arc<ChainState>) -> Result<(), ChainError> {
         let (chain, height) = (self.chain.clone(), state.tip.height);
-        if self.snapshot_thread.is_some() {
+        if self.snapshot.is_some() {
             tracing::warn!(height = height.0, "skipping a snapshot, since the last is unfinished");
             return Ok(());
         }
-        let thread = thread::Builder::new().name("snapshot".into()).spawn(move || {
-            lower_thread_priority(SNAPSHOT_NICE_INCREMENT);
-            write_snapshot(&chain, state)
-        });
-        self.snapshot_thread =
-            Some(thread.map_err(|cause| ChainError::SnapshotWrite { height, cause })?);
+        let write = move || write_snapshot(&chain, state);
+        self.snapshot = Some(TaskHandle::queue_task(&self.runtime.snapshot_thread, write));
         Ok(())
     }
 }

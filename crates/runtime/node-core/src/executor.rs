@@ -21,8 +21,7 @@ const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
 pub struct Executor {
     /// The source of the other components' contexts.
     pub inputs: Box<dyn StateInputs>,
-    /// The handle through which synchronization repairs blocks.
-    pub writer: ChainWriter,
+    pub(crate) writer: ChainWriter,
     pub(crate) chain: Arc<Chain>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) registry: RegistryFollower,
@@ -99,7 +98,8 @@ impl Executor {
         // The replica must not vote at a height whose rules the node lacks.
         self.chain.head.check_protocol_support()?;
         let (state, host) = (self.chain.head.read_state(), &*self.host);
-        let context = Box::new(self.inputs.build_context(&self.chain)?);
+        let context =
+            Box::new(self.inputs.build_context(&state, self.chain.stored.get_oldest_height())?);
         self.registry.follow_state(&state, &*self.inputs, host);
         let tip = Box::new(self.inputs.build_tip(&state));
         self.post_lane_input(dervanta_lanes::Input::Executed { tip, included_ids });

@@ -26,6 +26,9 @@ pub trait Host: Send + Sync {
     /// Returns the current ID of each seed.
     fn list_seeds(&self) -> Vec<ValidatorId>;
 
+    /// Returns the size of the bulk messages that are queued for `peer`.
+    fn get_unsent_bulk_bytes(&self, peer: ValidatorId) -> usize;
+
     /// Returns the hooks of the node.
     fn get_extension(&self) -> &dyn Extension;
 }
@@ -79,6 +82,8 @@ pub enum Output {
     Job(Job),
     /// Answers a peer's request from the stored blocks.
     ServeBlock(ValidatorId, BlockRequest),
+    /// Requests the checkpoint URLs, for [`SyncDriver::handle_checkpoint`](crate::SyncDriver::handle_checkpoint).
+    DownloadCheckpoint,
 }
 
 /// A state machine that keeps a set of peers connected.

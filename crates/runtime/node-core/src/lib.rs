@@ -18,6 +18,7 @@ mod publication;
 mod registry;
 mod safety_log;
 mod state_inputs;
+mod sync;
 mod wire;
 
 pub use assembly::{CoreConfig, NodeCore};
@@ -27,10 +28,14 @@ pub use executor::Executor;
 pub use extension::{BlockExecutor, Extension, NoExtension};
 pub use interface::{ConsensusInput, ExecutorInput, Host, KeySetupInput, LinkOwner, Output};
 pub use jobs::{EntryChecks, Job, JobResult};
-pub use key_setup::{FileStore, KeySetupWorker};
+pub use key_setup::KeySetupWorker;
 pub use lanes::{LaneDriver, create_submit_callback};
 pub use publication::Publication;
 pub use registry::{describe_peer, list_peers};
 pub use safety_log::{SafetyLogCommand, SafetyLogWriter, open_safety_log};
 pub use state_inputs::{IdentityInputs, StateInputs};
+pub use sync::{
+    CheckpointConfig, GapFiller, HistoryDownloader, HistoryPublisher, PAUSE_REPORT_FRAGMENT,
+    Scrubber, SyncDriver, TipUpdate, store_confirmation,
+};
 pub use wire::{PeerMessage, WIRE_VERSION};

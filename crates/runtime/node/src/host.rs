@@ -10,6 +10,7 @@ use dervanta_node_core::{
     Publication, SafetyLogCommand,
 };
 use dervanta_types::ValidatorId;
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use crate::key_setup_inbox::KeySetupInbox;
@@ -36,6 +37,8 @@ pub(crate) struct ThreadHost {
     pub executor: Sender<ExecutorInput>,
     pub safety_log: Sender<SafetyLogCommand>,
     pub publisher: Sender<Publication>,
+    /// The synchronization thread, which alone sets it, starts the request after its poll.
+    pub is_checkpoint_requested: Mutex<bool>,
     pub pools: JobPools,
 }
 
@@ -58,6 +61,7 @@ impl Host for ThreadHost {
             Output::KeySetup(input) => self.key_setup.post_input(input),
             Output::SafetyLog(command) => _ = self.safety_log.send(command),
             Output::Publication(publication) => _ = self.publisher.send(publication),
+            Output::DownloadCheckpoint => *self.is_checkpoint_requested.lock() = true,
             Output::Job(job) => self.spawn_job(job),
             Output::ServeBlock(peer, request) => {
                 // As a frame, the request counts toward the peer's share of the inbox.
@@ -69,6 +73,10 @@ impl Host for ThreadHost {
 
     fn list_seeds(&self) -> Vec<ValidatorId> {
         self.peers.list_seeds()
+    }
+
+    fn get_unsent_bulk_bytes(&self, peer: ValidatorId) -> usize {
+        self.peers.get_unsent_bulk_bytes(peer)
     }
 
     fn get_extension(&self) -> &dyn Extension {

@@ -5,6 +5,7 @@ mod checkpoint_option;
 mod configuration;
 mod diagnosis_metrics;
 mod event_loops;
+mod history_threads;
 mod host;
 mod index;
 pub mod json_file;
@@ -20,17 +21,17 @@ mod protocol_metrics;
 mod run;
 mod safety_log;
 mod stages;
-mod sync;
+mod sync_threads;
 
 pub use dervanta_network::parse_address;
 pub use dervanta_node_core::{
-    BlockExecutor, Extension, PeerMessage, WIRE_VERSION, describe_peer, list_peers,
+    BlockExecutor, Extension, PAUSE_REPORT_FRAGMENT, PeerMessage, WIRE_VERSION, describe_peer,
+    list_peers,
 };
 
-pub use checkpoint_option::{CheckpointFile, CheckpointOption};
+pub use checkpoint_option::{CheckpointFile, CheckpointOption, confirm_checkpoint};
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use logging::{LogFormat, LogQueue, log_node_failure, start_logging, start_node_logging};
 pub use options::NodeOptions;
 pub use run::{run_node, run_node_with};
 pub use safety_log::{bind_safety_log, is_safety_log_copy, recover_safety_log};
-pub use sync::{PAUSE_REPORT_FRAGMENT, confirm_checkpoint};

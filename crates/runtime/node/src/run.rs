@@ -11,34 +11,32 @@ use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, build_pool, lower_thread_priority};
 use dervanta_chain::{ChainOptions, open_chain};
 use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
 use dervanta_node_core::{
-    CoreConfig, DutyOptions, Extension, NoExtension, NodeCore, SafetyLogWriter, WIRE_VERSION,
-    create_submit_callback, list_peers,
+    CheckpointConfig, CoreConfig, DutyOptions, Extension, NoExtension, NodeCore, SafetyLogWriter,
+    WIRE_VERSION, create_submit_callback, list_peers,
 };
 use dervanta_types::Region;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
-use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tracing::info;
 
 use crate::NodeOptions;
 use crate::allocator::{release_free_pages_periodically, set_allocator_thresholds};
+use crate::history_threads::{start_downloader, start_publisher};
 use crate::host::{JobPools, ThreadHost};
-use crate::index::start_index;
+use crate::index::{has_index_history, start_index};
 use crate::key_setup_inbox::KeySetupInbox;
 use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
 use crate::safety_log::lock_safety_log;
-use crate::sync::start_sync;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -133,6 +131,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         executor: executor_sender,
         safety_log: log_sender,
         publisher,
+        is_checkpoint_requested: false.into(),
         pools: JobPools {
             consensus: build_pool("consensus", pool_sizes.consensus, 0)?,
             verification: build_pool("verification", pool_sizes.consensus, 0)?,
@@ -140,21 +139,29 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         },
     });
     let config = CoreConfig {
-        identity: identity.clone(),
-        data_directory: (&options.data_directory).into(),
+        identity,
+        key_directory: (&options.key_directory).into(),
         duties: DutyOptions {
             advertised_address: options.advertise.clone(),
             region: options.region.map(Region),
             signal_version: options.signal_version,
         },
-        pinned_block: options.get_pinned_block(),
+        checkpoints: CheckpointConfig {
+            checkpoint: options.load_checkpoint(genesis.chain_id)?,
+            pinned_block: options.get_pinned_block(),
+            urls: options.checkpoint_urls.clone(),
+        },
+        has_index: has_index_history(chain.head.get_height(), &options),
         seed: Hash(rand::random()),
     };
-    let NodeCore { consensus, lanes, executor, key_setup } =
+    let NodeCore { consensus, lanes, executor, key_setup, sync, scrubber, gap_filler } =
         NodeCore::start(config, (chain, writer), safety, host.clone(), |inputs| Box::new(inputs))?;
-    // Between two blocks, the synchronization thread may take the lock.
-    let executor = Arc::new(Mutex::new(executor));
-    start_sync(&options, identity, &host, executor.clone())?;
+    let (checkpoint_urls, target) = (options.checkpoint_urls.clone(), Arc::default());
+    start_publisher(&options, keys.get_identity(), &host)?;
+    start_downloader(&options, &host, executor.clone(), Arc::clone(&target))?;
+    host.spawn_thread("sync", move |host| host.run_sync(sync, &checkpoint_urls, &target))?;
+    host.spawn_thread("scrub", |host| host.run_scrubber(scrubber))?;
+    host.spawn_thread("gaps", |host| host.run_gap_filler(gap_filler))?;
     peer_runtime.spawn(host.clone().run_data_path(lanes));
     host.spawn_thread("key-setup", |host| host.run_key_setup(key_setup))?;
     host.spawn_thread("publisher", |host| host.run_publisher(publications))?;
@@ -184,14 +191,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     client_runtime.shutdown_background();
     peer_runtime.shutdown_background();
     result
-}
-
-fn build_pool(name: &'static str, thread_count: usize, nice_increment: i32) -> Result<ThreadPool> {
-    Ok(ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(move |_| name.into())
-        .start_handler(move |_| lower_thread_priority(nice_increment))
-        .build()?)
 }
 
 fn build_runtime(name: &str, thread_count: usize, nice_increment: i32) -> Result<Runtime> {

@@ -23,8 +23,9 @@ mod write_guard;
 
 pub use error::{Result, StorageError};
 pub use file_system::{
-    DataFile, EntryKind, FileSystem, OpenFile, OpenMode, StagedFile, StoragePath, create_directory,
-    create_directory_with_mode, read_file_within, write_file_atomically,
+    DataFile, EntryKind, FileCursor, FileSystem, OpenFile, OpenMode, OsFileSystem, StagedFile,
+    StoragePath, create_directory, create_directory_with_mode, read_file_within,
+    write_file_atomically,
 };
 pub use height_log::{HeightLog, HeightSet, MAX_HEIGHT_RECORD_BYTES};
 pub use lock::DirectoryLock;

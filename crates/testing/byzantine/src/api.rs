@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_adversary::{Behaviour, Control, SharedDataPath};
 use dervanta_api::{
     Access, Backend, HistorySource, KeySource, Progress, ReadError, ReadResult, RecordSource,
     StatusSource, TicketProofQuery, TransactionService,
@@ -14,11 +15,6 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-
-use dervanta_adversary::Behaviour;
-use dervanta_adversary::Control;
-
-use crate::extension::SharedDataPath;
 
 const STALL_DURATION: Duration = Duration::from_secs(3);
 const STALL_PERCENT: u64 = 2;

@@ -5,19 +5,18 @@
 
 mod api;
 mod control_files;
-mod extension;
 mod sync_peer;
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Parser;
-use dervanta_adversary::{Control, Settings};
+use dervanta_adversary::{Control, FaultyExtension, Settings};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{NodeOptions, log_node_failure, run_node_with, start_logging};
 
+use crate::api::FaultyBackend;
 use crate::control_files::follow_control_files;
-use crate::extension::FaultyExtension;
 use crate::sync_peer::{SyncFault, run_sync_peer};
 
 /// A faulty validator for fault tests on local devnets
@@ -61,6 +60,7 @@ fn run_faulty_node(options: NodeOptions, behaviours: &str, behaviour_seed: u64) 
     let identity = KeyDirectory::open(&options.key_directory)?.get_identity().clone();
     let control = Control::new(behaviour_seed);
     follow_control_files(control.clone(), options.clone(), default_settings)?;
-    run_node_with(options, Arc::new(FaultyExtension::new(control, identity)))
-        .inspect_err(log_node_failure)
+    let extension =
+        FaultyExtension::new(control, Arc::new(identity)).with_backend(FaultyBackend::wrap_backend);
+    run_node_with(options, Arc::new(extension)).inspect_err(log_node_failure)
 }

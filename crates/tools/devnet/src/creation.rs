@@ -64,7 +64,7 @@ pub fn create_chain(
 
     let ceremony = run_ceremony(configuration, create_identity)?;
     let ledger = build_ledger(configuration)?;
-    Genesis::write(&layout.get_genesis_directory(), &ceremony, &ledger, timestamp_ms)?;
+    Genesis::write(layout.get_genesis_directory(), &ceremony, &ledger, timestamp_ms)?;
     write_wallets(layout, configuration)?;
 
     write_json_file(&layout.get_configuration_path(), configuration)?;

@@ -4,12 +4,8 @@
 //! height is `height % SLOT_COUNT`. A slot needs no height or checksum, since a reader verifies
 //! the signature, and all slots share one sector, so no write is torn.
 
-use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
 use dervanta_crypto::BlsSignature;
+use dervanta_storage::{DataFile, Result, StoragePath};
 use dervanta_types::Height;
 
 use crate::{ChainError, ChainState};
@@ -18,20 +14,17 @@ const FILE_NAME: &str = "next-beacons";
 pub(super) const SLOT_COUNT: u64 = 8;
 const SLOT_BYTES: usize = 48;
 
-pub(super) struct BeaconFile(File);
+pub(super) struct BeaconFile(DataFile);
 
 impl BeaconFile {
     /// Opens or creates the file in `directory`.
-    pub fn open(directory: &Path) -> io::Result<Self> {
-        let path = directory.join(FILE_NAME);
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        File::open(directory)?.sync_all()?;
-        Ok(Self(file))
+    pub fn open(directory: &StoragePath) -> Result<Self> {
+        DataFile::open_or_create(&directory.join(FILE_NAME)).map(Self)
     }
 
     /// Makes the `beacon` of `height` durable.
-    pub fn write_beacon(&self, height: Height, beacon: &BlsSignature) -> io::Result<()> {
-        self.0.write_all_at(&beacon.0, get_slot_offset(height))?;
+    pub fn write_beacon(&self, height: Height, beacon: &BlsSignature) -> Result<()> {
+        self.0.write_at(get_slot_offset(height), &beacon.0)?;
         self.0.sync_data()
     }
 }
@@ -39,19 +32,18 @@ impl BeaconFile {
 /// Returns the verified beacon of the height after the tip of `state`, if `data_directory` holds
 /// it. Changes no file.
 pub fn load_next_beacon(
-    data_directory: &Path,
+    data_directory: impl Into<StoragePath>,
     state: &ChainState,
 ) -> Result<Option<BlsSignature>, ChainError> {
-    let mut beacon = BlsSignature([0; SLOT_BYTES]);
     let offset = get_slot_offset(state.tip.height.get_next());
-    let result = File::open(data_directory.join(FILE_NAME))
-        .and_then(|file| file.read_exact_at(&mut beacon.0, offset));
-    match result {
-        Ok(()) => Ok(state.is_next_beacon(&beacon).then_some(beacon)),
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
-            Ok(None)
-        }
-        Err(error) => Err(ChainError::NextBeacons(error)),
+    let file = DataFile::open_read_only(&data_directory.into().join(FILE_NAME));
+    match file.and_then(|file| file.read_at(offset, SLOT_BYTES)) {
+        Err(error) if error.is_file_missing() || error.is_corruption() => Ok(None),
+        bytes => Ok(bytes?
+            .try_into()
+            .ok()
+            .map(BlsSignature)
+            .filter(|beacon| state.is_next_beacon(beacon))),
     }
 }
 

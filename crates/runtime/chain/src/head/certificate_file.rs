@@ -3,12 +3,8 @@
 //! No block holds the tip's certificate, and a paused chain cannot sign it again. Writes alternate
 //! between two checksummed slots, so that a torn write leaves the previous one.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
 use dervanta_crypto::{Hash, hash_parts};
+use dervanta_storage::{DataFile, Result, StoragePath};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{ChainId, Height};
 
@@ -19,7 +15,7 @@ const FILE_NAME: &str = "state-certificates";
 const SLOT_BYTES: usize = 4096;
 
 pub(crate) struct CertificateFile {
-    file: File,
+    file: DataFile,
     chain_id: ChainId,
     /// The content of the newer slot.
     states: CertifiedStates,
@@ -30,11 +26,8 @@ pub(crate) struct CertificateFile {
 impl CertificateFile {
     /// Opens or creates the file in `directory`. A slot that is unreadable, damaged or from another
     /// chain counts as empty, because the next certificate replaces it.
-    pub fn open(directory: &Path, chain_id: ChainId) -> io::Result<Self> {
-        let path = directory.join(FILE_NAME);
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        File::open(directory)?.sync_all()?;
+    pub fn open(directory: &StoragePath, chain_id: ChainId) -> Result<Self> {
+        let file = DataFile::open_or_create(&directory.join(FILE_NAME))?;
         let slots = [0, 1].map(|index| read_slot(&file, &chain_id, index).unwrap_or_default());
         let newer_index = usize::from(get_heights(&slots[1]) >= get_heights(&slots[0]));
         Ok(Self { file, chain_id, states: slots[newer_index], next_slot_index: 1 - newer_index })
@@ -45,7 +38,7 @@ impl CertificateFile {
     }
 
     /// Makes `states` durable, unless the stored ones are as new.
-    pub fn write_states(&mut self, states: CertifiedStates) -> io::Result<()> {
+    pub fn write_states(&mut self, states: CertifiedStates) -> Result<()> {
         if get_heights(&states) <= get_heights(&self.states) {
             return Ok(());
         }
@@ -53,16 +46,15 @@ impl CertificateFile {
         let checksum = compute_checksum(&self.chain_id, &record);
         let mut slot = [&checksum.0[..], &(record.len() as u16).to_le_bytes(), &record].concat();
         slot.resize(SLOT_BYTES, 0);
-        self.file.write_all_at(&slot, (self.next_slot_index * SLOT_BYTES) as u64)?;
+        self.file.write_at((self.next_slot_index * SLOT_BYTES) as u64, &slot)?;
         self.file.sync_data()?;
         (self.states, self.next_slot_index) = (states, 1 - self.next_slot_index);
         Ok(())
     }
 }
 
-fn read_slot(file: &File, chain_id: &ChainId, index: usize) -> Option<CertifiedStates> {
-    let mut slot = [0; SLOT_BYTES];
-    file.read_exact_at(&mut slot, (index * SLOT_BYTES) as u64).ok()?;
+fn read_slot(file: &DataFile, chain_id: &ChainId, index: usize) -> Option<CertifiedStates> {
+    let slot = file.read_at((index * SLOT_BYTES) as u64, SLOT_BYTES).ok()?;
     let (checksum, rest) = slot.split_first_chunk()?;
     let (size, rest) = rest.split_first_chunk()?;
     let record = rest.get(..usize::from(u16::from_le_bytes(*size)))?;

@@ -1,8 +1,8 @@
 //! Stores and publishes state certificates, so that what the node has proven stays provable.
 
-use std::path::Path;
 use std::sync::Arc;
 
+use dervanta_storage::StoragePath;
 use dervanta_types::{CertifiedState, ChainId, Header, Height, StateCertificate};
 
 use super::ChainHead;
@@ -19,8 +19,8 @@ pub(crate) struct CertificateRecovery {
 }
 
 impl CertificateRecovery {
-    pub fn open(directory: &Path, chain_id: ChainId) -> Result<Self, ChainError> {
-        let file = CertificateFile::open(directory, chain_id).map_err(ChainError::Certificates)?;
+    pub fn open(directory: &StoragePath, chain_id: ChainId) -> Result<Self, ChainError> {
+        let file = CertificateFile::open(directory, chain_id)?;
         Ok(Self { file, certified_parent: None })
     }
 
@@ -61,7 +61,7 @@ impl ChainHead {
         }
         let states = tracker.preview_certificate(&certificate);
         drop(tracker);
-        file.write_states(states).map_err(ChainError::Certificates)?;
+        file.write_states(states)?;
         self.tracker.lock().insert_certificate(certificate);
         self.release_unused_states();
         Ok(())
@@ -77,7 +77,7 @@ impl ChainHead {
     pub fn store_certified_states(&self) -> Result<(), ChainError> {
         let mut file = self.certificate_file.lock();
         let states = self.tracker.lock().get_certified_states();
-        file.write_states(states).map_err(ChainError::Certificates)
+        Ok(file.write_states(states)?)
     }
 
     /// Returns the newest state whose certificate has arrived and has a key path. Its height never

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_state::Rules;
+use dervanta_storage::StoragePath;
 use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{Certificate, EventId, Height};
@@ -51,13 +52,14 @@ impl ChainHead {
     pub(crate) fn open(
         genesis: Arc<Genesis>,
         options: &ChainOptions,
+        directory: &StoragePath,
         state: Arc<ChainState>,
         certificates: CertificateRecovery,
     ) -> Result<Self, ChainError> {
         let clock = options.clock.clone();
         let mut tracker = TipTracker::new(&genesis, &state, clock.clone());
         // An unreadable file does not stop the start, because the next block holds the beacon too.
-        if let Ok(Some(beacon)) = load_next_beacon(&options.data_directory, &state) {
+        if let Ok(Some(beacon)) = load_next_beacon(directory, &state) {
             tracker.insert_beacon(state.tip.height.get_next(), beacon);
         }
         Ok(Self {
@@ -66,8 +68,7 @@ impl ChainHead {
             state: RwLock::new(state),
             certificate_file: Mutex::new(certificates.restore_head(&mut tracker)),
             tracker: Mutex::new(tracker),
-            beacon_file: BeaconFile::open(&options.data_directory)
-                .map_err(ChainError::NextBeacons)?,
+            beacon_file: BeaconFile::open(directory)?,
             clock,
             deallocation_pool: options.verification_pool.clone(),
         })
@@ -84,7 +85,7 @@ impl ChainHead {
     }
 
     /// Returns the genesis of the chain.
-    pub fn get_genesis(&self) -> &Genesis {
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
@@ -119,7 +120,7 @@ impl ChainHead {
         if !self.tracker.lock().is_within_lookahead(height) {
             return Ok(());
         }
-        self.beacon_file.write_beacon(height, &beacon).map_err(ChainError::NextBeacons)?;
+        self.beacon_file.write_beacon(height, &beacon)?;
         self.tracker.lock().insert_beacon(height, beacon);
         Ok(())
     }

@@ -54,8 +54,7 @@ impl ProofService {
         dropped_draws: DroppedDraws,
     ) -> Self {
         let (genesis, head) = (stored.genesis.clone(), stored.head.clone());
-        let validator_owners =
-            ValidatorOwners::open(&stored.options.data_directory, genesis.chain_id);
+        let validator_owners = ValidatorOwners::open(stored.get_directory(), genesis.chain_id);
         validator_owners.record_new_validators(&head.read_state().membership);
         let version1_keys = Version1Keys::default();
         Self { genesis, head, stored, mempool, validator_owners, version1_keys, dropped_draws }

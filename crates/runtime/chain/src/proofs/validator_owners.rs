@@ -4,14 +4,12 @@
 //! has seen in a state. Any other one is found in genesis, or in the block with its bond.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_membership::Membership;
-use dervanta_storage::{HeightSet, write_file_atomically};
+use dervanta_storage::{HeightSet, StoragePath, write_file_atomically};
 use dervanta_types::api::ErrorCode;
 use dervanta_types::encoding::{decode_with_version, encode_with_version};
 use dervanta_types::{AccountId, ChainId, Created, Header, Height, Outcome, ValidatorId};
@@ -26,7 +24,7 @@ const FORMAT_VERSION: u8 = 1;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct ValidatorOwners {
-    path: PathBuf,
+    path: StoragePath,
     chain_id: ChainId,
     owners: Mutex<BTreeMap<ValidatorId, AccountId>>,
     /// The heights whose bonds are in `owners`. It is locked before `owners`.
@@ -35,9 +33,9 @@ pub(crate) struct ValidatorOwners {
 
 impl ValidatorOwners {
     /// Reads the file in `directory`. One that is damaged or from another chain counts as empty.
-    pub fn open(directory: &Path, chain_id: ChainId) -> Self {
+    pub fn open(directory: &StoragePath, chain_id: ChainId) -> Self {
         let path = directory.join(FILE_NAME);
-        let owners = fs::read(&path).ok().and_then(|bytes| {
+        let owners = path.read_file().ok().flatten().and_then(|bytes| {
             let (checksum, record) = bytes.split_first_chunk()?;
             (compute_checksum(&chain_id, record).0 == *checksum)
                 .then(|| decode_with_version(FORMAT_VERSION, record).ok())?

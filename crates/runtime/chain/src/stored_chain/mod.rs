@@ -70,6 +70,16 @@ impl StoredChain {
         }
     }
 
+    /// Returns the data directory.
+    pub fn get_directory(&self) -> &dervanta_storage::StoragePath {
+        &self.store.directory
+    }
+
+    /// Returns the options with which the chain was opened.
+    pub fn get_options(&self) -> &ChainOptions {
+        &self.options
+    }
+
     /// Returns the number of snapshots that this process has written.
     pub fn get_snapshot_count(&self) -> u64 {
         self.snapshot_count.load(Ordering::Relaxed)

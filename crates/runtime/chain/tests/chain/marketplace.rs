@@ -302,7 +302,7 @@ fn replay_reports_the_settled_draws_of_version_1() {
         concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1/devnet.tar.gz");
     let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
     assert!(status.unwrap().success());
-    let genesis = Genesis::open(&directory.path().join("devnet/genesis")).unwrap();
+    let genesis = Genesis::open(directory.path().join("devnet/genesis")).unwrap();
     options.data_directory = directory.path().join("devnet/nodes/0/data");
     let (chain, _writer) = open_chain(Arc::new(genesis), options, Box::new(drop)).unwrap();
 

@@ -19,7 +19,7 @@ pub fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
         format!("{}/../../../fixtures/version-{version}/devnet.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let status = Command::new("tar").args(["-xf", &archive_path]).current_dir(&directory).status();
     assert!(status.unwrap().success());
-    fixture.genesis = Arc::new(Genesis::open(&directory.path().join("devnet/genesis")).unwrap());
+    fixture.genesis = Arc::new(Genesis::open(directory.path().join("devnet/genesis")).unwrap());
     fixture.options.data_directory = directory.path().join("devnet/nodes/0/data");
     (fixture, directory)
 }

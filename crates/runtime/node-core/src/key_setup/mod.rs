@@ -15,7 +15,7 @@ use dervanta_membership::participant::Participant;
 use dervanta_sync::{SyncMessage, SyncRequest};
 use dervanta_types::ValidatorId;
 
-pub use self::store::FileStore;
+pub(crate) use self::store::FileStore;
 use crate::interface::{Host, KeySetupInput};
 use crate::wire::PeerMessage;
 

@@ -28,7 +28,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::logging::capture::capture_events;
+    use dervanta_log_capture::capture_events;
 
     #[test]
     fn logs_the_values_of_a_cause_as_fields() {

@@ -1,8 +1,6 @@
 //! The log on stderr.
 
 mod bans;
-#[cfg(test)]
-pub(crate) mod capture;
 mod queue;
 
 use std::collections::HashMap;

@@ -1,15 +1,17 @@
 //! File and directory operations with explicit durability.
 
+mod cursor;
 mod data_file;
 mod height_directory;
 mod interface;
 mod operating_system;
 mod path;
 
+pub use self::cursor::FileCursor;
 pub use self::data_file::{DataFile, StagedFile};
 pub(crate) use self::height_directory::HeightDirectory;
 pub use self::interface::{EntryKind, FileSystem, OpenFile, OpenMode};
-pub use self::operating_system::read_file_within;
+pub use self::operating_system::{OsFileSystem, read_file_within};
 pub use self::path::StoragePath;
 use crate::error::Result;
 

@@ -14,8 +14,9 @@ use super::interface::{EntryKind, FileSystem, OpenFile, OpenMode};
 /// The serial number of a virtio disk, of an NVMe disk, and of the disk of a partition of either.
 const SERIAL_PATHS: [&str; 4] = ["serial", "device/serial", "../serial", "../device/serial"];
 
+/// The real file system.
 #[derive(Debug)]
-pub(super) struct OsFileSystem;
+pub struct OsFileSystem;
 
 impl FileSystem for OsFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
@@ -129,16 +130,15 @@ fn read_serial_checksum(device: u64) -> u64 {
 /// Reads the whole file at `path`, and fails if it exceeds `max_bytes`. The buffer of a regular file
 /// is allocated once, so no copy of a secret remains in freed memory.
 pub fn read_file_within(path: &Path, max_bytes: u64) -> io::Result<Vec<u8>> {
-    let check_size = |size_bytes| match size_bytes <= max_bytes {
-        true => Ok(size_bytes as usize),
-        false => Err(io::Error::new(
-            io::ErrorKind::FileTooLarge,
-            format!("the file exceeds {max_bytes} bytes"),
-        )),
-    };
     let file = File::open(path)?;
-    let mut bytes = Vec::with_capacity(check_size(file.metadata()?.len())?);
+    let mut bytes = Vec::with_capacity(check_file_size(file.metadata()?.len(), max_bytes)?);
     // A pipe or a device has no size in its metadata.
-    check_size(file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64)?;
+    check_file_size(file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64, max_bytes)?;
     Ok(bytes)
+}
+
+pub(super) fn check_file_size(size_bytes: u64, max_bytes: u64) -> io::Result<usize> {
+    (size_bytes <= max_bytes).then_some(size_bytes as usize).ok_or_else(|| {
+        io::Error::new(io::ErrorKind::FileTooLarge, format!("the file exceeds {max_bytes} bytes"))
+    })
 }

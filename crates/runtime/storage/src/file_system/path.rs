@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::interface::{EntryKind, FileSystem, OpenMode};
-use super::operating_system::OsFileSystem;
+use super::operating_system::{OsFileSystem, check_file_size};
 use crate::error::{IoContext, Result, discard_missing_file};
 
 /// A path on a [`FileSystem`]. Any [`Path`] converts to one on the operating system's.
@@ -92,11 +92,14 @@ impl StoragePath {
 
     /// Returns the content of the file, or `None` if it does not exist.
     pub fn read_file(&self) -> Result<Option<Vec<u8>>> {
-        let content = self.file_system.open_file(&self.path, OpenMode::ReadOnly).and_then(|file| {
-            let mut bytes = vec![0; file.read_size_bytes()? as usize];
-            file.read_at(0, &mut bytes).map(|()| bytes)
-        });
-        discard_missing_file(content.add_context("read", &self.path))
+        discard_missing_file(self.read_file_within(u64::MAX).add_context("read", &self.path))
+    }
+
+    /// Returns the content of the file, and fails if it exceeds `max_bytes`.
+    pub fn read_file_within(&self, max_bytes: u64) -> std::io::Result<Vec<u8>> {
+        let file = self.file_system.open_file(&self.path, OpenMode::ReadOnly)?;
+        let mut bytes = vec![0; check_file_size(file.read_size_bytes()?, max_bytes)?];
+        file.read_at(0, &mut bytes).map(|()| bytes)
     }
 
     /// Removes the file if it exists. The removal is durable after a sync of its directory.

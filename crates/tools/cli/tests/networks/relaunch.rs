@@ -183,7 +183,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
         .unwrap();
     run_ceremony(&workspace, &devnet, &previous, newest_index);
 
-    let state = Genesis::open(&workspace.get_path("genesis")).unwrap().load_state().unwrap();
+    let state = Genesis::open(workspace.get_path("genesis")).unwrap().load_state().unwrap();
     let (bond, first_lost_owner) =
         (previous.get_parameters().bond, ACCOUNT_COUNT + SURVIVOR_COUNT as u32);
     for id in (0..ACCOUNT_COUNT + NODE_COUNT).map(AccountId) {
@@ -228,7 +228,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
 
 /// Opens the data directory that `format_previous_flags(index)` names.
 fn open_previous_chain(workspace: &Workspace, index: usize) -> (Arc<Chain>, ChainWriter) {
-    let genesis = Genesis::open(&workspace.get_path("old/genesis")).unwrap();
+    let genesis = Genesis::open(workspace.get_path("old/genesis")).unwrap();
     let options = ChainOptions {
         clock: SystemClock::create_shared(),
         rules: Default::default(),
@@ -327,7 +327,7 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
         served_winners
     );
     writer.apply_block(&next_block).unwrap();
-    let genesis = Genesis::open(&workspace.get_path("genesis")).unwrap();
+    let genesis = Genesis::open(workspace.get_path("genesis")).unwrap();
     let replay_error = dervanta_history::History::load_genesis(&genesis, [].into()).err().unwrap();
     assert!(replay_error.to_string().contains("genesis has draws"), "{replay_error}");
     let state = genesis.load_state().unwrap();
@@ -423,7 +423,7 @@ fn relaunch_chain(
     previous: &ChainState,
 ) -> (impl Sized + use<>, ChainId, String) {
     run_ceremony(workspace, devnet, previous, NODE_COUNT as usize);
-    let chain_id = Genesis::open(&workspace.get_path("genesis")).unwrap().chain_id;
+    let chain_id = Genesis::open(workspace.get_path("genesis")).unwrap().chain_id;
     let (archive, archive_flags) = start_archive(workspace, devnet, previous);
     let (nodes, flags) = start_new_chain(workspace, devnet, chain_id);
     let archive_url = archive_flags.rsplit_once(' ').unwrap().1;

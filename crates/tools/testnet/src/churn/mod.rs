@@ -58,7 +58,7 @@ pub async fn run_churn(options: ChurnOptions) -> Result<()> {
     let plan = Plan::read_timed(&options.plan)?;
     let layout = Layout(path::absolute(&options.directory)?);
     let configuration = Configuration::read(&layout.get_configuration_path())?;
-    let genesis = Genesis::open(&layout.get_genesis_directory())?;
+    let genesis = Genesis::open(layout.get_genesis_directory())?;
     let requests = plan.list_feasible_requests(&configuration)?;
     let timeline = Timeline { start_time: options.start_time };
     let end_ms = convert_to_offset_ms(plan.get_duration() + SAMPLE_INTERVAL);

@@ -6,13 +6,14 @@ use std::time::Duration;
 use dervanta_chain::{Chain, SnapshotLeases};
 use dervanta_consensus::Message;
 use dervanta_membership::participant::{DealingId, GroupStore};
-use dervanta_node_core::{FileStore, PeerMessage};
 use dervanta_sync::{OfferCache, SyncMessage, SyncRequest, prove_blocks};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::encoding::get_encoded_size;
 
 use super::block_cache::BlockCache;
 use super::results_cache::ResultsCache;
+use crate::key_setup::FileStore;
+use crate::wire::PeerMessage;
 
 /// Every request that is answered from the disk. They share one budget.
 pub(super) enum DiskRequest {

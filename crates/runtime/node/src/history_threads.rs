@@ -9,17 +9,15 @@ use anyhow::{Context, Result};
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_history_store::HistoryStore;
 use dervanta_membership::Identity;
-use dervanta_node_core::Executor;
+use dervanta_node_core::{Executor, HistoryDownloader, HistoryPublisher};
 use dervanta_types::Checkpoint;
 use parking_lot::Mutex;
 
-use super::history_download::{HistoryDownloader, TipUpdate};
-use super::publication::HistoryPublisher;
 use crate::NodeOptions;
 use crate::host::ThreadHost;
 
 /// Starts to publish, if `options` name a directory. Call it before the executor applies a block.
-pub(super) fn start_publisher(
+pub(crate) fn start_publisher(
     options: &NodeOptions,
     identity: &Identity,
     host: &Arc<ThreadHost>,
@@ -41,7 +39,7 @@ pub(super) fn start_publisher(
 }
 
 /// Starts to read the stores that `options` name. `checkpoint` holds a trusted one above the tip.
-pub(super) fn start_downloader(
+pub(crate) fn start_downloader(
     options: &NodeOptions,
     host: &Arc<ThreadHost>,
     executor: Arc<Mutex<Executor>>,
@@ -67,10 +65,7 @@ pub(super) fn start_downloader(
             let (checkpoint, free_bytes) = (*checkpoint.lock(), read_free_bytes(&data_directory));
             let (update, delay) = downloader.run_step(origin.elapsed(), checkpoint, free_bytes)?;
             match update {
-                Some(TipUpdate::Block(block)) => executor.lock().execute_block(&block)?,
-                Some(TipUpdate::Snapshot(snapshot)) => {
-                    executor.lock().install_snapshot(*snapshot)?
-                }
+                Some(update) => update.apply_to(&mut executor.lock())?,
                 None => sleep(delay),
             }
         }

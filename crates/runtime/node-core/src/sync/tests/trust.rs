@@ -24,9 +24,8 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tempfile::TempDir;
 
-use crate::keys::{KeyDirectory, SigningHistory};
 use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
-use crate::sync::confirm_checkpoint;
+use crate::sync::store_confirmation;
 
 pub const YEAR_MS: u64 = 365 * 86_400_000;
 /// The validators of this height's epoch are not in the genesis state.
@@ -98,6 +97,11 @@ impl Fixture {
 
     pub fn create_configured_sources(&self, config: CheckpointConfig) -> CheckpointSources {
         CheckpointSources::new(self.chain.clone(), config, self.get_path("keys").into())
+    }
+
+    pub fn create_key_directory(&self) -> dervanta_storage::StoragePath {
+        std::fs::create_dir_all(self.get_path("keys")).unwrap();
+        self.get_path("keys").into()
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -350,11 +354,10 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
     let checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
     let mut sources = fixture.create_sources(Some(checkpoint));
     let (offers, key_directory) =
-        (fixture.sign_offers(DISTANT_HEIGHT), fixture.directory.path().join("keys"));
+        (fixture.sign_offers(DISTANT_HEIGHT), fixture.create_key_directory());
     assert!(!is_accepted(&mut sources, offers.clone()));
-    KeyDirectory::create_from_seed(&key_directory, &[9; 32], SigningHistory::Unused).unwrap();
     for (confirmation_age_ms, is_valid) in [(YEAR_MS / 12, false), (0, true)] {
-        confirm_checkpoint(
+        store_confirmation(
             &key_directory,
             checkpoint,
             None,
@@ -387,7 +390,7 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
     let directory = tempfile::tempdir().unwrap();
     let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
     assert!(status.unwrap().success());
-    let genesis = Arc::new(Genesis::open(&directory.path().join("devnet/genesis")).unwrap());
+    let genesis = Arc::new(Genesis::open(directory.path().join("devnet/genesis")).unwrap());
     let (peer_chain, _) =
         open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"), false);
     let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"), false);

@@ -12,6 +12,7 @@ use dervanta_types::{BlockId, Checkpoint, FinalBlock, Height};
 
 use super::history_source::HistorySource;
 use super::service::verify_snapshot;
+use crate::executor::Executor;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The stores advance the tip only after the peers have failed to for this long.
@@ -25,6 +26,16 @@ pub enum TipUpdate {
     Block(FinalBlock),
     /// A snapshot above the tip.
     Snapshot(Box<VerifiedSnapshot>),
+}
+
+impl TipUpdate {
+    /// Moves the tip of `executor`.
+    pub fn apply_to(self, executor: &mut Executor) -> anyhow::Result<()> {
+        match self {
+            Self::Block(block) => executor.execute_block(&block),
+            Self::Snapshot(snapshot) => executor.install_snapshot(*snapshot),
+        }
+    }
 }
 
 /// Reads the history stores. A step blocks for its requests.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use dervanta_crypto::Hash;
+use dervanta_log_capture::capture_events;
 use dervanta_types::{Checkpoint, Height, ValidatorId};
 
 use super::trust::{Fixture, YEAR_MS};
-use crate::logging::capture::capture_events;
 use crate::sync::PAUSE_REPORT_FRAGMENT;
 use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
 

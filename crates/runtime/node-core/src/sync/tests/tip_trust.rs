@@ -4,16 +4,13 @@ use std::fs;
 
 use dervanta_crypto::Hash;
 use dervanta_sync::{CheckpointError, CheckpointSource, PinnedBlock};
-use dervanta_types::api::CheckpointResponse;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
 use super::checkpoints::{answer_request, configure_url};
 use super::trust::{Fixture, YEAR_MS};
-use crate::checkpoint_option::CheckpointFile;
-use crate::keys::{KeyDirectory, SigningHistory};
 use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
-use crate::sync::{PAUSE_REPORT_FRAGMENT, confirm_checkpoint};
+use crate::sync::{PAUSE_REPORT_FRAGMENT, store_confirmation};
 
 const OTHER_CHAIN_ID: ChainId = ChainId([7; 32]);
 
@@ -43,11 +40,6 @@ fn create_node(genesis_age_ms: u64) -> (Fixture, Checkpoint, PinnedBlock) {
     let state = fixture.chain.head.read_state();
     let block = PinnedBlock { height: state.tip.height, block_id: state.tip.block_id };
     (fixture, state.create_checkpoint(), block)
-}
-
-pub fn create_key_directory(fixture: &Fixture) -> KeyDirectory {
-    KeyDirectory::create_from_seed(&fixture.get_path("keys"), &[9; 32], SigningHistory::Unused)
-        .unwrap()
 }
 
 #[test]
@@ -122,10 +114,9 @@ fn validator_extends_an_expired_tip_only_with_a_confirmation() {
     let mut sources = start_sources(&fixture, CheckpointConfig::default()).unwrap();
     assert!(!fixture.chain.head.may_follow_chain());
 
-    create_key_directory(&fixture);
     for (chain_id, expected) in [(OTHER_CHAIN_ID, false), (fixture.genesis.chain_id, true)] {
-        confirm_checkpoint(
-            &fixture.get_path("keys"),
+        store_confirmation(
+            &fixture.create_key_directory(),
             checkpoint,
             Some(chain_id),
             get_unix_time_ms(),
@@ -159,21 +150,5 @@ fn extends_an_expired_tip_only_if_a_url_that_reports_pauses_has_stopped_there_to
         assert!(!fixture.chain.head.may_follow_chain());
         answer_request(&mut sources, url_checkpoint).unwrap();
         assert_eq!(fixture.chain.head.may_follow_chain(), expected, "{url_checkpoint}{fragment}");
-    }
-}
-
-#[test]
-fn refuses_the_checkpoint_file_of_another_chain() {
-    let (fixture, checkpoint, _) = create_node(0);
-    let (path, own_chain_id) = (fixture.get_path("checkpoint.json"), fixture.genesis.chain_id);
-    create_key_directory(&fixture).bind_chain(own_chain_id).unwrap();
-    for (chain_id, is_valid) in [(OTHER_CHAIN_ID, false), (own_chain_id, true)] {
-        let response = CheckpointResponse::new(chain_id, checkpoint);
-        fs::write(&path, serde_json::to_vec(&response).unwrap()).unwrap();
-        let file = CheckpointFile::read_file(&path).unwrap();
-        assert_eq!(file.check_chain(own_chain_id).is_ok(), is_valid);
-        let result = confirm_checkpoint(&fixture.get_path("keys"), checkpoint, Some(chain_id), 1);
-        assert_eq!(result.is_ok(), is_valid);
-        assert_eq!(fixture.get_path("keys/confirmed-checkpoint.json").exists(), is_valid);
     }
 }

@@ -4,36 +4,68 @@ use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use dervanta_adversary::{
-    Control, DataPathAdversary, FaultyMember, ReplicaAdversary, falsify_catch_up_message,
-    falsify_sync_message,
-};
 use dervanta_api::Backend;
-use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
+use dervanta_consensus::{
+    Action, HeightContext, Input, Now, Replica, ReplicaConfig, ValidatorSigner,
+};
 use dervanta_context::IdentitySigner;
 use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::{Identity, Membership};
-use dervanta_node::{Extension, PeerMessage};
+use dervanta_node_core::{Extension, PeerMessage};
 use dervanta_types::{ChainId, ValidatorTransaction};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use crate::api::FaultyBackend;
+use crate::{
+    Control, DataPathAdversary, FaultyMember, ReplicaAdversary, falsify_catch_up_message,
+    falsify_sync_message,
+};
 
 /// `None` until the data path starts.
 pub type SharedDataPath = Arc<Mutex<Option<DataPathAdversary>>>;
 
+type SignerFactory = Box<dyn Fn() -> Box<dyn ValidatorSigner> + Send + Sync>;
+
+/// Returns the source of a faulty node's API.
+pub type BackendWrapper = fn(Backend, Arc<Control>, SharedDataPath) -> Backend;
+
+/// The hooks of a faulty node.
 pub struct FaultyExtension {
     control: Arc<Control>,
     identity: Arc<Identity>,
+    create_signer: SignerFactory,
+    wrap_backend: BackendWrapper,
     chain_id: OnceLock<ChainId>,
     replica: Mutex<Option<ReplicaAdversary>>,
     data_path: SharedDataPath,
 }
 
 impl FaultyExtension {
-    pub fn new(control: Arc<Control>, identity: Identity) -> Self {
-        let (chain_id, replica, data_path) = Default::default();
-        Self { control, identity: Arc::new(identity), chain_id, replica, data_path }
+    /// Returns hooks that sign with `identity`, and leave the API correct.
+    pub fn new(control: Arc<Control>, identity: Arc<Identity>) -> Self {
+        let ((chain_id, replica, data_path), signer_identity) =
+            (Default::default(), identity.clone());
+        let create_signer: SignerFactory =
+            Box::new(move || Box::new(IdentitySigner(signer_identity.clone())));
+        let wrap_backend = |backend, _, _| backend;
+        Self { control, identity, create_signer, wrap_backend, chain_id, replica, data_path }
+    }
+
+    /// Replaces the keys of votes and proposals.
+    pub fn with_signer(
+        self,
+        create_signer: impl Fn() -> Box<dyn ValidatorSigner> + Send + Sync + 'static,
+    ) -> Self {
+        Self { create_signer: Box::new(create_signer), ..self }
+    }
+
+    /// Adds the behaviours of the API.
+    pub fn with_backend(self, wrap_backend: BackendWrapper) -> Self {
+        Self { wrap_backend, ..self }
+    }
+
+    /// Returns the handle that selects the behaviours.
+    pub fn get_control(&self) -> &Control {
+        &self.control
     }
 }
 
@@ -43,8 +75,7 @@ fn lock_adversary<T>(adversary: &Mutex<Option<T>>) -> MappedMutexGuard<'_, T> {
 
 impl Extension for FaultyExtension {
     fn start_replica(&self, config: &ReplicaConfig, context: &HeightContext) {
-        let config =
-            ReplicaConfig { signer: Box::new(IdentitySigner(self.identity.clone())), ..*config };
+        let config = ReplicaConfig { signer: (self.create_signer)(), ..*config };
         *self.replica.lock() = Some(ReplicaAdversary::new(self.control.clone(), config, context));
     }
 
@@ -104,6 +135,6 @@ impl Extension for FaultyExtension {
     }
 
     fn wrap_backend(&self, backend: Backend) -> Backend {
-        FaultyBackend::wrap_backend(backend, self.control.clone(), self.data_path.clone())
+        (self.wrap_backend)(backend, self.control.clone(), self.data_path.clone())
     }
 }

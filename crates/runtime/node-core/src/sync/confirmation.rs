@@ -1,14 +1,10 @@
 //! The operator's confirmation that the chain is paused at an expired checkpoint.
 
-use std::path::Path;
-
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use dervanta_storage::{StoragePath, write_file_atomically};
 use dervanta_sync::{CheckpointSource, PauseStatement};
 use dervanta_types::{ChainId, Checkpoint};
 use serde::{Deserialize, Serialize};
-
-use crate::keys::{KeyDirectory, KeyError};
 
 /// Name of the [`Confirmation`] in the key directory, which is never part of a backup.
 const CONFIRMATION_FILE_NAME: &str = "confirmed-checkpoint.json";
@@ -23,23 +19,12 @@ struct Confirmation {
 }
 
 /// Lets the node of `key_directory` trust the old `checkpoint` as if it dated from `now_ms`.
-///
-/// It fails if that directory is bound to another chain than `chain_id`.
-pub fn confirm_checkpoint(
-    key_directory: &Path,
+pub fn store_confirmation(
+    key_directory: &StoragePath,
     checkpoint: Checkpoint,
     chain_id: Option<ChainId>,
     now_ms: u64,
 ) -> Result<()> {
-    ensure!(KeyDirectory::has_identity(key_directory), "{key_directory:?} is not a key directory");
-    if let Some(chain_id) = chain_id {
-        match KeyDirectory::open(key_directory)?.check_chain(chain_id) {
-            Err(KeyError::OtherChain { actual, .. }) => bail!(
-                "the checkpoint has chain_id {chain_id}, but {key_directory:?} belongs to chain {actual}"
-            ),
-            result => _ = result?,
-        }
-    }
     let bytes =
         serde_json::to_vec(&Confirmation { checkpoint, confirmation_time_ms: now_ms, chain_id })?;
     Ok(write_file_atomically(key_directory.join(CONFIRMATION_FILE_NAME), &bytes, 0o644)?)

@@ -10,7 +10,6 @@ use dervanta_context::find_local_id;
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::Identity;
-use dervanta_node_core::{FileStore, PeerMessage};
 use dervanta_overlay::BanCause;
 use dervanta_storage::{SnapshotDownload, StoragePath};
 use dervanta_sync::{
@@ -23,6 +22,8 @@ use tracing::{info, warn};
 
 use super::checkpoint_sources::{CheckpointConfig, CheckpointSources};
 use super::server::{DiskRequest, Server};
+use crate::key_setup::FileStore;
+use crate::wire::PeerMessage;
 
 /// The fetcher's timeouts are seconds long, so it is polled and names no deadlines.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,11 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use dervanta_history_store::{HistoryStore, RecordKind};
+use dervanta_log_capture::capture_events;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height};
 
 use super::trust::{Fixture, YEAR_MS};
-use crate::logging::capture::capture_events;
 use crate::sync::history_download::{HistoryDownloader, TipUpdate};
 use crate::sync::publication::{HistoryPublisher, MIN_FREE_BYTES};
 

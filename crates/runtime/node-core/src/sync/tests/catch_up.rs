@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use dervanta_crypto::Hash;
-use dervanta_node_core::{FileStore, PeerMessage};
 use dervanta_sync::PinnedBlock;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height, ValidatorId};
 
-use super::tip_trust::{configure_checkpoint, create_key_directory, start_sources};
+use super::tip_trust::{configure_checkpoint, start_sources};
 use super::trust::{Fixture, YEAR_MS};
+use crate::key_setup::FileStore;
 use crate::sync::checkpoint_sources::CheckpointConfig;
-use crate::sync::confirm_checkpoint;
 use crate::sync::service::{SyncConfig, SyncOutput, SyncService};
+use crate::sync::store_confirmation;
+use crate::wire::PeerMessage;
 
 const STEP: Duration = Duration::from_millis(50);
 
@@ -93,9 +94,8 @@ fn get_checkpoint(fixture: &Fixture) -> Checkpoint {
 #[test]
 fn executes_only_the_blocks_that_a_confirmed_checkpoint_proves_if_no_snapshot_exists() {
     let mut nodes = create_nodes(150, false);
-    create_key_directory(&nodes[0]);
-    let (key_directory, checkpoint) = (nodes[0].get_path("keys"), get_checkpoint(&nodes[1]));
-    confirm_checkpoint(&key_directory, checkpoint, None, get_unix_time_ms()).unwrap();
+    let (key_directory, checkpoint) = (nodes[0].create_key_directory(), get_checkpoint(&nodes[1]));
+    store_confirmation(&key_directory, checkpoint, None, get_unix_time_ms()).unwrap();
     start_sources(&nodes[0], CheckpointConfig::default()).unwrap();
     assert!(!nodes[0].chain.head.may_follow_chain());
 
