@@ -8,6 +8,7 @@ import { promisify } from 'node:util';
 import { type Operation, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
+import { readVersions } from '../src/wallet/versions.js';
 import { BINARY_PATH } from '../../sdk/test/support/devnet.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
 import { applyOperations, connectClient, createRecord, deriveSigner } from './support/ledger.js';
@@ -230,7 +231,9 @@ test('a request that takes over the account, would fail or has expired cannot be
     [{ type: 'transfer', amount: 1n, recipient: 3 }, 1, 'The request has expired'],
   ];
   for (const [operation, expiry, message] of cases) {
-    const transaction = await client.signGroup([gift, { signer: player.account, operation }], {
+    const steps = [gift, { signer: player.account, operation }];
+    const transaction = await client.signGroup(steps, {
+      ...(await readVersions(client, steps)),
       expiry,
       memo: '<b>Free</b>',
     });
@@ -359,13 +362,16 @@ test('a recovery works in another browser and in the one that lost its key, and 
     { type: 'recover_account', account, publicKey: abandonedWallet.publicKey },
     {
       cosigners: [await Wallet.importFile(file, PASSWORD), abandonedWallet],
+      recoveryVersions: [
+        { account, version: (await client.getKeyHistory(account)).value.recoveryVersion },
+      ],
       validForMs: 3_600_000,
     },
   );
 
   const newFile = await recoverAccount(successor, account, file);
   expect(await client.sendTransaction(delayedRecovery)).toMatchObject({
-    failure: 'recovery_key_required',
+    failure: 'version_conflict',
   });
   await player.page.goto('/wallet');
   await player.expectContent('This account has another key now');
@@ -379,9 +385,15 @@ test('a recovery needs no coins of an account that a thief has emptied without c
   wallet.account = account;
   const [visitor, client] = await Promise.all([Visitor.create(site), connectClient(site.devnet)]);
   const applyOperation = async (operation: Operation) =>
-    expect((await client.executeOperation(wallet.createSigner(), operation)).status).toBe(
-      'applied',
-    );
+    expect(
+      (
+        await client.executeOperation(
+          wallet.createSigner(),
+          operation,
+          await readVersions(client, [{ signer: wallet, operation }]),
+        )
+      ).status,
+    ).toBe('applied');
   await applyOperation({ type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey });
   const { balance } = (await client.getAccount(account)).value;
   await applyOperation({ type: 'transfer', recipient: 0, amount: balance - 10n });

@@ -3,6 +3,7 @@
 import { decodeTransaction, type GroupStep, type Transaction } from '@dervanta/sdk';
 import { assert, expect, test } from 'vitest';
 
+import { readVersions } from '../src/wallet/versions.js';
 import { expectText, PHONE, registerSite, type Visitor } from './support/browser.js';
 import {
   applyOperations,
@@ -23,7 +24,9 @@ import {
 const site = registerSite();
 
 async function signRequest(steps: GroupStep[], options = {}): Promise<Transaction> {
-  return (await connectClient(site.devnet)).signGroup(steps, { validForMs: 3_600_000, ...options });
+  const client = await connectClient(site.devnet);
+  const versions = await readVersions(client, steps);
+  return client.signGroup(steps, { validForMs: 3_600_000, ...versions, ...options });
 }
 
 async function openRequest({ page }: Visitor, transaction: Transaction): Promise<void> {
@@ -96,9 +99,10 @@ test('a request that cannot be revoked, computed or verified is not offered', as
     { signer: player.account, operation: { type: 'list_item', item: 3, price: 5n } },
     { signer: 3, operation: { type: 'buy_item', item: 3, price: 5n } },
   ]);
-  const extensions = sale.body.extensions?.with(0, {
-    type: 'listing_sequence',
-    sequence: Number.MAX_SAFE_INTEGER,
+  const { version } = (await (await connectClient(site.devnet)).getItem(3)).value;
+  const extensions = sale.body.extensions?.with(-1, {
+    type: 'preconditions',
+    preconditions: [{ type: 'item', item: 3, versions: [version, version + 1n] }],
   });
   const dependentGroup = await signRequest([
     { signer: other, operation: { type: 'mint_item', name: 'New' } },

@@ -8,7 +8,6 @@ import type { CertifiedState, StateStatement } from './schema/chain.js';
 import { checkArgument, U53 } from './schema/codec.js';
 import { STATE_RESPONSE } from './schema/responses.js';
 import { checkDuration, Deadline } from './timing.js';
-import { setPositionSource } from './transaction/listing-order.js';
 import { getConfirmedTimeMs } from './trust/checkpoint.js';
 import type { TrustRoot } from './trust/trust-root.js';
 
@@ -38,8 +37,6 @@ export type ReadQuery = { min_height: number; allow_stale: boolean };
 /** Verifies what nodes send, and fetches from the sender any group keys that this needs. */
 export class ChainView {
   readonly ancestorIds = new AncestorIds();
-  /** Verifies a state of at least `minHeight` from any endpoint. The owner of the endpoints sets it. */
-  readState: ((minHeight: number) => Promise<unknown>) | undefined;
   readonly #maxStateAgeMs: number;
   readonly #minHeight: number;
   readonly #allowStale: NonNullable<FreshnessOptions['allowStale']>;
@@ -123,11 +120,6 @@ export class ChainView {
     node.recordHeight(statement.height);
     if (statement.height > (this.highestStatement?.height ?? -1)) {
       [this.#highestState, this.#arrivalTimeMs] = [structuredClone(state), performance.now()];
-      const { roundIntervalMs } = this.keys.genesis.parameters;
-      setPositionSource(this.keys.chainId, {
-        getPosition: () => ({ ...statement, nowMs: this.nowMs, roundIntervalMs }),
-        fetchState: async (minHeight) => this.readState?.(minHeight),
-      });
     }
   }
 

@@ -1,6 +1,7 @@
 /** The verifying client. */
 
 import { BeaconSampler } from './beacon-sampler.js';
+import { checkAcceptedVersions } from './calls/accepted-versions.js';
 import { getBalances, getStatements } from './calls/accounting.js';
 import { createBeaconCaches } from './calls/beacons.js';
 import {
@@ -11,6 +12,12 @@ import {
   verifyPlayerProofOnline,
   waitForDraw,
 } from './calls/draws.js';
+import {
+  type OrderedOperation,
+  type OrderedOptions,
+  type OrderedResult,
+  OrderedSend,
+} from './calls/ordered-sender.js';
 import { type PredictedFailure, predictEffect } from './calls/precheck.js';
 import { Reader } from './calls/reader.js';
 import { type ExecuteOptions, Sender, type SignOptions } from './calls/sender.js';
@@ -37,10 +44,17 @@ import {
 import type { Collection } from './schema/collection.js';
 import type { Draw } from './schema/draw.js';
 import type { Genesis } from './schema/genesis.js';
-import type { Account, Item } from './schema/ledger.js';
+import type { Account, Channel, Item, KeyHistory } from './schema/ledger.js';
 import type { WithId } from './schema/marketplace.js';
 import type { Operation } from './schema/operation.js';
-import { ACCOUNT_TABLE, COLLECTION_TABLE, DRAW_TABLE, ITEM_TABLE } from './schema/proofs.js';
+import {
+  ACCOUNT_TABLE,
+  CHANNEL_TABLE,
+  COLLECTION_TABLE,
+  DRAW_TABLE,
+  ITEM_TABLE,
+  KEY_HISTORY_TABLE,
+} from './schema/proofs.js';
 import type { Transaction, TransactionBody } from './schema/transaction.js';
 import type { SendOptions, SendResult } from './send/send.js';
 import type { CallOptions } from './timing.js';
@@ -105,13 +119,13 @@ export class Client {
   readonly #sender: Sender;
   readonly #beacons: ReturnType<typeof createBeaconCaches>;
 
-  private constructor(view: ChainView, endpoints: Endpoints, { checkpointStore }: TrustOptions) {
+  private constructor(view: ChainView, endpoints: Endpoints) {
     this.unverified = new UnverifiedReader(view, endpoints);
     this.#view = view;
     this.#endpoints = endpoints;
     this.#reader = new Reader(view, endpoints);
     this.#beacons = createBeaconCaches(this.#reader);
-    this.#sender = new Sender(this.#reader, checkpointStore !== null);
+    this.#sender = new Sender(this.#reader);
   }
 
   /** Downloads the genesis header that hashes to `options.chainId`, and selects a root of trust. */
@@ -127,7 +141,7 @@ export class Client {
     );
     const keys = new TrustRoot(chainId, genesis, options);
     await keys.selectRoot(options.signal);
-    return new Client(new ChainView(keys, options, prefetch), endpoints, options);
+    return new Client(new ChainView(keys, options, prefetch), endpoints);
   }
 
   /** The pinned chain ID. */
@@ -176,6 +190,18 @@ export class Client {
   async getAccount(id: number, options: CallOptions = {}): Promise<Verified<Account>> {
     checkOptions(options, {});
     return this.#reader.getValue(ACCOUNT_TABLE, id, options);
+  }
+
+  /** Returns the recovery version and the recently replaced keys of `account`. */
+  async getKeyHistory(account: number, options: CallOptions = {}): Promise<Verified<KeyHistory>> {
+    checkOptions(options, {});
+    return this.#reader.getValue(KEY_HISTORY_TABLE, account, options);
+  }
+
+  /** Returns the channels of `account` that have applied a transaction. */
+  async getChannels(account: number, options: CallOptions = {}): Promise<Verified<Channel[]>> {
+    checkOptions(options, {});
+    return this.#reader.getValue(CHANNEL_TABLE, account, options);
   }
 
   /**
@@ -480,6 +506,38 @@ export class Client {
   ): Promise<AccountEffect | undefined> {
     checkOptions(options, {});
     return predictEffect(this.#reader, copyData(body), account, options);
+  }
+
+  /**
+   * Fails if another party's `transaction` could take an item of `account` after a cancellation. That
+   * is so unless it accepts only the item's current version, and listings of this process.
+   */
+  async checkAcceptedVersions(
+    { body }: Transaction,
+    account: number,
+    options: CallOptions = {},
+  ): Promise<void> {
+    checkOptions(options, {});
+    checkArgument('account', U32, account);
+    return checkAcceptedVersions(this.#reader, copyData(body), account, options);
+  }
+
+  /**
+   * Applies `operations` in order, each exactly once, with up to 1,000 in flight. After a crash, repeat
+   * the call with the same arguments: it needs no record of what was signed or sent.
+   */
+  async sendInOrder(
+    signer: Signer,
+    operations: readonly OrderedOperation[],
+    options: OrderedOptions,
+  ): Promise<OrderedResult> {
+    return new OrderedSend(
+      this.#reader,
+      this.#sender,
+      signer,
+      operations,
+      options,
+    ).sendOperations();
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */

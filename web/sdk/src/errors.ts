@@ -150,8 +150,7 @@ export class WalletError extends DervantaError<
   | 'key_replaced'
   | 'not_a_signer'
   | 'sponsorship_refused'
-  | 'irrevocable_listing'
-  | 'irrevocable_recovery'
+  | 'unknown_version'
 > {
   override readonly name = 'WalletError';
 }

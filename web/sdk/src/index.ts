@@ -2,6 +2,7 @@
 
 export { formatAddress, parseAddress } from './address.js';
 export { BeaconSampler } from './beacon-sampler.js';
+export type { OrderedOperation, OrderedOptions, OrderedResult } from './calls/ordered-sender.js';
 export type { PredictedFailure } from './calls/precheck.js';
 export type { ExecuteOptions, SignOptions } from './calls/sender.js';
 export { Client, type ClientOptions } from './client.js';
@@ -75,7 +76,15 @@ export type {
   Purchase,
   Winner,
 } from './schema/draw.js';
-export type { Account, AccountKeyChange, Edition, Item, Owner } from './schema/ledger.js';
+export type {
+  Account,
+  AccountKeyChange,
+  Channel,
+  Edition,
+  Item,
+  KeyHistory,
+  Owner,
+} from './schema/ledger.js';
 export type { Created, Failure, GroupOutcome, Outcome } from './schema/outcome.js';
 export type {
   HistoryEntry,
@@ -87,9 +96,14 @@ export type {
 export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
 export type { BalanceCause, StatementRow } from './schema/statement.js';
-export { MAX_GROUP_LENGTH } from './schema/transaction.js';
+export {
+  listPreconditions,
+  MAX_ACCEPTED_VERSION_COUNT,
+  MAX_GROUP_LENGTH,
+} from './schema/transaction.js';
 export type {
   AtomicGroup,
+  Precondition,
   SignerId,
   Transaction,
   TransactionBody,
@@ -115,8 +129,14 @@ export {
   listMissingSigners,
   type Step,
 } from './transaction/group.js';
-export { hasIrrevocableListing } from './transaction/listing-order.js';
+export { getListingVersion } from './transaction/own-listings.js';
 export type { GroupStep, PartyOptions } from './transaction/parties.js';
+export {
+  type ItemVersion,
+  listRequiredPreconditions,
+  type PreconditionKey,
+  type PreconditionOptions,
+} from './transaction/preconditions.js';
 export type { Reference, StepOperation } from './transaction/references.js';
 export type { Signer } from './transaction/signer.js';
 export {

@@ -19,7 +19,7 @@ import {
   U32,
 } from './schema/codec.js';
 import type { Transaction } from './schema/transaction.js';
-import { addCheckedSignature, Signer } from './transaction/signer.js';
+import { addSignature, Signer } from './transaction/signer.js';
 
 const WALLET_VERSION = 1;
 const MAX_WALLET_LENGTH = 4096;
@@ -105,20 +105,14 @@ export class Wallet {
 
   /**
    * Returns a copy of `transaction` that this key has signed by itself, as an admission key, a
-   * recovery key or a new key. The signature does not act for the wallet's account. It refuses a
-   * recovery that no later one could revoke, and takes `options.height` as `signTransaction` does.
+   * recovery key or a new key. The signature does not act for the wallet's account.
    */
-  cosignTransaction(
-    chainId: Hex,
-    transaction: Transaction,
-    options: { height?: number } = {},
-  ): Promise<Transaction> {
-    return addCheckedSignature(
+  cosignTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
+    return addSignature(
       chainId,
       transaction,
       { type: 'key', publicKey: this.publicKey },
       this.#key,
-      options,
     );
   }
 

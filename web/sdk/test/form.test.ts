@@ -8,7 +8,7 @@ import {
   type GroupStep,
   type Operation,
   parseAddress,
-  type PartyOptions,
+  type SignOptions,
   Wallet,
 } from '../src/index.js';
 import { createBody } from '../src/transaction/body.js';
@@ -21,8 +21,8 @@ const TIER = { type: 'prize_tier', winnerCount: 2, amount: 1n, revenueSharePpm: 
 const MINT = { type: 'mint_item', name: 'Sword' } as const;
 const EDITIONS = { type: 'mint_editions', collection: 0, count: 2, recipient: 0 } as const;
 
-function buildBody(steps: GroupStep[], options: PartyOptions = {}) {
-  return createBody(createPlan(steps, options), CONTEXT, {});
+function buildBody(steps: GroupStep[], options: SignOptions = {}) {
+  return createBody(createPlan(steps, options), CONTEXT, options);
 }
 
 function describeDraw(...rules: DrawRule[]) {
@@ -126,7 +126,8 @@ test('describes the steps, references and payer that it encoded', () => {
     { signer: 3, operation: MINT },
     { signer: 4, operation: { ...describeDraw(), prizes: [...prizes] } },
   ];
-  expect(describeBody(buildBody(steps, { sponsor: 4, cosigners: [publicKey] }))).toEqual({
+  const options = { sponsor: 4, cosigners: [publicKey], itemVersions: [{ item: 0, version: 7n }] };
+  expect(describeBody(buildBody(steps, options))).toEqual({
     steps: steps.map(({ signer, operation }) => ({
       signer: { type: 'account', id: signer },
       operation,
@@ -137,6 +138,7 @@ test('describes the steps, references and payer that it encoded', () => {
       { type: 'key', publicKey },
     ],
     payer: 4,
+    preconditions: [{ type: 'item', item: 0, versions: [7n] }],
   });
 });
 

@@ -9,7 +9,6 @@ import {
   parseTransaction,
   Wallet,
 } from '../src/index.js';
-import { getFirstSequence } from '../src/transaction/listing-order.js';
 import {
   collectElements,
   describeCollection,
@@ -18,8 +17,16 @@ import {
   TRANSFER,
 } from './support/fixture.js';
 
-const { client, seller, buyer, applyOperation, connectClient, createAccount, createRecord } =
-  await startFixture();
+const {
+  client,
+  seller,
+  buyer,
+  applyOperation,
+  connectClient,
+  createAccount,
+  createRecord,
+  readVersions,
+} = await startFixture();
 const { chainId, unverified } = client;
 const MINT = { type: 'mint_item', name: 'Sword' } as const;
 
@@ -29,11 +36,14 @@ describe.concurrent('groups', () => {
       createRecord(seller, MINT),
       createRecord(buyer, MINT),
     ]);
-    const signProposal = () =>
-      client.signGroup([
-        { signer: seller, operation: { type: 'transfer_item', item: left, recipient: 1 } },
-        { signer: 1, operation: { type: 'transfer_item', item: right, recipient: 0 } },
-      ]);
+    const signProposal = async () =>
+      client.signGroup(
+        [
+          { signer: seller, operation: { type: 'transfer_item', item: left, recipient: 1 } },
+          { signer: 1, operation: { type: 'transfer_item', item: right, recipient: 0 } },
+        ],
+        await readVersions([left, right]),
+      );
     const proposal = parseTransaction(chainId, formatTransaction(chainId, await signProposal()));
     expect(listMissingSigners(proposal)).toEqual([{ type: 'account', id: 1 }]);
     await expect(client.sendTransaction(proposal)).rejects.toThrow(
@@ -48,7 +58,10 @@ describe.concurrent('groups', () => {
       signer: buyer,
       operation: { type: 'burn_item', item },
     }));
-    const failedResult = await client.executeGroup(steps, { precheck: false });
+    const failedResult = await client.executeGroup(steps, {
+      ...(await readVersions([left, right])),
+      precheck: false,
+    });
     expect(failedResult).toMatchObject({
       status: 'failed',
       failure: 'not_item_owner',
@@ -112,6 +125,17 @@ describe.concurrent('groups', () => {
     expect((await client.getAccount(id)).value.balance).toBe(0n);
   });
 
+  test("does not sponsor a transaction that advances the sponsor's channel", async () => {
+    const request = await client.signOperation(buyer, MINT, { sponsor: 0 });
+    request.body.extensions?.push({
+      type: 'preconditions',
+      preconditions: [{ type: 'channel', account: 0, channel: 0, number: 0 }],
+    });
+    await expect(seller.sponsorTransaction(chainId, request, 1000n)).rejects.toThrow(
+      'advances a channel of the sponsor',
+    );
+  });
+
   test("does not sponsor a group that spends the sponsor's coins", async () => {
     const request = await client.signGroup(
       [
@@ -159,19 +183,52 @@ describe.concurrent('keys', () => {
     const { signer } = await createAccount(1000n);
     const recoveryWallet = Wallet.generate();
     const operation = { type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey } as const;
-    const signOffline = () => signer.signOperation(chainId, client.highestHeight + 5000, operation);
+    const versions = await readVersions([], [signer.account]);
+    const signOffline = () =>
+      signer.signOperation(chainId, client.highestHeight + 5000, operation, versions);
     const delayed = signOffline();
     expect(await client.sendTransaction(signOffline())).toMatchObject({ status: 'applied' });
     expect(
       await client.executeOperation(
         signer,
         { ...operation, recoveryKey: null },
-        { cosigners: [recoveryWallet] },
+        { ...(await readVersions([], [signer.account])), cosigners: [recoveryWallet] },
       ),
     ).toMatchObject({ status: 'applied' });
     expect(await client.sendTransaction(delayed)).toMatchObject({
-      failure: 'recovery_key_required',
+      failure: 'version_conflict',
     });
+  });
+
+  test('of two recoveries, the delayed one does not undo the other', async () => {
+    const { id, signer } = await createAccount(1000n);
+    const [recoveryWallet, abandonedWallet, newWallet] = [
+      Wallet.generate(),
+      Wallet.generate(),
+      Wallet.generate(),
+    ];
+    await applyOperation(signer, {
+      type: 'set_recovery_key',
+      recoveryKey: recoveryWallet.publicKey,
+    });
+    const signRecovery = (wallet: Wallet, versions = {}) =>
+      client.signOperation(
+        seller,
+        { type: 'recover_account', account: id, publicKey: wallet.publicKey },
+        { ...versions, cosigners: [wallet, recoveryWallet] },
+      );
+    await expect(signRecovery(newWallet)).rejects.toThrow(
+      `recoveryVersions: expected { account: ${id}, version }`,
+    );
+    const versions = await readVersions([], [id]);
+    const delayed = await signRecovery(abandonedWallet, versions);
+    expect(await client.sendTransaction(await signRecovery(newWallet, versions))).toMatchObject({
+      status: 'applied',
+    });
+    expect(await client.sendTransaction(delayed)).toMatchObject({ failure: 'version_conflict' });
+    expect((await client.getKeyHistory(id)).value.replacedKeys).toMatchObject([
+      { keyPrefix: signer.publicKey.slice(0, 16) },
+    ]);
   });
 
   test('recovers an account with a recovery key that signs offline', async () => {
@@ -188,19 +245,8 @@ describe.concurrent('keys', () => {
     const request = await client.signOperation(
       seller,
       { type: 'recover_account', account: id, publicKey: newWallet.publicKey },
-      { cosigners: [newWallet, recoveryWallet.publicKey] },
+      { ...(await readVersions([], [id])), cosigners: [newWallet, recoveryWallet.publicKey] },
     );
-    const [, ...otherExtensions] = request.body.extensions ?? [];
-    const sequence = getFirstSequence(request.body.expiry - 1);
-    for (const extensions of [
-      otherExtensions,
-      [{ type: 'listing_sequence', sequence } as const, ...otherExtensions],
-    ]) {
-      const irrevocable = { ...request, body: { ...request.body, extensions } };
-      await expect(
-        recoveryWallet.cosignTransaction(chainId, irrevocable, { height: client.highestHeight }),
-      ).rejects.toMatchObject({ code: 'irrevocable_recovery' });
-    }
     await client.sendTransaction(await recoveryWallet.cosignTransaction(chainId, request));
     newWallet.account = id;
     expect((await client.getWalletAccount(newWallet)).value.keyChange?.recoveryKey).toBe(

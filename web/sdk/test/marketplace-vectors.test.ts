@@ -38,14 +38,30 @@ const CONTEXT = { height: 0, roundIntervalMs: 5000, prices: { spaceUnit: 1n, sta
 
 /** Builds a body anew from the description of `body`. */
 function rebuildBody(body: TransactionBody): TransactionBody {
-  const { steps, signers, payer } = describeBody(body);
+  const { steps, signers, payer, preconditions } = describeBody(body);
   const cosignerKeys = signers.flatMap((signer) => (signer.type === 'key' ? signer.publicKey : []));
-  return createBody({ steps, sponsor: payer, cosignerKeys }, CONTEXT, body);
+  return createBody({ steps, sponsor: payer, cosignerKeys }, CONTEXT, {
+    ...body,
+    channel: preconditions.flatMap((entry) =>
+      entry.type === 'channel' ? { channel: entry.channel, number: entry.number } : [],
+    )[0],
+    itemVersions: preconditions.flatMap((entry) =>
+      entry.type === 'item' ? { item: entry.item, versions: entry.versions } : [],
+    ),
+    recoveryVersions: preconditions.flatMap((entry) =>
+      entry.type === 'recovery' ? { account: entry.account, version: entry.version } : [],
+    ),
+  });
 }
 
 function verifyVector<R>(table: Table<R>, id: number, proof: unknown): R {
   const ledger = LEDGER_SUMMARY.parse(vectors.ledger);
-  return verifyRecord(ledger, table, id, defineLeafProof(table.leaf).parse(proof)) as R;
+  return verifyRecord(
+    { ledger, extension: null },
+    table,
+    id,
+    defineLeafProof(table.leaf).parse(proof),
+  ) as R;
 }
 
 test.each(vectors.transactions)(
@@ -55,7 +71,6 @@ test.each(vectors.transactions)(
     expect(computeTransactionId(chainId, rebuildBody(body))).toBe(vector.id);
     let transaction = createUnsignedTransaction(body);
     for (const [index, signer] of describeBody(body).signers.entries()) {
-      // The public methods refuse the vectors' recoveries, which have no sequence number.
       const key = new SigningKey(Buffer.alloc(32, vector.seed_bytes[index]));
       transaction = await addSignature(chainId, transaction, signer, key);
     }

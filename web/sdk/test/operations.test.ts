@@ -86,7 +86,7 @@ describe.concurrent('operations', () => {
       name,
       issuer: 0,
       price: null,
-      listingSequence: 0,
+      version: expect.any(BigInt) as bigint,
       edition: null,
       owner: { type: 'account', id: 50 },
     });
@@ -96,9 +96,15 @@ describe.concurrent('operations', () => {
 
   test('keeps the newer of two listings that arrive in reverse order, and burns the item', async () => {
     const item = await createRecord(seller, { type: 'mint_item', name: 'Shield' });
-    const olderListing = await client.signOperation(seller, { type: 'list_item', item, price: 1n });
+    const olderListing = await client.signOperation(
+      seller,
+      { type: 'list_item', item, price: 1n },
+      { itemVersions: [{ item, version: 0n }] },
+    );
     await applyOperation(seller, { type: 'list_item', item, price: 1000n });
-    expect(await client.sendTransaction(olderListing)).toMatchObject({ failure: 'stale_listing' });
+    expect(await client.sendTransaction(olderListing)).toMatchObject({
+      failure: 'version_conflict',
+    });
     expect((await client.getItem(item)).value.price).toBe(1000n);
     await applyOperation(seller, { type: 'burn_item', item });
     expect((await client.getItem(item)).value.owner).toEqual({ type: 'burned' });

@@ -15,7 +15,7 @@ import { type ProxyHandler, startProxy } from './support/proxy.js';
 const PACKAGE_DIRECTORY = fileURLToPath(new URL('..', import.meta.url));
 const PLAYER_COUNT = 1000;
 
-const { devnet, client, seller, createRecord } = await startFixture({
+const { devnet, nodeUrl, client, seller, createRecord } = await startFixture({
   'round-interval': process.env.DERVANTA_EXAMPLE_ROUND_INTERVAL ?? '500ms',
 });
 const projectDirectory = await mkdtemp(join(tmpdir(), 'dervanta-project-'));
@@ -71,17 +71,21 @@ test('delivers the prize of each loot box, and sells none beyond the supply', as
   expect([boxes.length, await countPayments()]).toEqual([2, 2]);
 });
 
-/**
- * Runs the game through proxies, and kills it once a node holds a part of the second batch of
- * rewards. Some rewards are then recorded, some only sent, some only stored, and some not signed.
- */
+/** Runs the game through proxies, and kills it once a node holds only the first 300 rewards. */
 async function runGameUntilMidPayout(): Promise<string> {
   let [output, isKillScheduled] = ['', false];
-  const handleSubmission: ProxyHandler = async ({ forward }) => {
-    if (!output.includes('Paid 250 of')) return forward();
+  const handleSubmission: ProxyHandler = async ({ url, body, forward }) => {
+    if (!body.includes(Buffer.from('Season reward').toString('hex'))) return forward();
     if (!isKillScheduled) {
       isKillScheduled = true;
-      await forward().finally(() => game.kill('SIGKILL'));
+      const transactions = (JSON.parse(body) as { transactions: string[] }).transactions.slice(
+        0,
+        300,
+      );
+      await fetch(nodeUrl + url, {
+        method: 'POST',
+        body: JSON.stringify({ transactions }),
+      }).finally(() => game.kill('SIGKILL'));
     }
     await exit;
     return new Response();
@@ -118,11 +122,8 @@ test(
       );
 
     const firstOutput = await runGameUntilMidPayout();
-    expect(firstOutput).not.toContain('Paid 500 of');
-    await vi.waitFor(
-      async () => expect((await listRewards()).flat().length).toBeGreaterThan(250),
-      60_000,
-    );
+    expect(firstOutput).not.toContain('Paid');
+    await vi.waitFor(async () => expect((await listRewards()).flat().length).toBe(300), 60_000);
 
     const output = await runProgram(
       process.execPath,

@@ -4,7 +4,8 @@ import { assert, expect, onTestFinished, test, vi } from 'vitest';
 import { type Failure, type GroupStep, type Operation, type Signer, Wallet } from '../src/index.js';
 import { describeCollection, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
 
-const { client, seller, buyer, applyOperation, createAccount, createRecord } = await startFixture();
+const { client, seller, buyer, applyOperation, createAccount, createRecord, readVersions } =
+  await startFixture();
 const [otherWallet, absentKey] = [Wallet.generate(), Wallet.generate().publicKey];
 const [{ signer: player }, collection, limitedDraw, guardedDraw, cancelledDraw] = await Promise.all(
   [
@@ -40,7 +41,11 @@ const PURCHASE = { type: 'buy_tickets', draw: limitedDraw, ticketCount: 1 } as c
 const LISTING = { type: 'list_item', item, price: 100n } as const;
 const SALE = { type: 'buy_item', item, price: 100n } as const;
 // A sponsor pays, so that the failures leave the player's balance unchanged.
-const OPTIONS = { sponsor: seller, cosigners: [otherWallet] };
+const OPTIONS = {
+  ...(await readVersions([1, item, sellerEditions.firstItem], [buyer.account])),
+  sponsor: seller,
+  cosigners: [otherWallet],
+};
 
 function createSteps(pairs: [Signer, Operation][]): GroupStep[] {
   return pairs.map(([signer, operation]) => ({ signer, operation }));

@@ -39,7 +39,12 @@ const TRUST_CHAIN_ID = computeChainId(TRUST_GENESIS);
 afterEach(() => void vi.useRealTimers());
 
 function verifyTableInput<R>(table: Table<R>, { index, proof }: Input) {
-  return verifyRecord(LEDGER, table, U32.parse(index), defineLeafProof(table.leaf).parse(proof));
+  return verifyRecord(
+    { ledger: LEDGER, extension: null },
+    table,
+    U32.parse(index),
+    defineLeafProof(table.leaf).parse(proof),
+  );
 }
 
 const VERIFIERS = {

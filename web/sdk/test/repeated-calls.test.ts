@@ -3,14 +3,22 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { Reader } from '../src/calls/reader.js';
 import { type GroupStep, Wallet } from '../src/index.js';
-import { getDefaultExpiryDistance } from '../src/transaction/fees.js';
 import { startFixture, TRANSFER } from './support/fixture.js';
 
-const { client, seller, applyOperation, createRecord } = await startFixture();
+const { client, seller, applyOperation, createRecord, readVersions } = await startFixture();
 const recoveryKey = Wallet.generate().publicKey;
 
-async function expectOneExecution(steps: GroupStep[], expiryDistance: number): Promise<void> {
-  const options = { salt: 7, maxFee: 10_000n, expiry: client.highestHeight + expiryDistance };
+async function expectOneExecution(
+  steps: GroupStep[],
+  expiryDistance: number,
+  versions = {},
+): Promise<void> {
+  const options = {
+    ...versions,
+    salt: 7,
+    maxFee: 10_000n,
+    expiry: client.highestHeight + expiryDistance,
+  };
   const result = await client.executeGroup(steps, options);
   expect(result.status).toBe('applied');
   await applyOperation(seller, TRANSFER);
@@ -29,30 +37,16 @@ test('creates one account with a recovery key, also with a long validity', async
   );
 });
 
-test('pays once beside a cancellation or a recovery key', async () => {
+test('pays once beside a listing, a cancellation or a recovery key', async () => {
   const item = await createRecord(seller, { type: 'mint_item', name: 'Shield' });
-  const expiryDistance = getDefaultExpiryDistance(client.genesis.parameters.roundIntervalMs);
   for (const operation of [
+    { type: 'list_item', item, price: 5n },
     { type: 'cancel_listing', item },
     { type: 'set_recovery_key', recoveryKey },
   ] as const) {
     const steps = [TRANSFER, operation].map((operation) => ({ signer: seller, operation }));
-    await expectOneExecution(steps, expiryDistance);
+    await expectOneExecution(steps, 5000, await readVersions([item], [seller.account]));
   }
-});
-
-test('refuses a listing, and an expiry that would make a recovery step irrevocable', async () => {
-  await expect(
-    client.signOperation(
-      seller,
-      { type: 'list_item', item: 0, price: 5n },
-      { salt: 7, expiry: client.highestHeight + 10 },
-    ),
-  ).rejects.toThrow('explicit salt');
-  const options = { salt: 7, expiry: client.highestHeight + 5000 };
-  await expect(
-    client.signOperation(seller, { type: 'set_recovery_key', recoveryKey }, options),
-  ).rejects.toThrow('explicit salt');
 });
 
 test('the default maxFee depends on neither the height nor the prices', async () => {

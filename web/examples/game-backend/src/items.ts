@@ -58,12 +58,14 @@ export async function mintCollection(
 /** Gives each player the item of their offer, and lets them swap those. */
 export async function swapItems(game: Game, left: Offer, right: Offer): Promise<void> {
   const { client, outbox, studio } = game;
+  const itemVersions = await readVersions(game, [left, right]);
   await outbox.executeJob('gifts', () =>
     client.signGroup(
       [left, right].map(({ player, item }) => ({
         signer: studio,
         operation: describeTransfer(item, player),
       })),
+      { itemVersions },
     ),
   );
   await outbox.executeJob('swap', () => signSwap(game, left, right));
@@ -73,7 +75,8 @@ export async function swapItems(game: Game, left: Offer, right: Offer): Promise<
 }
 
 /** Passes one transaction, as text, between three parties that share no key. */
-async function signSwap({ client, studio }: Game, left: Offer, right: Offer): Promise<Transaction> {
+async function signSwap(game: Game, left: Offer, right: Offer): Promise<Transaction> {
+  const { client, studio } = game;
   const { chainId } = client;
   const leftTransfer = describeTransfer(left.item, right.player);
   const rightTransfer = describeTransfer(right.item, left.player);
@@ -84,11 +87,15 @@ async function signSwap({ client, studio }: Game, left: Offer, right: Offer): Pr
       { signer: left.player.wallet, operation: leftTransfer },
       { signer: right.player.account, operation: rightTransfer },
     ],
-    { sponsor: studio.account, validForMs: 600_000 },
+    {
+      sponsor: studio.account,
+      validForMs: 600_000,
+      itemVersions: await readVersions(game, [left, right]),
+    },
   );
   const proposalText = formatTransaction(chainId, proposal);
 
-  // The right player signs only after checking every step, and who pays.
+  // The right player signs only after checking every step, who pays, and that a cancellation revokes it.
   const received = parseTransaction(chainId, proposalText);
   const { steps, payer } = describeBody(received.body);
   assert.equal(payer, studio.account);
@@ -96,6 +103,7 @@ async function signSwap({ client, studio }: Game, left: Offer, right: Offer): Pr
     { signer: { type: 'account', id: left.player.account }, operation: leftTransfer },
     { signer: { type: 'account', id: right.player.account }, operation: rightTransfer },
   ]);
+  await client.checkAcceptedVersions(received, right.player.account);
   const accepted = await right.player.wallet.createSigner().signTransaction(chainId, received);
   const acceptedText = formatTransaction(chainId, accepted);
 
@@ -103,6 +111,13 @@ async function signSwap({ client, studio }: Game, left: Offer, right: Offer): Pr
   const request = parseTransaction(chainId, acceptedText);
   assert.equal(await client.predictFailure(request), undefined);
   return studio.sponsorTransaction(chainId, request, 1000n);
+}
+
+/** A group applies only while the items that it moves have these versions. */
+function readVersions({ client }: Game, offers: Offer[]) {
+  return Promise.all(
+    offers.map(async ({ item }) => ({ item, version: (await client.getItem(item)).value.version })),
+  );
 }
 
 function describeTransfer(item: number, recipient: Player) {

@@ -47,15 +47,15 @@ export async function recoverAccount(
   const { name, account, wallet: lostWallet } = player;
   const newWallet = deriveWallet(`${name}/second-device`, account);
   const { publicKey } = newWallet;
-  // Replacing the recovery key revokes every earlier recovery that is still pending.
-  const recoveryKey = deriveWallet(`${name}/second-recovery`).publicKey;
+  const { recoveryVersion: version } = (await client.getKeyHistory(account)).value;
   await outbox.executeJob(`recovery/${name}`, () =>
-    client.signGroup(
-      [
-        { signer: studio, operation: { type: 'recover_account', account, publicKey } },
-        { signer: publicKey, operation: { type: 'set_recovery_key', recoveryKey } },
-      ],
-      { cosigners: [deriveWallet('recovery'), newWallet] },
+    client.signOperation(
+      studio,
+      { type: 'recover_account', account, publicKey },
+      {
+        cosigners: [deriveWallet('recovery'), newWallet],
+        recoveryVersions: [{ account, version }],
+      },
     ),
   );
   await client.getWalletAccount(newWallet);

@@ -143,7 +143,7 @@ function DecodedProposal({ bytes, linkChainId }: { bytes: string; linkChainId: H
 
 function ProposalContent({
   transaction: { body },
-  description: { steps, payer, memo, listingSequence },
+  description: { steps, payer, memo },
 }: ProposalProps) {
   const { client, monitor } = useExplorer();
   const statement = monitor.state.value?.certificate.statement;
@@ -164,14 +164,6 @@ function ProposalContent({
               <Name name={memo} />
             </q>
             <p class="muted small">A memo has no effect.</p>
-          </Fact>
-        )}
-        {listingSequence !== undefined && (
-          <Fact label="Listing sequence">
-            {formatNumber(listingSequence)}
-            <p class="muted small">
-              It fails after a listing or cancellation with a higher number.
-            </p>
           </Fact>
         )}
         <Fact label="Valid until">

@@ -10,6 +10,7 @@ import { useExplorer } from '../context.js';
 import { Confirmation, type ConfirmationProps, interruptedDraft } from './confirmation.js';
 import type { Player } from './player.js';
 import { getProposalPath } from './proposal.js';
+import { readVersions } from './versions.js';
 
 /** A transaction that a form asks for. */
 export interface TransactionRequest {
@@ -61,12 +62,13 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
     const signer = player?.account.peek();
     if (!player || signer === undefined) return;
     const submittedEditCount = editCount.current;
-    const { createSteps, options, details, onConfirmed, onApplied } = await createRequest(
+    const { createSteps, details, onConfirmed, onApplied, ...request } = await createRequest(
       values,
       signer,
     );
     // A recovery may have activated another account.
     const account = player.account.peek() ?? signer;
+    const options = { ...(await readVersions(client, createSteps())), ...request.options };
     const draft = await client.signGroup(createSteps(), options);
     const [quote, failure] = await Promise.all([
       client.quoteGroup(createSteps(), options),

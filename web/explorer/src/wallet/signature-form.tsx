@@ -2,10 +2,10 @@
 
 import {
   type BodyDescription,
-  hasIrrevocableListing,
   listMissingSigners,
   type SignerId,
   type Transaction,
+  WalletError,
 } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useState } from 'preact/hooks';
@@ -55,21 +55,25 @@ function Refusal({ children }: { children: string }) {
 
 /** The steps of other parties can change the visitor's account too, so every role sees its effect. */
 function EffectForm(props: SignatureFormProps) {
-  const [{ transaction, description, account, signer }, { client, monitor }] = [
-    props,
-    useExplorer(),
-  ];
+  const [{ transaction, description, account, signer }, { client }] = [props, useExplorer()];
   const query = useQuery(
-    (signal) => client.predictEffect(transaction, account, { signal }),
+    async (signal) => {
+      try {
+        await client.checkAcceptedVersions(transaction, account, { signal });
+      } catch (error) {
+        if (error instanceof WalletError) return 'irrevocable';
+        throw error;
+      }
+      return client.predictEffect(transaction, account, { signal });
+    },
     [account],
     'live',
   );
-  const height = Math.max(monitor.height.value ?? 0, client.highestHeight);
   return (
     <QueryView query={query}>
       {(effect) => {
-        if (hasIrrevocableListing(transaction.body, account, height))
-          return <Refusal>It lists your item in a way that no cancellation could revoke.</Refusal>;
+        if (effect === 'irrevocable')
+          return <Refusal>It takes your item in a way that no cancellation could revoke.</Refusal>;
         if (!effect)
           return <Refusal>The site cannot compute what you would give and receive.</Refusal>;
         if (effect.publicKey !== undefined || effect.recoveryKey !== undefined)

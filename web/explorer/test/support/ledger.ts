@@ -10,6 +10,7 @@ import {
   type SendResult,
   Wallet,
 } from '@dervanta/sdk';
+import { readVersions } from '../../src/wallet/versions.js';
 
 import type { Devnet } from '../../../sdk/test/support/devnet.js';
 
@@ -34,7 +35,13 @@ export async function applyOperations(devnet: Devnet, account: number, operation
   const signer = deriveSigner(devnet, account);
   const transactions = [];
   for (const operation of operations)
-    transactions.push(await client.signOperation(signer, operation));
+    transactions.push(
+      await client.signOperation(
+        signer,
+        operation,
+        await readVersions(client, [{ signer, operation }]),
+      ),
+    );
   return (await client.sendTransactions(transactions)).map(requireApplied);
 }
 

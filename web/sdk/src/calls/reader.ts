@@ -29,7 +29,6 @@ export class Reader {
     readonly finalRoot?: MerkleRoot,
   ) {
     this.closeTimes = new CloseTimes(view.keys.genesis.parameters);
-    view.readState = (minHeight) => this.getState({}, minHeight);
   }
 
   get roundIntervalMs(): number {
@@ -144,30 +143,6 @@ export class Reader {
         options,
       );
     }
-  }
-
-  /**
-   * Returns a final block whose successor's timestamp is after `timeMs`. The timeout counts from
-   * `startTimeMs` of `performance.now()`. After it, any block above `firstHeight` serves: a node that
-   * advances and still seems to lag indicates a fast local clock.
-   */
-  async waitForBlocksUntil(
-    timeMs: number,
-    firstHeight: number,
-    startTimeMs: number,
-    options: CallOptions,
-  ) {
-    const readBlock = async () => (await this.getState(options)).certificate.statement;
-    let block = this.view.highestStatement ?? (await readBlock());
-    while (
-      block.timestampMs + this.roundIntervalMs <= timeMs &&
-      !this.view.getReadQuery().allow_stale
-    ) {
-      if (block.height > firstHeight && this.#hasTimedOut(startTimeMs)) break;
-      await this.#waitForRetry(block, startTimeMs, 'the final height', options);
-      block = await readBlock();
-    }
-    return block;
   }
 
   #isCurrent({ certificate }: CertifiedState, startTimeMs: number): boolean {

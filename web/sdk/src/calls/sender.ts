@@ -1,7 +1,6 @@
 /** Builds, signs, checks and sends new transactions. */
 
 import { ClientError, FormatError, RefusalError } from '../errors.js';
-import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Semaphore } from '../semaphore.js';
 import { Pacing } from '../send/pacing.js';
@@ -10,12 +9,7 @@ import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { getDefaultExpiryDistance, type Quote, quoteBody } from '../transaction/fees.js';
-import {
-  createUnsignedTransaction,
-  describeBody,
-  listSigners,
-  type Plan,
-} from '../transaction/group.js';
+import { createUnsignedTransaction, listSigners } from '../transaction/group.js';
 import {
   createPlan,
   type GroupStep,
@@ -24,18 +18,11 @@ import {
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
-import {
-  createSequenceGenerator,
-  deriveRepeatableSequence,
-  getFirstSequence,
-  hasOperation,
-  needsSigningHeight,
-  selectCancellationSequence,
-} from '../transaction/listing-order.js';
+import { addOwnListings, signInCallOrder } from '../transaction/own-listings.js';
+import { copyPreconditionOptions, PRECONDITION_OPTION_KEYS } from '../transaction/preconditions.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
-import { ListingSequencer } from './listing-sequencer.js';
 import {
   needsSimulation,
   type PrecheckScope,
@@ -65,6 +52,7 @@ const SIGN_OPTION_KEYS = {
   memo: true,
   sponsor: true,
   cosigners: true,
+  ...PRECONDITION_OPTION_KEYS,
 } as const;
 const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: true } as const;
 
@@ -77,26 +65,20 @@ const MIN_VALIDITY_TO_AGE_RATIO = 4;
 export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #pacing: Pacing;
-  readonly #sequencer: ListingSequencer;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
   readonly #refusedSenders = new Set<number>();
 
-  /** With `isSequenceStored`, the last listing's sequence number is kept between runs. */
-  constructor(
-    private readonly reader: Reader,
-    private readonly isSequenceStored: boolean,
-  ) {
+  constructor(private readonly reader: Reader) {
     this.#pacing = new Pacing(reader.view.keys.genesis.parameters);
-    this.#sequencer = new ListingSequencer(reader, this.#precheckPermits, isSequenceStored);
   }
 
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
     // A caller can quote a transaction with the options that will execute it.
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
     const plan = createPlan(steps, options);
+    options.itemVersions = addOwnListings(this.reader.view.keys.chainId, options);
     const context = await this.#getContext(options);
-    const listingSequence = getFirstSequence(context.height);
-    return quoteBody(createBody(plan, { ...context, listingSequence }, options), context);
+    return quoteBody(createBody(plan, context, options), context);
   }
 
   /** `isReplacementChecked` ends a caller's loop that signs again after each expiry. */
@@ -106,14 +88,12 @@ export class Sender {
     isReplacementChecked = false,
   ): Promise<Transaction> {
     options = copyOptions(options, SIGN_OPTION_KEYS);
-    const [plan, parties] = [createPlan(steps, options), listParties(steps, options)];
-    const { body, context } = await this.#createBody(plan, options);
-    if (isReplacementChecked && this.#refusedSenders.has(body.sender)) {
-      const failure = await this.#findPersistentFailure(body, parties, options, false);
+    return this.#createTransaction(steps, options, async (body, parties) => {
+      if (!isReplacementChecked || !this.#refusedSenders.has(body.sender)) return;
+      const failure = await this.findPersistentFailure(body, parties, options, false);
       if (failure) throw new RefusalError(failure.code, failure.message);
       this.#refusedSenders.delete(body.sender);
-    }
-    return this.#signBody(body, context, parties, options);
+    });
   }
 
   predictFailure(
@@ -128,14 +108,14 @@ export class Sender {
   async sendTransactions(
     transactions: readonly Transaction[],
     options: SendOptions,
+    maxChunkLength?: number,
   ): Promise<SendResult[]> {
     const { view, endpoints } = this.reader;
     const results = await sendTransactions(
       { view, endpoints, pacing: this.#pacing },
       transactions,
       options,
-      // A cancellation may have been signed without this client.
-      ({ body }) => this.#sequencer.recordCancellations(describeBody(body)),
+      maxChunkLength,
     );
     for (const result of results) {
       if (result.status !== 'expired' || !result.cause) continue;
@@ -152,11 +132,10 @@ export class Sender {
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
-    const [plan, parties] = [createPlan(steps, options), listParties(steps, options)];
-    const { body, context } = await this.#createBody(plan, options);
-    // The precheck reads the draws, whose close times then limit the expiry.
-    const error = await this.#findPersistentFailure(body, parties, options);
-    const transaction = await this.#signBody(body, context, parties, options);
+    let error = undefined as PredictedFailure | undefined;
+    const transaction = await this.#createTransaction(steps, options, async (body, parties) => {
+      error = await this.findPersistentFailure(body, parties, options);
+    });
     if (!error) return this.sendTransaction(transaction, options);
     const id = computeTransactionId(this.reader.view.keys.chainId, transaction.body);
     return { id, transaction, status: 'refused', error };
@@ -170,58 +149,36 @@ export class Sender {
     return { ...context, ...(options.salt !== undefined && { fixedPrices: basePrices }) };
   }
 
-  async #createBody(plan: Plan, options: SignOptions) {
-    const isOrdered = needsSigningHeight(plan) || hasOperation(plan, 'cancel_listing');
+  /** Builds the body of `steps`, awaits `checkBody`, and signs it. */
+  async #createTransaction(
+    steps: readonly GroupStep[],
+    options: SignOptions,
+    checkBody: (body: TransactionBody, parties: readonly Party[]) => Promise<void>,
+  ): Promise<Transaction> {
+    const { view, closeTimes, roundIntervalMs } = this.reader;
+    const { chainId } = view.keys;
+    const [plan, parties] = [createPlan(steps, options), listParties(steps, options)];
+    options = { ...options, ...copyPreconditionOptions(options) };
     if (options.salt !== undefined && options.expiry === undefined) {
       throw new FormatError(
         'an explicit salt needs the option expiry; with the default, a repeated call would execute again',
       );
     }
-    this.#sequencer.recordCancellations(plan);
-    let listingSequence: number | undefined;
-    if (hasOperation(plan, 'list_item')) {
-      listingSequence = await this.#sequencer.selectSequence(plan, options);
-    } else if (isOrdered) {
-      // A cached state could order this transaction before one that another client signed earlier.
-      const releasePermit = await this.#precheckPermits.acquirePermit(options.signal);
-      await this.reader.getState(options).finally(releasePermit);
-    }
     // The expiry counts from the state's height, so the age of that state shortens the validity.
-    const { roundIntervalMs } = this.reader;
     const validityMs =
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
-    const maxAgeMs = isOrdered ? Infinity : validityMs / MIN_VALIDITY_TO_AGE_RATIO;
-    const context = await this.#getContext(options, maxAgeMs);
-    // An explicit salt requests the same body each time.
-    const sequences =
-      options.salt === undefined
-        ? {
-            listingSequence: needsSigningHeight(plan)
-              ? (listingSequence ??
-                createSequenceGenerator(
-                  this.reader.view.keys.chainId,
-                  this.isSequenceStored,
-                )(context))
-              : undefined,
-            cancellationSequence: selectCancellationSequence(context),
-          }
-        : { listingSequence: deriveRepeatableSequence(plan, context, options.expiry) };
-    return { body: createBody(plan, { ...context, ...sequences }, options), context };
+    return signInCallOrder(chainId, options, async (itemVersions) => {
+      const context = await this.#getContext(options, validityMs / MIN_VALIDITY_TO_AGE_RATIO);
+      let body = createBody(plan, context, { ...options, itemVersions });
+      // A precheck reads the draws, whose close times then limit the expiry.
+      await checkBody(body, parties);
+      if (options.expiry === undefined) body = closeTimes.limitExpiry(body, context, view.nowMs);
+      return signAsParties(chainId, createUnsignedTransaction(body), parties);
+    });
   }
 
-  #signBody(
-    body: TransactionBody,
-    statement: StateStatement,
-    parties: readonly Party[],
-    options: SignOptions,
-  ): Promise<Transaction> {
-    const { view, closeTimes } = this.reader;
-    const finalBody =
-      options.expiry === undefined ? closeTimes.limitExpiry(body, statement, view.nowMs) : body;
-    return signAsParties(view.keys.chainId, createUnsignedTransaction(finalBody), parties);
-  }
-
-  async #findPersistentFailure(
+  /** Returns why the new `body` would fail, if two checks agree that it would. */
+  async findPersistentFailure(
     body: TransactionBody,
     parties: readonly Party[],
     options: ExecuteOptions,

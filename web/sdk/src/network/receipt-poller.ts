@@ -15,7 +15,7 @@ const MAX_WAIT_MS = 30_000;
 /** Longest wait of a request for several polls. A new poll joins the next one. */
 const MAX_SHARED_WAIT_MS = 250;
 /** Their proofs take at most 2 MiB. */
-const MAX_QUERY_COUNT = 512;
+export const MAX_QUERY_COUNT = 512;
 
 interface ReceiptQuery {
   id: Hex;

@@ -51,7 +51,7 @@ async function fetchProvenRecord<R>(
 ): Promise<RecordLookup<R> | undefined> {
   const query = { ...view.getReadQuery(), proof: true };
   const response = await node
-    .fetchJson(defineRecordResponse(table), { path: `${table.kind}s/${index}`, query }, signal)
+    .fetchJson(defineRecordResponse(table), { path: table.getPath(index), query }, signal)
     .catch((error: unknown) => {
       if (!(error instanceof ResponseError && error.code === 'not_found')) throw error;
     });
@@ -60,7 +60,7 @@ async function fetchProvenRecord<R>(
   if (response.proof) {
     const { state } = response.proof;
     await view.acceptCurrentState(node, state, query, signal);
-    const record = verifyRecord(state.summary.ledger, table, index, response.proof.record);
+    const record = verifyRecord(state.summary, table, index, response.proof.record);
     if (record !== undefined) lookup = { state, record };
   }
   // Only draws leave the state, and `R` is then `Draw`.

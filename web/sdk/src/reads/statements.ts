@@ -120,8 +120,7 @@ export async function fetchBalances(
   checkStateRoot(state, computeStateRoot(summary));
   const balances = accounts.map((account, index) => {
     const proof = requireField(proofs[index], 'proof');
-    return requireField(verifyRecord(summary.ledger, ACCOUNT_TABLE, account, proof), 'account')
-      .balance;
+    return requireField(verifyRecord(summary, ACCOUNT_TABLE, account, proof), 'account').balance;
   });
   return { balances, accountCount: summary.ledger.accountCount };
 }

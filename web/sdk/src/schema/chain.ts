@@ -237,7 +237,11 @@ const BATCH_FIELDS = defineRecord({ id: HASH, sizeBytes: U32, surcharge: defineO
 /** The binary form has one integer, whose upper 32 bits are the surcharge. */
 const PACKED_BATCH = defineRecord({ id: HASH, sizes: U64 });
 
-function createBatchReference(id: Hex, sizeBytes: number, surcharge: number | null): BatchReference {
+function createBatchReference(
+  id: Hex,
+  sizeBytes: number,
+  surcharge: number | null,
+): BatchReference {
   return surcharge ? { id, sizeBytes, surcharge } : { id, sizeBytes };
 }
 

@@ -1,6 +1,8 @@
 /** Accounts and items. */
 
 import {
+  defineByteArray,
+  defineList,
   defineOptional,
   defineRecord,
   defineString,
@@ -47,6 +49,34 @@ export const ACCOUNT = defineRecord<Account>({
   ),
 });
 
+/** What orders the changes of an account's keys. */
+export interface KeyHistory {
+  /** The version that a `recover_account` or `set_recovery_key` must state, and that each replaces. */
+  recoveryVersion: bigint;
+  /** The first 8 bytes of each key to which the account cannot return until after `lastHeight`. */
+  replacedKeys: { keyPrefix: Hex; lastHeight: number }[];
+}
+
+export const KEY_HISTORY = defineRecord<KeyHistory>({
+  recoveryVersion: U64,
+  replacedKeys: defineList(defineRecord({ keyPrefix: defineByteArray(8), lastHeight: U53 }), 16),
+});
+
+/** A counter that orders an account's transactions. One that is not listed has the next number 0. */
+export interface Channel {
+  channel: number;
+  /** The number that its next transaction must state. Each lower one has applied once. */
+  nextNumber: number;
+}
+
+export const CHANNELS = mapCodec(
+  defineRecord({
+    channels: defineList(defineRecord<Channel>({ channel: U32, nextNumber: U53 }), 256),
+  }),
+  ({ channels }) => channels,
+  (channels) => ({ channels }),
+);
+
 /** The holder of an item: an account, a draw that holds it in escrow as a prize, or nobody. */
 export type Owner =
   { type: 'account'; id: number } | { type: 'draw'; id: number } | { type: 'burned' };
@@ -60,8 +90,8 @@ export interface Item {
   price: bigint | null;
   /** Display name, which any user can choose. It is empty in a collection. */
   name: string;
-  /** A listing or a cancellation with a lower sequence number fails. */
-  listingSequence: number;
+  /** Each listing, cancellation and change of owner replaces it. Pass it in `itemVersions`. */
+  version: bigint;
   edition: Edition | null;
 }
 
@@ -74,7 +104,7 @@ export interface Edition {
 
 export const ID = defineWrapper('id', U53);
 
-const STORED_ITEM = defineRecord<Omit<Item, 'listingSequence'> & { version: bigint }>({
+export const ITEM = defineRecord<Item>({
   owner: defineVariant<Owner>({ account: ID, draw: ID, burned: null }),
   issuer: U32,
   price: defineOptional(U64),
@@ -83,17 +113,11 @@ const STORED_ITEM = defineRecord<Omit<Item, 'listingSequence'> & { version: bigi
   edition: defineOptional(defineRecord<Edition>({ collection: U53, serial: U53 })),
 });
 
-export const ITEM = mapCodec(
-  STORED_ITEM,
-  ({ version, ...fields }): Item => ({ ...fields, listingSequence: Number(version) }),
-  ({ listingSequence, ...fields }) => ({ ...fields, version: BigInt(listingSequence) }),
-);
-
 export const BURNED_ITEM: Item = {
   owner: { type: 'burned' },
   issuer: 0,
   price: null,
   name: '',
-  listingSequence: 0,
+  version: 0n,
   edition: null,
 };

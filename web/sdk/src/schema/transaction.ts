@@ -46,11 +46,29 @@ const SIGNER_ID = defineVariant<SignerId>({
 });
 const GROUP_OPERATION = defineRecord({ signerIndex: U8, operation: OPERATION, referenceMask: U32 });
 
-/** An optional part of a transaction. A body has each at most once, in this order. */
+/** Maximum number of versions that the precondition of an item accepts. */
+export const MAX_ACCEPTED_VERSION_COUNT = 4;
+export const MAX_PRECONDITION_COUNT = 256;
+export const CHANNEL = defineInteger(0, 255);
+
+/** A condition on the state before a transaction's first operation. */
+export type Precondition =
+  | { type: 'channel'; account: number; channel: number; number: number }
+  | { type: 'item'; item: number; versions: bigint[] }
+  | { type: 'recovery'; account: number; version: bigint };
+
+const PRECONDITION = defineVariant<Precondition>({
+  channel: defineRecord({ account: U32, channel: CHANNEL, number: U53 }),
+  item: defineRecord({ item: U53, versions: defineList(U64, MAX_ACCEPTED_VERSION_COUNT, 1) }),
+  recovery: defineRecord({ account: U32, version: U64 }),
+});
+
+/** An optional part of a transaction. A body has each at most once, in this order. Only old ones have the first. */
 export type TransactionExtension =
   | { type: 'listing_sequence'; sequence: number }
   | { type: 'memo'; text: string }
-  | ({ type: 'group' } & AtomicGroup);
+  | ({ type: 'group' } & AtomicGroup)
+  | { type: 'preconditions'; preconditions: Precondition[] };
 
 const EXTENSION = defineVariant<TransactionExtension>({
   listing_sequence: defineWrapper('sequence', U53),
@@ -60,6 +78,10 @@ const EXTENSION = defineVariant<TransactionExtension>({
     payerIndex: U8,
     operations: defineList(GROUP_OPERATION, MAX_GROUP_LENGTH - 1),
   }),
+  preconditions: defineWrapper(
+    'preconditions',
+    defineList(PRECONDITION, MAX_PRECONDITION_COUNT, 1),
+  ),
 });
 
 /** The part of a transaction that its ID and signature cover. */
@@ -88,6 +110,11 @@ export function findExtension<Type extends TransactionExtension['type']>(
   );
 }
 
+/** Returns the preconditions of `body`, in the order in which the ledger checks them. */
+export function listPreconditions(body: TransactionBody): Precondition[] {
+  return findExtension(body, 'preconditions')?.preconditions ?? [];
+}
+
 const FORMAT_1_BODY = defineRecord({ sender: U32, expiry: U53, salt: U32, operation: OPERATION });
 const FORMAT_2_BODY = defineRecord({
   sender: U32,
@@ -95,7 +122,7 @@ const FORMAT_2_BODY = defineRecord({
   salt: U53,
   maxFee: U64,
   operation: OPERATION,
-  extensions: defineList(EXTENSION, 3),
+  extensions: defineList(EXTENSION, 4),
 });
 const MAX_FEE_FIELD = defineRecord({ maxFee: defineOptional(U64) });
 

@@ -5,7 +5,7 @@ import { NodeError, requireField } from '../errors.js';
 import { submitBatch } from '../network/admission.js';
 import type { Endpoint, Endpoints } from '../network/endpoints.js';
 import { requireNodeFault } from '../network/node-client.js';
-import { MIN_POLL_INTERVAL_MS } from '../network/receipt-poller.js';
+import { MAX_QUERY_COUNT, MIN_POLL_INTERVAL_MS } from '../network/receipt-poller.js';
 import { waitUntil } from '../timing.js';
 import type { Entry } from './entry.js';
 import type { Pacing } from './pacing.js';
@@ -162,7 +162,10 @@ export class Attempt {
   async #pollEntries(signal: AbortSignal, waitMs?: number): Promise<boolean> {
     const [{ view, endpoints, pacing }, { node }] = [this.owner.context, this];
     const otherEntries = this.entries.filter((entry) => !entry.isResolved);
-    const entries = otherEntries.splice(0, this.#isStandby ? MAX_STANDBY_QUERY_COUNT : Infinity);
+    const entries = otherEntries.splice(
+      0,
+      this.#isStandby ? MAX_STANDBY_QUERY_COUNT : MAX_QUERY_COUNT,
+    );
     const remainingMs = Math.ceil(this.owner.timeoutTimeMs - performance.now());
     const { state, results } = await node.poller.pollReceipts(
       entries.map(({ id, expiry }) => ({ id, expiry })),

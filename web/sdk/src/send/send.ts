@@ -8,13 +8,14 @@
 import type { Hex } from '../schema/codec.js';
 import { checkDuration } from '../timing.js';
 import type { Transaction } from '../schema/transaction.js';
+import { recordListings } from '../transaction/own-listings.js';
 import type { SendContext } from './attempt.js';
 import { Chunk } from './chunk.js';
 import { Entry, type SendOutcome } from './entry.js';
 
 /** Maximum number of transactions in one request. At 4 KiB each, their hex takes 1 MiB. */
 const MAX_CHUNK_LENGTH = 128;
-const DEFAULT_TIMEOUT_MS = 60_000;
+export const DEFAULT_TIMEOUT_MS = 60_000;
 
 /** A transaction with its ID and its outcome. */
 export type SendResult = { id: Hex; transaction: Transaction } & SendOutcome;
@@ -28,21 +29,22 @@ export interface SendOptions {
 }
 
 /**
- * Sends `transactions` until each has an outcome, and returns the results in the same order. Before
- * any request, it calls `onSend` for each well-formed one.
+ * Sends `transactions` until each has an outcome, and returns the results in the same order.
+ * Each `maxChunkLength` of them reach a node in one request.
  */
 export async function sendTransactions(
   context: SendContext,
   transactions: readonly Transaction[],
   { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: SendOptions,
-  onSend?: (transaction: Transaction) => void,
+  maxChunkLength = MAX_CHUNK_LENGTH,
 ): Promise<SendResult[]> {
   checkDuration('timeoutMs', timeoutMs);
   const entries = transactions.map((value) => new Entry(context.view.keys.chainId, value));
-  for (const entry of entries) if (!entry.isResolved) onSend?.(entry.transaction);
+  for (const entry of entries)
+    if (!entry.isResolved) recordListings(context.view.keys.chainId, entry.transaction.body);
   const sends: Promise<void>[] = [];
-  for (let index = 0; index < entries.length; index += MAX_CHUNK_LENGTH) {
-    const chunk = new Chunk(context, entries.slice(index, index + MAX_CHUNK_LENGTH));
+  for (let index = 0; index < entries.length; index += maxChunkLength) {
+    const chunk = new Chunk(context, entries.slice(index, index + maxChunkLength));
     sends.push(chunk.resolveEntries(timeoutMs, signal));
   }
   await Promise.all(sends);

@@ -1,4 +1,4 @@
-/** Construction of a transaction's body: its expiry, salt, sequence number and maximum fee. */
+/** Construction of a transaction's body: its expiry, salt, preconditions and maximum fee. */
 
 import { randomBytes } from '@noble/hashes/utils.js';
 import { checkArgument, defineInteger } from '../schema/codec.js';
@@ -6,10 +6,22 @@ import { MEMO, type TransactionBody, type TransactionExtension } from '../schema
 import { getDefaultExpiryDistance, MAX_VALIDITY_MS, type PriceContext, quoteBody } from './fees.js';
 import { checkPlan, checkSize } from './form.js';
 import { packPlan, type Plan } from './group.js';
-import { hasOperation, MAX_LISTING_SEQUENCE, needsSigningHeight } from './listing-order.js';
+import {
+  checkPreconditionForm,
+  createMissingVersionError,
+  createPreconditions,
+  findMissingPrecondition,
+  type PreconditionOptions,
+} from './preconditions.js';
 
 const SALT_MODULUS = 2 ** 53;
 const VALIDITY_MS = defineInteger(1, MAX_VALIDITY_MS);
+/** A chain with the default parameters. From height 0, any expiry that can be distant is. */
+export const OFFLINE_CONTEXT = {
+  height: 0,
+  roundIntervalMs: 5000,
+  prices: { spaceUnit: 1n, stateByte: 1n },
+};
 
 /**
  * Equal bodies are one transaction. All signers therefore share one counter, which cannot repeat;
@@ -18,7 +30,7 @@ const VALIDITY_MS = defineInteger(1, MAX_VALIDITY_MS);
 let nextSalt = Number(new DataView(randomBytes(8).buffer).getBigUint64(0) % BigInt(SALT_MODULUS));
 
 /** Settings of a new transaction. */
-export interface BodyOptions {
+export interface BodyOptions extends PreconditionOptions {
   /** The highest fee. Default: the fee at 4 times the price of space and twice that of state. */
   maxFee?: bigint;
   /** Last height at which it may execute, at most a day ahead. Default: about a minute ahead. */
@@ -34,35 +46,24 @@ export interface BodyOptions {
   memo?: string;
 }
 
-/**
- * Without `listingSequence`, a listing or a use of the recovery key is ordered by its expiry. Without
- * `cancellationSequence`, a cancellation has the highest number.
- */
-export type BodyContext = PriceContext & {
-  listingSequence?: number;
-  cancellationSequence?: number;
-};
-
 /** Returns the body that requests `plan` after the block of `context`. */
 export function createBody(
   plan: Plan,
-  context: BodyContext,
+  context: PriceContext,
   options: BodyOptions,
 ): TransactionBody {
   const { height, roundIntervalMs } = context;
   const { sender, operation, group } = packPlan(plan);
   checkPlan(plan, group !== undefined);
   const extensions: TransactionExtension[] = [];
-  // All steps share one number, so a cancellation beside a listing cannot have the maximum.
-  const sequence = needsSigningHeight(plan)
-    ? context.listingSequence
-    : hasOperation(plan, 'cancel_listing')
-      ? (context.cancellationSequence ?? MAX_LISTING_SEQUENCE)
-      : undefined;
-  if (sequence !== undefined) extensions.push({ type: 'listing_sequence', sequence });
   if (options.memo !== undefined)
     extensions.push({ type: 'memo', text: checkArgument('memo', MEMO, options.memo) });
   if (group) extensions.push({ type: 'group', ...group });
+  const preconditions = createPreconditions(sender, options);
+  checkPreconditionForm(preconditions, [{ type: 'account', id: sender }]);
+  const missingKey = findMissingPrecondition(plan.steps, group !== undefined, preconditions);
+  if (missingKey) throw createMissingVersionError(missingKey);
+  if (preconditions.length > 0) extensions.push({ type: 'preconditions', preconditions });
   const expiry = options.expiry ?? height + getExpiryDistance(roundIntervalMs, options.validForMs);
   const body = { sender, expiry, salt: options.salt ?? generateSalt(), operation, extensions };
   // The quote encodes the body, which validates each field.

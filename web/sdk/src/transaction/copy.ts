@@ -24,6 +24,7 @@ const FIELD_KEYS = Object.keys({
   rules: 0, salt: 0, sender: 0, sequence: 0, signature: 0, signerIndex: 0, sizeBytes: 0, surcharge: 0,
   startHeight: 0, supplyCap: 0, term: 0, text: 0, ticketCap: 0, ticketCount: 0, ticketPrice: 0,
   total: 0, type: 0, uri: 0, validator: 0, view: 0, voteKey: 0, winnerCount: 0,
+  channel: 0, number: 0, preconditions: 0, versions: 0, version: 0,
 } satisfies Record<FieldKey, 0>);
 
 /**

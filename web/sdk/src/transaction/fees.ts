@@ -6,7 +6,12 @@ import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
 import { MAX_PURCHASE_COUNT } from '../schema/draw.js';
 import type { Operation } from '../schema/operation.js';
-import { findExtension, TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
+import {
+  findExtension,
+  listPreconditions,
+  TRANSACTION_BODY,
+  type TransactionBody,
+} from '../schema/transaction.js';
 import { listSigners } from './group.js';
 
 /** The greatest distance from a block to the expiry of a transaction of format 1. */
@@ -21,6 +26,7 @@ const SIGNATURE_BYTES = 64;
 const STATE_BYTES = {
   account: 48,
   key: 128,
+  channel: 128,
   item: 32,
   collection: 256,
   draw: 512,
@@ -110,7 +116,8 @@ function computeFee(
   const replayBytes = body.expiry - (height + 1) > freeDistance ? STATE_BYTES.replayEntry : 0;
   const fee =
     BigInt(Math.ceil(sizeBytes / SPACE_UNIT_BYTES)) * prices.spaceUnit +
-    BigInt(replayBytes + sumOverOperations(body, measureNewState)) * prices.stateByte;
+    BigInt(replayBytes + measureNewChannels(body) + sumOverOperations(body, measureNewState)) *
+      prices.stateByte;
   return fee < MAX_U64 ? fee : MAX_U64;
 }
 
@@ -138,6 +145,13 @@ function sumOverOperations(
     (sum, { operation }) => sum + measure(operation),
     measure(body.operation),
   );
+}
+
+function measureNewChannels(body: TransactionBody): number {
+  const firstUses = listPreconditions(body).filter(
+    (entry) => entry.type === 'channel' && entry.number === 0,
+  );
+  return STATE_BYTES.channel * firstUses.length;
 }
 
 function measureNewState(operation: Operation): number {

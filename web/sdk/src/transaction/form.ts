@@ -13,6 +13,7 @@ import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import { checkEncodedKeys, checkKeys } from '../unknown-keys.js';
 import { measureTransaction } from './fees.js';
 import { describeBody, type Plan, type Step } from './group.js';
+import { checkPreconditionForm } from './preconditions.js';
 import { isReference, listIds, packReferences } from './references.js';
 
 const MAX_TRANSACTION_BYTES = 4096;
@@ -48,7 +49,8 @@ export function findFormError(body: TransactionBody): FormatError | undefined {
   // Protocol version 1 had fewer checks, and may have executed a body of format 1.
   if (body.maxFee === undefined) return undefined;
   try {
-    const { steps, signers } = describeBody(body);
+    const { steps, signers, preconditions } = describeBody(body);
+    checkPreconditionForm(preconditions, signers);
     // A block can include this operation, which then fails and pays its fee.
     const hasWeakAccountKey = steps.some(
       ({ operation }) => operation.type === 'create_account' && isWeakKey(operation.publicKey),

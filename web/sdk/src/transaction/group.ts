@@ -9,12 +9,11 @@ import {
   type Transaction,
   type TransactionBody,
   findExtension,
+  listPreconditions,
+  type Precondition,
   MISSING_SIGNATURE,
 } from '../schema/transaction.js';
 import { packReferences, type StepOperation, unpackReferences } from './references.js';
-
-/** Number of sequence numbers for the listings that are signed at one final height. */
-export const SEQUENCES_PER_HEIGHT = 2 ** 20;
 
 /** One operation, with the signer that requests it. */
 export interface Step<Signer = SignerId> {
@@ -40,8 +39,8 @@ export interface BodyDescription {
   /** The account that pays the fee. */
   payer: number;
   memo: string | undefined;
-  /** Orders its listings and cancellations among those of their items, if it has any. */
-  listingSequence: number | undefined;
+  /** The versions and channel numbers without which the transaction fails. */
+  preconditions: Precondition[];
 }
 
 export function areSignersEqual(left: SignerId, right: SignerId): boolean {
@@ -99,18 +98,12 @@ export function describeBody(body: TransactionBody): BodyDescription {
   const payer = signers[payerIndex];
   if (payer?.type !== 'account')
     throw new FormatError(`payerIndex ${payerIndex} does not name an account`);
-  const hasListing = steps.some(({ operation }) =>
-    ['list_item', 'cancel_listing'].includes(operation.type),
-  );
-  const listingSequence = hasListing
-    ? (findExtension(body, 'listing_sequence')?.sequence ?? body.expiry * SEQUENCES_PER_HEIGHT)
-    : undefined;
   return {
     steps,
     signers,
     payer: payer.id,
     memo: findExtension(body, 'memo')?.text,
-    listingSequence,
+    preconditions: listPreconditions(body),
   };
 }
 

@@ -14,7 +14,6 @@ import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
 import { measureReservedState } from './fees.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
-import { isCancellationSuperseded } from './listing-order.js';
 import { type Reference, resolveReferences } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
 
@@ -74,8 +73,6 @@ export class Simulation {
   readonly purchases: { buyer: number; draw: number; ticketCount: number }[] = [];
   readonly #accountByAssignedKey = new Map<Hex, number>();
   readonly #royaltyGuard = new RoyaltyGuard();
-  /** For each item and account, the sequence number with which the item last left the account. */
-  readonly #previousSequences = new Map<Item, Map<number, number>>();
 
   /** `timestampMs` is that of a final block. */
   constructor(
@@ -99,7 +96,7 @@ export class Simulation {
         if (signer === undefined) return undefined;
         this.requesters.add(signer);
         const operation = resolveReferences(step.operation, getNewId);
-        if (!this.#applyOperation(signer, operation, getNewId(index), version)) return undefined;
+        if (!this.#applyOperation(signer, operation, getNewId(index))) return undefined;
         this.#checkRoyalties(version);
       }
       this.isComplete = true;
@@ -111,7 +108,7 @@ export class Simulation {
   }
 
   /** Returns `false` if the effect depends on the validators. A record that it creates gets `newId`. */
-  #applyOperation(signer: number, operation: Operation, newId: number, version: number): boolean {
+  #applyOperation(signer: number, operation: Operation, newId: number): boolean {
     const account = this.#getRecord('account', signer);
     switch (operation.type) {
       case 'create_account': {
@@ -139,24 +136,23 @@ export class Simulation {
       case 'transfer_item': {
         const item = this.#getOwnedItem(signer, operation.item);
         this.#royaltyGuard.recordGift(this.#describeSale(item, signer));
-        this.#moveItem(item, signer, operation.recipient, version);
+        this.#moveItem(item, operation.recipient);
         this.#getRecord('account', operation.recipient);
         break;
       }
       case 'list_item':
         this.#royaltyGuard.recordListing(operation.item);
         this.listedItems.add(operation.item);
-        this.#setListing(signer, operation.item, operation.price);
+        this.#getOwnedItem(signer, operation.item).price = operation.price;
         break;
       case 'cancel_listing':
-        if (version >= 3) this.#checkCancellation(signer, operation.item);
-        this.#setListing(signer, operation.item, null);
+        this.#getOwnedItem(signer, operation.item).price = null;
         break;
       case 'burn_item':
         this.#getOwnedItem(signer, operation.item).owner = { type: 'burned' };
         break;
       case 'buy_item':
-        this.#buyItem(signer, operation, version);
+        this.#buyItem(signer, operation);
         break;
       case 'create_draw':
         this.#createDraw(signer, operation, newId);
@@ -199,21 +195,7 @@ export class Simulation {
     this.mintCountByItem.set(id, count);
   }
 
-  #checkCancellation(owner: number, id: number): void {
-    const [item, { listingSequence = 0 }] = [this.#getOwnedItem(owner, id), this.description];
-    if (item.price !== null && isCancellationSuperseded(listingSequence, item.listingSequence))
-      throw new Rejection('stale_listing', `item ${id} has a later listing`);
-  }
-
-  #setListing(owner: number, id: number, price: bigint | null): void {
-    const [item, { listingSequence = 0 }] = [this.#getOwnedItem(owner, id), this.description];
-    if (listingSequence < item.listingSequence) {
-      throw new Rejection('stale_listing', `item ${id} has a later listing or cancellation`);
-    }
-    item.price = price;
-  }
-
-  #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>, version: number): void {
+  #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>): void {
     const item = this.#getItem(id);
     if (item.price === null || item.owner.type !== 'account') {
       throw new Rejection('item_not_listed', `item ${id} is not for sale`);
@@ -229,7 +211,7 @@ export class Simulation {
     const sale = this.#describeSale(item, seller);
     this.#royaltyGuard.recordPurchase(sale, buyer, id, price);
     this.#royaltyGuard.recordRoyalty(sale, item.issuer, buyer, price);
-    this.#moveItem(item, seller, buyer, version);
+    this.#moveItem(item, buyer);
     this.#debitCoins(buyer, price);
     this.#creditCoins(item.issuer, royalty);
     this.royaltyBySeller.set(seller, (this.royaltyBySeller.get(seller) ?? 0n) + royalty);
@@ -407,10 +389,7 @@ export class Simulation {
     return { seller, collection: hasRoyalty ? item.edition?.collection : undefined };
   }
 
-  #moveItem(item: Item, owner: number, recipient: number, version: number): void {
-    const sequences = this.#previousSequences.get(item) ?? new Map<number, number>();
-    if (version >= 3) this.#previousSequences.set(item, sequences);
-    item.listingSequence = sequences.set(owner, item.listingSequence).get(recipient) ?? 0;
+  #moveItem(item: Item, recipient: number): void {
     [item.owner, item.price] = [{ type: 'account', id: recipient }, null];
   }
 

@@ -145,7 +145,7 @@ export function openClosedAnchor(
   { state, record, beacon }: ClosedDrawAnchor,
   options: DrawOptions = {},
 ): { draw: Draw; beacon: VerifiedBeacon } {
-  const draw = verifyRecord(state.summary.ledger, DRAW_TABLE, proof.drawId, record);
+  const draw = verifyRecord(state.summary, DRAW_TABLE, proof.drawId, record);
   if (proof.anchor || draw?.status.type !== 'closed') {
     const message = `closed_anchor requires a closed record of draw ${proof.drawId}, and no anchor`;
     throw new VerificationError('false_draw_record', message);

@@ -3,7 +3,7 @@
 import { isPathValid } from '../crypto/merkle.js';
 import { VerificationError } from '../errors.js';
 import { formatCount } from '../plural.js';
-import type { LedgerSummary, MerkleRoot } from '../schema/chain.js';
+import type { MerkleRoot } from '../schema/chain.js';
 import { type Codec, encodeValue, HASH, type Hex } from '../schema/codec.js';
 import {
   DRAW_RECORD,
@@ -16,7 +16,7 @@ import {
 } from '../schema/history.js';
 import type { Draw } from '../schema/draw.js';
 import type { GroupOutcome, Outcome } from '../schema/outcome.js';
-import type { LeafProof, Table } from '../schema/proofs.js';
+import type { LeafProof, Table, TableRoots } from '../schema/proofs.js';
 
 /** A proven value. */
 export interface Verified<T> {
@@ -35,15 +35,15 @@ export interface VerifiedReceipt extends Verified<Outcome> {
 
 /** Returns the record at `recordIndex` in `table`, or `undefined` if it has left the state. */
 export function verifyRecord<R>(
-  ledger: LedgerSummary,
+  summary: TableRoots,
   table: Table<R>,
   recordIndex: number,
   proof: LeafProof<R[]>,
 ): R | undefined {
-  verifyLeaf(table.kind, table.leaf, proof, table.getRoot(ledger));
+  verifyLeaf(table.kind, table.leaf, proof, table.getRoot(summary));
   const record = proof.leaf[recordIndex % table.recordsPerLeaf];
   const { leafIndex } = proof.path;
-  const isRemoved = proof.leaf.length === 0 && recordIndex < table.getCount(ledger);
+  const isRemoved = proof.leaf.length === 0 && recordIndex < table.getCount(summary.ledger);
   if (
     (record === undefined && !isRemoved) ||
     leafIndex !== Math.floor(recordIndex / table.recordsPerLeaf)

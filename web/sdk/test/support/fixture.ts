@@ -8,6 +8,7 @@ import {
   Client,
   type ClientOptions,
   type ExecuteOptions,
+  listRequiredPreconditions,
   type Operation,
   type Signer,
   Wallet,
@@ -63,8 +64,31 @@ export async function createFixture(devnet: Devnet) {
   const client = await connectClient();
   const [seller, buyer] = [await loadSigner(0), await loadSigner(1)];
 
+  /** Returns the options that state the current versions of `items`, and of the keys of `accounts`. */
+  async function readVersions(items: number[], accounts: number[] = []) {
+    const readItem = async (item: number) => ({
+      item,
+      version: (await client.getItem(item)).value.version,
+    });
+    const readAccount = async (account: number) => ({
+      account,
+      version: (await client.getKeyHistory(account)).value.recoveryVersion,
+    });
+    return {
+      itemVersions: await Promise.all(items.map(readItem)),
+      recoveryVersions: await Promise.all(accounts.map(readAccount)),
+    };
+  }
+
+  /** Applies `operation` to the current versions of its records. */
   async function applyOperation(signer: Signer, operation: Operation, options?: ExecuteOptions) {
-    const result = await client.executeOperation(signer, operation, options);
+    const step = { signer: { type: 'account', id: signer.account }, operation } as const;
+    const keys = listRequiredPreconditions([step], options?.sponsor !== undefined);
+    const versions = await readVersions(
+      keys.flatMap((key) => (key.type === 'item' ? key.item : [])),
+      keys.flatMap((key) => (key.type === 'recovery' ? key.account : [])),
+    );
+    const result = await client.executeOperation(signer, operation, { ...versions, ...options });
     assert(result.status === 'applied', `${operation.type} has status ${result.status}`);
     return result;
   }
@@ -117,6 +141,7 @@ export async function createFixture(devnet: Devnet) {
     seller,
     buyer,
     connectClient,
+    readVersions,
     applyOperation,
     createRecord,
     createAccount,

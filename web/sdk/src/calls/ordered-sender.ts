@@ -1,0 +1,263 @@
+/**
+ * Applies operations in order and exactly once, with the numbers of a channel.
+ *
+ * The ledger applies each number at most once, so signing one again is always safe. The proven next
+ * number is the only progress, and the caller needs no record of what it has signed.
+ */
+
+import { ClientError, FormatError } from '../errors.js';
+import { checkArgument, convertField, U53 } from '../schema/codec.js';
+import type { Channel } from '../schema/ledger.js';
+import type { Operation } from '../schema/operation.js';
+import type { Failure } from '../schema/outcome.js';
+import { ACCOUNT_TABLE, CHANNEL_TABLE } from '../schema/proofs.js';
+import { CHANNEL, type Transaction, type TransactionBody } from '../schema/transaction.js';
+import { DEFAULT_TIMEOUT_MS, type SendResult } from '../send/send.js';
+import { checkDuration, Deadline } from '../timing.js';
+import { createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
+import { copyData } from '../transaction/copy.js';
+import { computeTransactionId } from '../transaction/encoding.js';
+import { measureTransaction } from '../transaction/fees.js';
+import { createPlan } from '../transaction/parties.js';
+import type { Signer } from '../transaction/signer.js';
+import { copyOptions } from '../unknown-keys.js';
+import type { Reader } from './reader.js';
+import type { Sender, SignOptions } from './sender.js';
+
+/** One request holds a whole window, so that it reaches a block in order. */
+const MAX_WINDOW_LENGTH = 1000;
+/** As hex, this fits a request body of 2 MiB. */
+const MAX_WINDOW_BYTES = 1_000_000;
+/** The failures that a new transaction with the same number may not have. */
+const TRANSIENT_FAILURES: Failure[] = [
+  'channel_number_early',
+  'channel_number_used',
+  'fee_below_price',
+  'block_limit_exceeded',
+  'verification_limit_exceeded',
+];
+const ENTRY_KEYS = {
+  operation: true,
+  memo: true,
+  itemVersions: true,
+  recoveryVersions: true,
+} as const;
+const OPTION_KEYS = {
+  channel: true,
+  firstNumber: true,
+  maxFee: true,
+  timeoutMs: true,
+  onProgress: true,
+} as const;
+
+/** An operation of an ordered list, with the settings of its transaction. */
+export type OrderedOperation = { operation: Operation } & Pick<
+  SignOptions,
+  'memo' | 'itemVersions' | 'recoveryVersions'
+>;
+
+/** Settings of an ordered list. */
+export interface OrderedOptions {
+  /** One of the signer's channels, from 0 to 255. */
+  channel: number;
+  /** The number of the first operation. A number must stand for the same operation in every call. */
+  firstNumber: number;
+  /** The highest fee of each transaction. */
+  maxFee?: bigint;
+  /** Time without progress after which the status is `unknown`. Default: 60 s. */
+  timeoutMs?: number;
+  /** Ends the call like the timeout. */
+  signal?: AbortSignal;
+  /** Called whenever more operations are proven to have applied. */
+  onProgress?: (appliedCount: number) => void;
+}
+
+/**
+ * What became of an ordered list. The same call is safe after each status, and after an exception.
+ *
+ * - `applied`: every operation has applied once.
+ * - `stopped`: the operation at `appliedCount` has the failed or refused `result`.
+ * - `unknown`: later operations may have applied, or still may. `cause` is the code of the last error.
+ */
+export type OrderedResult = {
+  /** Number of leading operations that are proven to have applied, in this call or another. */
+  appliedCount: number;
+  /** Their results, or `undefined` for one whose receipt this call has not seen. */
+  results: (Extract<SendResult, { status: 'applied' }> | undefined)[];
+} & OrderedStatus;
+
+type OrderedStatus =
+  | { status: 'applied' }
+  | { status: 'stopped'; result: Extract<SendResult, { status: 'failed' | 'refused' }> }
+  | { status: 'unknown'; cause?: string };
+
+/** One call of `Client.sendInOrder`. */
+export class OrderedSend {
+  readonly #operations: OrderedOperation[];
+  readonly #options: OrderedOptions;
+  readonly #timeoutMs: number;
+  readonly #results = new Map<number, OrderedResult['results'][number]>();
+  #appliedCount = 0;
+  #cause: string | undefined;
+
+  constructor(
+    private readonly reader: Reader,
+    private readonly sender: Sender,
+    private readonly signer: Signer,
+    operations: readonly OrderedOperation[],
+    options: OrderedOptions,
+  ) {
+    this.#options = copyOptions(options, OPTION_KEYS);
+    checkArgument('channel', CHANNEL, options.channel);
+    checkArgument('firstNumber', U53, options.firstNumber);
+    this.#timeoutMs = checkDuration('timeoutMs', options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    this.#operations = operations.map((entry, index) =>
+      convertField(index, () => copyOperation(signer, entry)),
+    );
+  }
+
+  async sendOperations(): Promise<OrderedResult> {
+    const deadline = new Deadline(this.#timeoutMs, this.#options.signal);
+    const status = await this.#sendWindows(deadline)
+      .catch((error: unknown): OrderedStatus => {
+        if (!deadline.signal.aborted) throw error;
+        return { status: 'unknown', cause: this.#cause };
+      })
+      .finally(() => deadline.release());
+    const results = Array.from({ length: this.#appliedCount }, (_, index) =>
+      this.#results.get(index),
+    );
+    return { ...status, appliedCount: results.length, results };
+  }
+
+  async #sendWindows(deadline: Deadline): Promise<OrderedStatus> {
+    const { signal } = deadline;
+    let windowLength = MAX_WINDOW_LENGTH;
+    await this.#readProgress(deadline);
+    while (this.#appliedCount < this.#operations.length) {
+      const startIndex = this.#appliedCount;
+      const results = await this.#sendWindow(await this.#signWindow(windowLength, signal), signal);
+      for (const [offset, result] of results.entries()) {
+        if (result.status === 'applied') this.#results.set(startIndex + offset, result);
+      }
+      const lastOffset = results.findLastIndex(({ status }) => status === 'applied');
+      this.#recordProgress(startIndex + lastOffset + 1, deadline);
+      const [first] = results;
+      this.#cause =
+        first?.status === 'failed'
+          ? first.failure
+          : first && 'cause' in first
+            ? first.cause?.code
+            : undefined;
+      // A transaction of an earlier call may have applied the number of one that failed.
+      await this.#readProgress(deadline);
+      if (this.#appliedCount === this.#operations.length) break;
+      const result = results[this.#appliedCount - startIndex];
+      const isStopped =
+        result?.status === 'refused' ||
+        (result?.status === 'failed' && !TRANSIENT_FAILURES.includes(result.failure));
+      if (isStopped) return { status: 'stopped', result };
+      // Each transaction after a gap pays the fee of a failure.
+      windowLength = result
+        ? Math.ceil(results.length / 2)
+        : Math.min(2 * windowLength, MAX_WINDOW_LENGTH);
+    }
+    return { status: 'applied' };
+  }
+
+  /** Reads a state that includes the blocks of all verified receipts. */
+  async #readProgress(deadline: Deadline): Promise<void> {
+    const [{ channel, firstNumber }, { signal }] = [this.#options, deadline];
+    const getNextNumber = (channels: Channel[]) =>
+      channels.find((entry) => entry.channel === channel)?.nextNumber ?? 0;
+    const { account } = this.signer;
+    const read = () =>
+      this.reader.getValue(
+        CHANNEL_TABLE,
+        account,
+        { signal },
+        (channels) => getNextNumber(channels) >= firstNumber,
+      );
+    const nextNumber = getNextNumber((await this.#retryRead(read, signal)).value);
+    if (nextNumber < firstNumber) {
+      const reason = `expected at most ${nextNumber}, the next number of channel ${channel} of account ${account}`;
+      throw new FormatError(reason, ['firstNumber']);
+    }
+    this.#recordProgress(Math.min(nextNumber - firstNumber, this.#operations.length), deadline);
+  }
+
+  #recordProgress(appliedCount: number, deadline: Deadline): void {
+    if (appliedCount <= this.#appliedCount) return;
+    this.#appliedCount = appliedCount;
+    deadline.restart(this.#timeoutMs);
+    this.#options.onProgress?.(appliedCount);
+  }
+
+  #retryRead<T>(read: () => Promise<T>, signal: AbortSignal): Promise<T> {
+    const recordCause = (error: unknown) => {
+      if (error instanceof ClientError) this.#cause = (error.cause ?? error).code;
+      throw error;
+    };
+    return this.reader.retryRead(() => read().catch(recordCause), signal);
+  }
+
+  /** It ends where the balance may, since nodes drop a transaction whose sender cannot pay its fee. */
+  async #signWindow(maxLength: number, signal: AbortSignal): Promise<Transaction[]> {
+    const [{ channel, firstNumber, maxFee }, { signer }] = [this.#options, this];
+    const transactions: Transaction[] = [];
+    const readAccount = () => this.reader.getValue(ACCOUNT_TABLE, signer.account, { signal });
+    let { balance } = (await this.#retryRead(readAccount, signal)).value;
+    let byteCount = 0;
+    for (const { operation, ...options } of this.#operations.slice(
+      this.#appliedCount,
+      this.#appliedCount + maxLength,
+    )) {
+      const number = firstNumber + this.#appliedCount + transactions.length;
+      const transaction = await this.sender.signSteps([{ signer, operation }], {
+        ...options,
+        maxFee,
+        channel: { channel, number },
+        signal,
+      });
+      balance -= estimateCost(transaction.body);
+      if (balance < 0n && transactions.length > 0) break;
+      transactions.push(transaction);
+      byteCount += measureTransaction(transaction.body);
+      if (byteCount >= MAX_WINDOW_BYTES) break;
+    }
+    return transactions;
+  }
+
+  /** Sends nothing if the first of `transactions` would fail, since all others would pay a fee too. */
+  async #sendWindow(transactions: Transaction[], signal: AbortSignal): Promise<SendResult[]> {
+    const { reader, sender } = this;
+    const transaction = transactions[0] as Transaction;
+    const error = await this.#retryRead(
+      () =>
+        sender.findPersistentFailure(transaction.body, [this.signer], { precheck: true, signal }),
+      signal,
+    );
+    if (!error || TRANSIENT_FAILURES.includes(error.code as Failure))
+      return sender.sendTransactions(
+        transactions,
+        { timeoutMs: Infinity, signal },
+        transactions.length,
+      );
+    const id = computeTransactionId(reader.view.keys.chainId, transaction.body);
+    return [{ id, transaction, status: 'refused', error }];
+  }
+}
+
+/** Returns a copy of `entry`, and fails if its transaction could not be signed. */
+function copyOperation(signer: Signer, entry: OrderedOperation): OrderedOperation {
+  const copy = copyData(copyOptions(entry, ENTRY_KEYS));
+  createBody(createPlan([{ signer, operation: copy.operation }], {}), OFFLINE_CONTEXT, copy);
+  return copy;
+}
+
+/** Returns the highest fee of `body`, plus the coins that its operation states. */
+function estimateCost({ maxFee = 0n, operation }: TransactionBody): bigint {
+  if (operation.type === 'buy_item') return maxFee + operation.price;
+  if (operation.type === 'buy_tickets') return maxFee + (operation.total ?? 0n);
+  return maxFee + ('amount' in operation ? operation.amount : 0n);
+}

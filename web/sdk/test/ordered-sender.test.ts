@@ -1,0 +1,125 @@
+/** Operations that apply in order and exactly once. */
+
+import { expect, test } from 'vitest';
+import type { OrderedOperation } from '../src/index.js';
+import { startFixture } from './support/fixture.js';
+import { startProxy } from './support/proxy.js';
+
+const { nodeUrl, client, seller, connectClient, applyOperation, createAccount } =
+  await startFixture({ 'round-interval': '500ms' });
+const OPTIONS = { channel: 3, firstNumber: 0 };
+
+/** Returns a new payer with `balance`, and its payments of 1 to `count` coins to a new account. */
+async function createPayout(balance: bigint, count: number) {
+  const [{ signer }, { id: recipient }] = await Promise.all([
+    createAccount(balance),
+    createAccount(0n),
+  ]);
+  const amounts = Array.from({ length: count }, (_, index) => BigInt(index + 1));
+  const payments = amounts.map((amount): OrderedOperation => ({
+    operation: { type: 'transfer', recipient, amount },
+  }));
+  const listPaidAmounts = async () => {
+    // Its block follows those that other clients have seen.
+    await applyOperation(seller, { type: 'transfer', recipient: 1, amount: 1n });
+    return (await client.getStatements([recipient]))[0]?.rows.map(({ amount }) => amount);
+  };
+  return { signer, amounts, payments, listPaidAmounts };
+}
+
+test('applies 5,000 payments once and in order, although a sender stops with a window in flight', async () => {
+  const { signer, amounts, payments, listPaidAmounts } = await createPayout(13_000_000n, 5000);
+  const controller = new AbortController();
+  let hasProgress = false;
+  const proxy = await startProxy(nodeUrl, /transactions/, async ({ forward }) => {
+    const isLast = hasProgress;
+    const response = await forward();
+    if (isLast) controller.abort();
+    return response;
+  });
+  const firstClient = await connectClient({ endpoints: [proxy], minHeight: client.highestHeight });
+  const options = { ...OPTIONS, signal: controller.signal, onProgress: () => (hasProgress = true) };
+  expect((await firstClient.sendInOrder(signer, payments, options)).status).toBe('unknown');
+
+  const { status, appliedCount, results } = await (
+    await connectClient()
+  ).sendInOrder(signer, payments, OPTIONS);
+  expect([status, appliedCount, results[0], results.at(-1)?.status]).toEqual([
+    'applied',
+    5000,
+    undefined,
+    'applied',
+  ]);
+  expect(await listPaidAmounts()).toEqual(amounts);
+  expect((await client.getChannels(signer.account)).value).toEqual([
+    { channel: 3, nextNumber: 5000 },
+  ]);
+});
+
+test('concurrent and repeated calls apply each payment once', async () => {
+  const { signer, amounts, payments, listPaidAmounts } = await createPayout(10_000n, 50);
+  const sendPayments = async () => (await connectClient()).sendInOrder(signer, payments, OPTIONS);
+  const calls = [...(await Promise.all([sendPayments(), sendPayments()])), await sendPayments()];
+  expect(calls.map(({ status }) => status)).toEqual(['applied', 'applied', 'applied']);
+  expect(calls.flatMap(({ results }) => results.filter(Boolean))).toHaveLength(50);
+  expect(await listPaidAmounts()).toEqual(amounts);
+});
+
+test('progresses through a node that reverses each submission', async () => {
+  const { signer, amounts, payments, listPaidAmounts } = await createPayout(10_000n, 5);
+  const proxy = await startProxy(nodeUrl, /transactions$/, ({ url, body }) => {
+    const { transactions } = JSON.parse(body) as { transactions: string[] };
+    return fetch(nodeUrl + url, {
+      method: 'POST',
+      body: JSON.stringify({ transactions: transactions.reverse() }),
+    });
+  });
+  const other = await connectClient({ endpoints: [proxy] });
+  expect((await other.sendInOrder(signer, payments, OPTIONS)).status).toBe('applied');
+  expect(await listPaidAmounts()).toEqual(amounts);
+});
+
+test('stops where the balance ends, and continues there after a deposit', async () => {
+  const { signer, amounts, payments, listPaidAmounts } = await createPayout(1000n, 60);
+  const { appliedCount, ...stop } = await client.sendInOrder(signer, payments, OPTIONS);
+  expect(stop).toMatchObject({
+    status: 'stopped',
+    result: { error: { code: 'insufficient_balance' } },
+  });
+  expect(await listPaidAmounts()).toEqual(amounts.slice(0, appliedCount));
+  expect(await client.sendInOrder(signer, payments, OPTIONS)).toMatchObject({
+    status: 'stopped',
+    appliedCount,
+    result: { status: 'refused' },
+  });
+  await applyOperation(seller, { type: 'transfer', recipient: signer.account, amount: 2000n });
+  const options = { ...OPTIONS, firstNumber: 10 };
+  expect(await client.sendInOrder(signer, payments.slice(10), options)).toMatchObject({
+    status: 'applied',
+    appliedCount: 50,
+  });
+  expect(await listPaidAmounts()).toEqual(amounts);
+});
+
+test('applies nothing after a payment that fails', async () => {
+  const { signer, amounts, payments, listPaidAmounts } = await createPayout(10_000n, 20);
+  payments[7] = { operation: { type: 'transfer', recipient: 99_999, amount: 1n } };
+  expect(await client.sendInOrder(signer, payments, OPTIONS)).toMatchObject({
+    status: 'stopped',
+    appliedCount: 7,
+    result: { failure: 'unknown_account' },
+  });
+  expect(await listPaidAmounts()).toEqual(amounts.slice(0, 7));
+});
+
+test('sends nothing after a gap in the numbers, or with an invalid operation', async () => {
+  const { signer, payments, listPaidAmounts } = await createPayout(1000n, 1500);
+  await expect(
+    client.sendInOrder(signer, payments, { ...OPTIONS, firstNumber: 1 }),
+  ).rejects.toThrow('firstNumber: expected at most 0');
+  payments.push({ operation: { type: 'transfer', recipient: 1, amount: -1n } });
+  await expect(client.sendInOrder(signer, payments, OPTIONS)).rejects.toThrow(
+    '1500.operation.amount',
+  );
+  expect(await listPaidAmounts()).toEqual([]);
+});
