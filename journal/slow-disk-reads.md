@@ -25,4 +25,4 @@ The test replaces a segment with a FIFO, whose `open` blocks until the test ends
 
 ## Limits
 
-Eighteen stalled reads delay the next disk read, but nothing else. Proofs of tickets and of past balances still take turns with each other, because each builds a large tree.
+Eighteen stalled reads delay the next disk read, but nothing else. Proofs of tickets and of past balances still take turns with each other, because each builds a large tree. So do reads of results above 4 MiB.

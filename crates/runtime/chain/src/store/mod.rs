@@ -40,11 +40,14 @@ pub(crate) const IMPORT_DIRECTORY_NAME: &str = "import";
 const MIN_ARCHIVE_HEIGHT: u64 = 33;
 /// Size of a results record above which a client's request does not load the retired IDs.
 const MAX_FULL_DECODE_BYTES: usize = 32 << 20;
+/// Requests decode larger results one at a time, which bounds the memory of many slow reads.
+const MAX_CONCURRENT_DECODE_BYTES: usize = 4 << 20;
 
 // Every node would stop at results that it cannot write, and again after a restart.
 const _: () = assert!(compute_max_results_bytes(MAX_BLOCK_BYTES) <= MAX_HEIGHT_RECORD_BYTES as u64);
 
 pub(crate) struct Store {
+    large_decode_lock: Mutex<()>,
     pub directory: StoragePath,
     pub logs: BlockLogs,
     pub leaves: LeafStore,
@@ -108,6 +111,7 @@ impl Store {
         let lock = DirectoryLock::acquire(&directory)?;
         read_directory_version(&directory, chain_id)?;
         Ok(Self {
+            large_decode_lock: Mutex::default(),
             logs: BlockLogs::open(&directory, open_log)?,
             leaves: LeafStore::open(&directory, open_log)?,
             snapshots: open_snapshots(directory.join("snapshots"))?,
@@ -138,7 +142,12 @@ impl Store {
 
     /// Reads the results of `height` for a client. The retired IDs of a large record stay on the disk.
     pub fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
-        if let Ok(Some(reader)) = self.logs.results.open_record(height.0)
+        let reader = self.logs.results.open_record(height.0).ok().flatten();
+        let is_large = reader
+            .as_ref()
+            .is_some_and(|reader| reader.get_payload_bytes() > MAX_CONCURRENT_DECODE_BYTES);
+        let _guard = is_large.then(|| self.large_decode_lock.lock());
+        if let Some(reader) = reader
             && reader.get_payload_bytes() > MAX_FULL_DECODE_BYTES
             && let Some((results, ids)) = decode_without_ids(reader)
         {
