@@ -27,3 +27,7 @@ One process applied 45 blocks of 15,000 transfers among 2 million accounts, and 
 | Execution records | 56.0, 52.2, 58.5 | 185, 158, 187 | 368, 376, 377 |
 
 Recording changed execution by -2.2 to +1.4 ms, which is within the noise. The index saves 62 to 67 ms, or 27%. Sales and draws were not measured.
+
+## What failed
+
+The first version took a block's description from the node's tip whenever the replay reached it. A tip that was loaded from a snapshot has none, so the index stopped after a restart at a snapshot height. A devnet test met that once, and a test now restarts there.

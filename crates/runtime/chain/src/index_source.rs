@@ -219,9 +219,11 @@ impl StateReplay {
             };
             results.finished_draws = results.settled_draws.iter().map(load_record).collect();
         }
-        let tip = Some(chain.head.read_state())
-            .filter(|tip| tip.get_statement() == state.get_statement());
-        Ok(ExecutionRecord { block, state: tip.unwrap_or_else(|| Arc::new(state)), results, trace })
+        let tip = chain.head.read_state();
+        if tip.get_statement() == state.get_statement() {
+            state.replicated.clone_from(&tip.replicated);
+        }
+        Ok(ExecutionRecord { block, state: Arc::new(state), results, trace })
     }
 }
 

@@ -34,3 +34,17 @@ async fn index_executes_only_the_blocks_that_it_has_fallen_behind() {
         );
     }
 }
+
+#[tokio::test]
+async fn index_reaches_a_tip_that_was_loaded_from_a_snapshot() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(10);
+    node.stop_node().await;
+    let node = fixture.start_node().await;
+    let mut replay = node.chain.clone().start_replay(Height(0)).unwrap();
+    for height in (1..=10).map(Height) {
+        assert_eq!(replay.execute_block().unwrap().description.height, height);
+    }
+    assert!(Arc::ptr_eq(&replay.load_ledger(), &node.chain.read_ledger()));
+}
