@@ -18,14 +18,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Other load only adds to the start-up time, so a sample is the minimum of this many starts.
 const START_COUNT: usize = 3;
 
-/// Waits until the validator has executed and indexed `height`.
+/// Waits until the validator has executed `height`, and indexed its parent, which its header certifies.
 pub(super) async fn wait_for_height(devnet: &Devnet, height: Height) -> Result<()> {
     let client = NodeClient::new(&devnet.get_manifest().nodes[MEASURED_INDEX].api_url);
     retry_until_success(async || {
-        let indexed_height = client.get_status().await?.indexed_height;
+        let status = client.get_status().await?;
+        let heights = (status.executed_tip.height, status.indexed_height);
+        let expected = (height, height.get_previous());
         ensure!(
-            indexed_height == Some(height),
-            "indexed_height is {indexed_height:?}; expected {height}"
+            heights == expected,
+            "the executed and indexed heights are {heights:?}; expected {expected:?}"
         );
         Ok(())
     })

@@ -381,8 +381,11 @@ async fn write_uncertified_chain(
     {
         writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
     }
-    let header = read_next_block(&devnet, &chain).block.header;
-    chain.head.publish_beacon(header.height, header.beacon).unwrap();
+    // A relaunch needs the beacon that decides a closed draw.
+    if chain.head.read_state().ledger.iter_closed_draws().next().is_some() {
+        let header = read_next_block(&devnet, &chain).block.header;
+        chain.head.publish_beacon(header.height, header.beacon).unwrap();
+    }
     (devnet, chain.head.read_state(), transactions[1])
 }
 
