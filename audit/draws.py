@@ -85,10 +85,29 @@ def set_status(state: State, draw_id: int, status: Json) -> None:
     state.results.draw_changes.append(change)
 
 
-def measure_unused_bytes(terms: Json, rules: list[Json], purchase_count: int) -> int:
-    """Returns the part of a draw's reservation that `purchase_count` purchases leave unused."""
-    purchase_bytes = 34 if "account_limit" in index_rules(rules) else 10
-    return purchase_bytes * (min(int(terms["ticket_cap"]), 10_000_000) - purchase_count)
+def measure_purchase(rules: list[Json]) -> int:
+    return 34 if "account_limit" in index_rules(rules) else 10
+
+
+def count_ticket_bytes(state: State, entries: list[Json]) -> int:
+    """Returns the bytes that the purchases among a transaction's operation `entries` pay for."""
+    operations = [split_variant(entry["operation"]) for entry in entries]
+    new_rules = [
+        rule
+        for name, fields in operations
+        if name == "create_draw_with_rules"
+        for rule in fields["rules"]
+    ]
+    total_bytes = 0
+    for entry, (name, fields) in zip(entries, operations, strict=True):
+        if name in ("buy_tickets", "buy_tickets_with_total"):
+            draw_id = fields["draw"]
+            is_stored = draw_id < len(state.draws) and draw_id not in state.removed_draws
+            is_known = is_stored and not entry["reference_mask"]
+            total_bytes += measure_purchase(
+                state.draws[draw_id]["rules"] if is_known else new_rules
+            )
+    return total_bytes
 
 
 def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> int:
@@ -97,18 +116,8 @@ def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> i
     for index, item_id in enumerate(item_ids):
         get_owned_item(state, item_id, creator)
         fail_unless(item_id not in item_ids[:index], "not_item_owner")
-    reserved_bytes = measure_unused_bytes(terms, rules, 0)
-    if state.version >= 3 and reserved_bytes > state.max_state_bytes >> 16:
-        unused_bytes = sum(
-            measure_unused_bytes(draw["terms"], draw["rules"], draw["purchase_count"])
-            for draw in state.draws
-            if split_variant(draw["status"])[0] in ("open", "closed")
-        )
-        fail_unless(unused_bytes + reserved_bytes <= state.max_state_bytes // 2, "state_full")
-    deposit = reserved_bytes * state.state_price
     draw_id = len(state.draws)
     state.change_balance(creator, -sum_prize_coins(terms, rules), "draw_escrow", draw=draw_id)
-    state.change_balance(creator, -deposit, "draw_deposit", draw=draw_id)
     for item_id in item_ids:
         state.items[item_id] = state.items[item_id] | {"owner": {"draw": draw_id}, "price": None}
     state.purchases.append([])
@@ -121,7 +130,7 @@ def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> i
             "ticket_list_hash": hash_ticket_list([]),
             "ticket_list_format": "tree",
             "open_time_ms": state.timestamp_ms,
-            "deposit": str(deposit),
+            "deposit": "0",
             "rules": rules,
         }
     )
@@ -210,7 +219,7 @@ def settle_draw(state: State, draw_id: int, randomness: bytes) -> None:
 
 
 def finish_draw(state: State, draw_id: int, status: Json, winner_count: int = 0) -> None:
-    """Returns the deposit and the prizes beyond `winner_count` to the creator."""
+    """Returns the prizes beyond `winner_count` to the creator."""
     draw = state.draws[draw_id]
     creator = draw["creator"]
     for prize in list_prizes(draw["terms"], draw["rules"])[winner_count:]:
@@ -218,7 +227,6 @@ def finish_draw(state: State, draw_id: int, status: Json, winner_count: int = 0)
             move_item(state, prize["item"], creator, creator)
         else:
             state.change_balance(creator, int(prize["coins"]), "draw_escrow", draw=draw_id)
-    state.change_balance(creator, int(draw["deposit"]), "draw_deposit", draw=draw_id)
     set_status(state, draw_id, status)
     state.results.finished_draws.append({"draw_id": draw_id, "draw": state.draws[draw_id]})
 

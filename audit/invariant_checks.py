@@ -141,7 +141,7 @@ def sum_coins(summary: Json, chain: Chain) -> int:
     total += sum(int(account["balance"]) for account in tables["accounts"])
     for draw in index_unfinished_draws(tables).values():
         total += sum_prize_coins(draw["terms"], draw["rules"])
-        total += compute_revenue(draw) + int(draw["deposit"])
+        total += compute_revenue(draw)
     return total
 
 

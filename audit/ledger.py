@@ -80,6 +80,7 @@ class Ledger(State):
         size += 128 * len(group["operations"]) + 64 * len(group["cosigners"])
         space_fee = -(-size // 128) * self.space_price
         record_bytes = sum(count_record_bytes(each["operation"]) for each in operations)
+        record_bytes += draws.count_ticket_bytes(self, operations)
         fee = space_fee + record_bytes * self.state_price
         is_stale = any(
             keys.get_key_change(self, signer["account"])["height"] > check_height

@@ -49,7 +49,6 @@ class State:
     def __init__(self, parameters: Json, accounts: list[Json], items: list[Json]) -> None:
         self.space_price = int(parameters["transaction_fee"])
         self.state_price = int(parameters["state_byte_price"])
-        self.max_state_bytes = int(parameters["max_state_bytes"])
         self.time_rules = TimeRules(parameters)
         self.recent_draw_bytes = parameters["recent_draw_bytes"]
         self.accounts, self.items = list(accounts), list(items)

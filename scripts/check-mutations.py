@@ -67,7 +67,7 @@ MUTATIONS = {
     ),
     "timer-needs-notarization": (
         "replica/voting.rs",
-        "if self.env.clock.has_reached(skip_deadline) {",
+        "if is_view_outdated || self.env.clock.has_reached(skip_deadline) {",
         """if self.round.get_slots().is_some_and(|slots| !slots.notarizations.is_empty())
             && self.env.clock.has_reached(skip_deadline) {""",
     ),

@@ -60,7 +60,7 @@ test.each([DESKTOP, PHONE])(
       '1 winner: 100 coins, plus 12.5% of the sales 248 winners: 20 coins each',
       'Limit 3 tickets for each account Minimum 50 tickets',
       'Rules javascript:',
-      'Prizes 5,060 coins Deposit 34,000 coins',
+      'Prizes 5,060 coins Fee',
     );
     await player.checkPage('create-tiered-draw');
     const [, total = ''] = /Total\s+([\d,]+)/.exec(await getConfirmation(player).innerText()) ?? [];

@@ -250,7 +250,7 @@ test('a fee above the base fee is shown before it is signed, and in the receipt'
   await player.submitForm('Create the draw', { 'Draw name': 'Fair' });
   await expectText(
     getConfirmation(player),
-    'Prizes 100 coins Deposit 100 coins',
+    'Prizes 100 coins Fee',
     'Fee 541 coins at most 1,084 coins',
     'Total 741 coins',
   );

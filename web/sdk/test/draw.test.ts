@@ -10,7 +10,6 @@ import {
   isDrawActive,
 } from '../src/index.js';
 import { Sampler } from '../src/crypto/sampler.js';
-import { computeDepositBytePrice } from '../src/transaction/fees.js';
 
 const DRAW: Draw = {
   creator: 0,
@@ -138,10 +137,4 @@ test('the lowest odds of a large draw allow for the rounding of its shares', () 
   const { expectedCoins } = computeLowestOdds({ terms, rules, ticketCount: 39_000 }, 1);
   expect(expectedCoins).toBeLessThanOrEqual(10_000 / 39_999);
   expect(expectedCoins).toBeGreaterThan(0.24);
-});
-
-test('the price of a deposit follows the size of the state', () => {
-  const parameters = { stateBytePrice: 3n, maxStateBytes: 1000n };
-  const prices = [0, 500, 999, 1001].map((bytes) => computeDepositBytePrice(bytes, parameters));
-  expect(prices).toEqual([3n, 12n, 196_608n, 196_608n]);
 });

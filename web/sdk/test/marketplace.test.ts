@@ -38,7 +38,7 @@ const TIERED_DRAW = {
 
 // The player holds 65 of the 130 tickets, and so wins at least 9 of the 74 prizes.
 const [player, tieredDraw] = await Promise.all([
-  createAccount(1000n),
+  createAccount(5000n),
   createRecord(seller, TIERED_DRAW),
 ]);
 const startHeight = client.highestHeight;
@@ -94,14 +94,23 @@ describe.concurrent('with correct nodes', () => {
     ]);
   });
 
-  test('quotes the fee and the deposit of a draw with rules', async () => {
-    const { fee, deposit } = await client.quoteOperation(0, TIERED_DRAW);
-    const result = await applyOperation(seller, TIERED_DRAW);
+  test.each([
+    [TIERED_DRAW, 35n],
+    [describeDraw(5), 11n],
+  ])('quotes the fees of a draw and of its purchase, case %#', async (draw, expectedFee) => {
+    const { fee } = await client.quoteOperation(0, draw);
+    const result = await applyOperation(seller, draw);
     assert(result.created.type === 'draw');
     expect([result.fee, (await client.getDraw(result.created.id)).value.deposit]).toEqual([
       fee,
-      deposit,
+      0n,
     ]);
+    const purchase = { ...PURCHASE, draw: result.created.id };
+    expect(await client.quoteOperation(0, purchase)).toMatchObject({
+      fee: expectedFee,
+      maxFee: 72n,
+    });
+    expect((await applyOperation(seller, purchase)).fee).toBe(expectedFee);
   });
 
   test("verifies a tiered draw, and a player's own tickets, with the prizes that the ledger paid", async () => {
@@ -117,7 +126,7 @@ describe.concurrent('with correct nodes', () => {
     expect(result).toBe('won');
     expect(purchases).toEqual([...tickets].filter((purchase) => purchase.buyer === player.id));
     const wonCoins = prizes.reduce((sum, { prizeIndex }) => sum + (amounts[prizeIndex] ?? 0n), 0n);
-    expect((await client.getAccount(player.id)).value.balance).toBe(1000n - 65n * 11n + wonCoins);
+    expect((await client.getAccount(player.id)).value.balance).toBe(5000n - 65n * 45n + wonCoins);
     const entries = await collectElements(unverified.listAccountTickets(player.id));
     expect(entries.reduce((sum, entry) => sum + entry.wonCoins, 0n)).toBe(wonCoins);
     expect((await client.verifyTickets(tieredDraw, 7)).result).toBe('no_tickets');
@@ -248,7 +257,7 @@ describe.concurrent('with correct nodes', () => {
     const { balance } = (await client.getAccount(70)).value;
     expect(await client.getBalances(accounts, { height: startHeight })).toEqual({
       height: startHeight,
-      value: accounts.map((account) => (account === 70 ? balance : 1000n)),
+      value: accounts.map((account) => (account === 70 ? balance : 5000n)),
     });
     expect((await client.getBalances([player.id, 70], { height: 0 })).value).toEqual([0n, balance]);
     await expect(client.getBalances([99_999])).rejects.toThrow('account 99999 does not exist');

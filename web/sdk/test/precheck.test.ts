@@ -58,11 +58,6 @@ const CASES: [Failure, ...[Signer, Operation][]][] = [
   ['unknown_collection', [seller, { ...MINT, collection: 99 }]],
   ['insufficient_balance', [player, { ...PURCHASE, ticketCount: 10 }]],
   ['insufficient_balance', [player, describeDraw(5)]],
-  // Only the deposit exceeds the balance.
-  [
-    'insufficient_balance',
-    [player, { ...describeDraw(50), prizes: [{ type: 'coins', amount: 1n }] }],
-  ],
   // The sale leaves the player 95 + 90 coins, after the royalty.
   [
     'insufficient_balance',

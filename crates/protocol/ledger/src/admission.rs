@@ -2,7 +2,7 @@
 
 use dervanta_types::{
     AccountId, Amount, Cosigner, DrawId, FormError, Height, Operation, Parameters, Prices,
-    Transaction, TransactionBody, TransactionId, Usage,
+    ProtocolVersion, Transaction, TransactionBody, TransactionId, Usage, measure_purchase,
 };
 
 use crate::Ledger;
@@ -74,7 +74,7 @@ impl Ledger {
         transaction: &Transaction,
     ) -> Result<Charge, Refusal> {
         transaction.body.check_form()?;
-        let offer = self.read_offer(parameters, id, &transaction.body)?;
+        let offer = self.read_offer(ProtocolVersion::LATEST, parameters, id, &transaction.body)?;
         let fee = offer.check_prices(&self.prices)?;
         Ok(Charge { payer: offer.payer, fee, balance: offer.balance })
     }
@@ -108,6 +108,7 @@ impl Ledger {
     /// checks its form.
     pub(crate) fn read_offer(
         &self,
+        version: ProtocolVersion,
         parameters: &Parameters,
         id: &TransactionId,
         body: &TransactionBody,
@@ -122,7 +123,14 @@ impl Ledger {
         if bucket.contains_id(id) {
             return Err(Refusal::AlreadyDecided);
         }
-        let usage = body.measure_usage(parameters, height);
+        let mut usage = body.measure_usage(parameters, height);
+        usage.ticket_bytes = if version.charges_for_tickets() {
+            body.measure_ticket_bytes(|id| {
+                Some(measure_purchase(&self.draws.get_draw(id).ok()?.record.rules))
+            })
+        } else {
+            0
+        };
         let is_early = distance > parameters.get_default_expiry_distance();
         if bucket.count_ids() >= if is_early { EARLY_BUCKET_LENGTH } else { MAX_BUCKET_LENGTH }
             || (usage.replay_bytes > 0

@@ -88,9 +88,10 @@ impl LedgerBuilder {
         ledger.items.commit_changes();
         draws.commit_changes();
         ledger.draws = Draws::new(draws);
+        ledger.has_reservations = ledger.has_deposits();
+        ledger.release_reservations();
         // Each bucket gets one run, on which all versions agree.
         ledger.replay_set.commit_ids(None, ProtocolVersion::V2);
-        // A genesis state is the same in every protocol version, so it excludes no reservation.
         ledger.prices = compute_prices(parameters, 0, ledger.get_state_bytes(), 0);
         ledger.check_invariants()?;
         Ok(ledger)

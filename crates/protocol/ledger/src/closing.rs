@@ -5,7 +5,8 @@
 //! the deciding beacon exists, so a party that delays a draw cannot select its winners.
 
 use dervanta_types::{
-    CLOSING_BUDGET, Draw, DrawId, DrawRule, DrawStatus, Height, PRIZE_SETTLEMENT_COST,
+    AccountId, CLOSING_BUDGET, Draw, DrawId, DrawRule, DrawStatus, Height, PRIZE_SETTLEMENT_COST,
+    ProtocolVersion,
 };
 use imbl::OrdSet;
 
@@ -28,16 +29,39 @@ pub(crate) fn compute_closing_cost(draw: &Draw) -> u64 {
 #[derive(Default)]
 pub(crate) struct ClosingBudget {
     spent_cost: u64,
+    /// The last part of the budget, in which creators take turns.
+    turn_cost: u64,
 }
 
 impl ClosingBudget {
+    /// Half of the budget keeps the order of the queue, so that no draw waits indefinitely.
+    pub fn new(version: ProtocolVersion) -> Self {
+        let turn_cost = if version.closes_draws_in_turns() { CLOSING_BUDGET / 2 } else { 0 };
+        Self { spent_cost: 0, turn_cost }
+    }
+
+    /// Returns whether the next draw closes in the order of its queue.
+    pub fn follows_queue(&self) -> bool {
+        self.spent_cost + self.turn_cost < CLOSING_BUDGET
+    }
+
+    /// Returns the number of creators that could get a turn, which bounds the work of selecting them.
+    pub fn count_max_turns(&self) -> usize {
+        (self.turn_cost / compute_settlement_cost(1, 0)) as usize
+    }
+
     /// Charges the cost of `draw` and returns `true`, if any budget remains.
     ///
     /// The cost may exceed the remainder. Otherwise a draw that costs more than the whole budget
     /// would block its queue.
     pub fn charge_draw(&mut self, draw: &Draw) -> bool {
+        self.charge_cost(compute_closing_cost(draw))
+    }
+
+    /// Performs [`Self::charge_draw`] for a draw with `cost`.
+    pub fn charge_cost(&mut self, cost: u64) -> bool {
         let has_remainder = self.spent_cost < CLOSING_BUDGET;
-        self.spent_cost += compute_closing_cost(draw);
+        self.spent_cost += cost;
         has_remainder
     }
 }
@@ -60,6 +84,7 @@ pub(crate) enum Queue {
 
 /// A draw's queue, and the key that orders it there before its ID does.
 pub(crate) type QueuePosition = (Queue, u64);
+type QueueEntry = (QueuePosition, DrawId);
 
 pub(crate) fn get_queue_position(draw: &Draw) -> QueuePosition {
     match draw.status {
@@ -79,7 +104,11 @@ pub(crate) fn get_queue_position(draw: &Draw) -> QueuePosition {
 /// An index of the draw table, which keeps a block's cost independent of the number of draws.
 #[derive(Clone, Default)]
 pub(crate) struct DrawQueues {
-    entries: OrdSet<(QueuePosition, DrawId)>,
+    entries: OrdSet<QueueEntry>,
+    /// The entries of the open draws, by creator.
+    creator_entries: OrdSet<(AccountId, QueueEntry)>,
+    /// The first of those entries for each creator and queue.
+    first_entries: OrdSet<QueueEntry>,
     /// Total size of the records in [`Queue::Finished`].
     finished_bytes: u64,
 }
@@ -88,6 +117,9 @@ impl DrawQueues {
     pub fn insert_draw(&mut self, id: DrawId, draw: &Draw) {
         let position = get_queue_position(draw);
         self.entries.insert((position, id));
+        self.edit_creator_entries(draw, |entries| {
+            _ = entries.insert((draw.creator, (position, id)))
+        });
         if position.0 == Queue::Finished {
             self.finished_bytes += draw.terms.get_record_bytes(&draw.rules);
         }
@@ -96,6 +128,9 @@ impl DrawQueues {
     pub fn remove_draw(&mut self, id: DrawId, draw: &Draw) {
         let position = get_queue_position(draw);
         self.entries.remove(&(position, id));
+        self.edit_creator_entries(draw, |entries| {
+            _ = entries.remove(&(draw.creator, (position, id)))
+        });
         if position.0 == Queue::Finished {
             self.finished_bytes -= draw.terms.get_record_bytes(&draw.rules);
         }
@@ -103,13 +138,50 @@ impl DrawQueues {
 
     /// Returns the draws of `queue` whose key is at most `max_key`, in order.
     pub fn iter_draws(&self, queue: Queue, max_key: u64) -> impl Iterator<Item = DrawId> {
-        let entries = self.entries.range(((queue, 0), DrawId(0))..);
-        entries.take_while(move |entry| entry.0 <= (queue, max_key)).map(|entry| entry.1)
+        iter_entries(&self.entries, queue, max_key)
+    }
+
+    /// Returns the first of [`Self::iter_draws`] for each creator, in order.
+    pub fn iter_first_draws(&self, queue: Queue, max_key: u64) -> impl Iterator<Item = DrawId> {
+        iter_entries(&self.first_entries, queue, max_key)
+    }
+
+    /// Returns the first open draw of `creator` in `queue`, with its position.
+    pub fn find_first_entry(&self, creator: AccountId, queue: Queue) -> Option<QueueEntry> {
+        let bounds =
+            (creator, ((queue, 0), DrawId(0)))..=(creator, ((queue, u64::MAX), DrawId(u64::MAX)));
+        self.creator_entries.range(bounds).next().map(|&(_, entry)| entry)
+    }
+
+    /// Applies `edit`, which concerns `draw`, if that is open.
+    fn edit_creator_entries(
+        &mut self,
+        draw: &Draw,
+        edit: impl FnOnce(&mut OrdSet<(AccountId, QueueEntry)>),
+    ) {
+        if draw.status != DrawStatus::Open {
+            return;
+        }
+        let (queue, _) = get_queue_position(draw);
+        if let Some(entry) = self.find_first_entry(draw.creator, queue) {
+            self.first_entries.remove(&entry);
+        }
+        edit(&mut self.creator_entries);
+        self.first_entries.extend(self.find_first_entry(draw.creator, queue));
     }
 
     pub fn get_finished_bytes(&self) -> u64 {
         self.finished_bytes
     }
+}
+
+fn iter_entries(
+    entries: &OrdSet<QueueEntry>,
+    queue: Queue,
+    max_key: u64,
+) -> impl Iterator<Item = DrawId> {
+    let entries = entries.range(((queue, 0), DrawId(0))..);
+    entries.take_while(move |entry| entry.0 <= (queue, max_key)).map(|entry| entry.1)
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@ use dervanta_types::*;
 
 use crate::balances::Counterparty;
 use crate::execution::BlockScope;
-use crate::prices::is_reservation_allowed;
 use crate::{BlockContext, Ledger};
+
+/// Purchases may exceed `max_state_bytes` by this fraction, so that a full state still sells tickets.
+const TICKET_HEADROOM_DIVISOR: u64 = 8;
 
 impl Ledger {
     pub(crate) fn create_draw(
@@ -24,20 +26,8 @@ impl Ledger {
             let Prize::Item(item) = *prize else { continue };
             self.transfer_item(item, creator, Owner::Draw(id))?;
         }
-        // The price includes this reservation. At the block's price, a few draws in one block could
-        // reserve the whole state.
-        let reserved_bytes = terms.get_reserved_bytes(rules);
-        let new_bytes = terms.get_record_bytes(rules) + reserved_bytes;
-        let state_bytes = self.check_capacity(context.parameters, new_bytes)?;
-        let unused_bytes = self.draws.get_table().get_unused_bytes();
-        if context.version.limits_reservations()
-            && !is_reservation_allowed(context.parameters, unused_bytes, reserved_bytes)
-        {
-            return Err(Failure::StateFull);
-        }
-        let price = context.parameters.compute_state_price(state_bytes, 0);
+        let deposit = self.compute_deposit(terms, rules, context)?;
         self.escrow_coins(creator, terms.sum_coin_prizes(rules), BalanceCause::DrawEscrow, id)?;
-        let deposit = u128::from(price.0) * u128::from(reserved_bytes);
         let deposit = self.escrow_coins(creator, deposit, BalanceCause::DrawDeposit, id)?;
         self.draws.open_draw(Draw {
             creator,
@@ -80,6 +70,13 @@ impl Ledger {
         }
         if stored_draw.exceeds_account_limit(purchase) {
             return Err(Failure::AccountLimitExceeded);
+        }
+        let max_bytes = context.parameters.max_state_bytes;
+        if context.version.charges_for_tickets()
+            && self.get_state_bytes() + measure_purchase(&draw.rules)
+                > max_bytes.saturating_add(max_bytes / TICKET_HEADROOM_DIVISOR)
+        {
+            return Err(Failure::StateFull);
         }
         self.escrow_coins(purchase.buyer, cost, BalanceCause::TicketPurchase, id)?;
         // A second reference would make the write copy the draw.

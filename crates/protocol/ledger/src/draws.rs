@@ -1,16 +1,17 @@
 //! The draw table, and the life cycle of draws. The caller moves coins and items.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_types::encoding::append_encoding;
 use dervanta_types::{
-    AccountId, BlockResults, Draw, DrawChange, DrawId, DrawRecord, DrawStatus, Failure,
+    AccountId, Amount, BlockResults, Draw, DrawChange, DrawId, DrawRecord, DrawStatus, Failure,
     PURCHASE_STATE_BYTES, Purchase, SettledDraw, select_winners,
 };
 use imbl::OrdMap;
 
-use crate::closing::{ClosingBudget, DrawQueues, Queue, get_queue_position};
+use crate::closing::{ClosingBudget, DrawQueues, Queue, compute_closing_cost, get_queue_position};
 use crate::table::{Layout, Table};
 use crate::ticket_list::TicketList;
 use crate::tree::FANOUT;
@@ -210,9 +211,34 @@ impl Draws {
         budget: &mut ClosingBudget,
         results: &mut BlockResults,
     ) {
-        while let Some((id, draw)) = self.find_first_draw(queue, max_key)
+        while budget.follows_queue()
+            && let Some((id, draw)) = self.find_first_draw(queue, max_key)
             && budget.charge_draw(&draw.record)
         {
+            self.close_draw(id, results);
+        }
+        // The creator that has received the least is next. Among equals the cheapest draw is, so
+        // that costly draws of many accounts cannot delay an ordinary one either.
+        let create_turn = |draws: &Self, received_cost: u64, id| {
+            let draw = &draws.get_draw(id).expect("a queued draw is in the state").record;
+            (received_cost, compute_closing_cost(draw), get_queue_position(draw), id, draw.creator)
+        };
+        let first_ids = self.queues.iter_first_draws(queue, max_key).take(budget.count_max_turns());
+        let mut turns: BTreeSet<_> = first_ids.map(|id| create_turn(self, 0, id)).collect();
+        while let Some((received_cost, cost, _, id, creator)) = turns.pop_first()
+            && budget.charge_cost(cost)
+        {
+            self.close_draw(id, results);
+            let next = self
+                .queues
+                .find_first_entry(creator, queue)
+                .filter(|&((_, key), _)| key <= max_key);
+            turns.extend(next.map(|(_, id)| create_turn(self, received_cost + cost, id)));
+        }
+    }
+
+    fn close_draw(&mut self, id: DrawId, results: &mut BlockResults) {
+        self.requeue_draw(id, |draw| {
             let closing_height = results.height;
             let status = if draw.record.is_below_minimum() {
                 let purchases = draw.tickets.iter_purchases(0).collect();
@@ -221,8 +247,15 @@ impl Draws {
             } else {
                 DrawStatus::Closed { closing_height }
             };
-            self.requeue_draw(id, |draw| draw.report_status(id, status, results));
-        }
+            draw.report_status(id, status, results);
+        });
+    }
+
+    /// Clears the deposit of the draw `id`, and returns it with its creator.
+    pub fn take_deposit(&mut self, id: DrawId) -> (AccountId, Amount) {
+        edit_draw(&mut self.table, id, |draw| {
+            (draw.record.creator, std::mem::take(&mut draw.record.deposit))
+        })
     }
 
     /// Selects the winners of the closed draws, and adds those draws to `results`.
@@ -298,13 +331,12 @@ impl Draws {
 }
 
 /// Applies `edit` to the draw `id`, which is in the state.
-pub(crate) fn edit_draw(
+pub(crate) fn edit_draw<T>(
     table: &mut Table<DrawLayout>,
     id: DrawId,
-    edit: impl FnOnce(&mut StoredDraw),
-) {
-    table
-        .edit_row(id.0, |row| edit(Arc::make_mut(row.as_mut().expect("the draw is in the state"))));
+    edit: impl FnOnce(&mut StoredDraw) -> T,
+) -> T {
+    table.edit_row(id.0, |row| edit(Arc::make_mut(row.as_mut().expect("the draw is in the state"))))
 }
 
 impl StoredDraw {

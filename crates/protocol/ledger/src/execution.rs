@@ -116,10 +116,17 @@ impl Ledger {
         assert_eq!(height, self.height.get_next(), "context.height is not the next height");
         let mut results = BlockResults { height, ..BlockResults::default() };
 
+        if context.version.charges_for_tickets() {
+            self.release_reservations();
+        } else {
+            self.has_reservations = true;
+        }
         self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
         self.settle_closed_draws(&context.randomness, &mut results);
-        let mut sold_out_budget = ClosingBudget::default();
-        self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
+        let mut sold_out_budget = ClosingBudget::new(context.version);
+        if !context.version.closes_draws_in_turns() {
+            self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
+        }
 
         self.record_event(|| TraceEvent::TransactionsStart);
         let (cancellation_budget, created_bytes, group_operation_count, fees) = Default::default();
@@ -152,7 +159,7 @@ impl Ledger {
         let due_time_ms =
             context.closing_time_ms.saturating_sub(parameters.get_close_tolerance_ms());
         let (mut due_budget, settled_count) =
-            (ClosingBudget::default(), results.settled_draws.len());
+            (ClosingBudget::new(context.version), results.settled_draws.len());
         self.draws.close_draws((Queue::Selling, due_time_ms), &mut due_budget, &mut results);
         for refunded in &results.settled_draws[settled_count..] {
             self.pay_refunds(refunded.draw, &refunded.purchases);
@@ -171,13 +178,9 @@ impl Ledger {
         self.commit_changes();
         self.height = height;
         self.congestion = scope.fees.adjust_congestion(parameters, self.congestion);
-        let unused_bytes = if context.version.limits_reservations() {
-            self.draws.get_table().get_unused_bytes()
-        } else {
-            0
-        };
+        let excluded_bytes = self.count_excluded_bytes(context);
         self.prices =
-            compute_prices(parameters, self.congestion, self.get_state_bytes(), unused_bytes);
+            compute_prices(parameters, self.congestion, self.get_state_bytes(), excluded_bytes);
         ExecutedBlock {
             receipt_tree: results.build_receipt_tree(),
             retired_tree: RetiredTree::from_ids(&results.retired_ids),
@@ -261,7 +264,8 @@ impl Ledger {
             return None;
         }
         let parameters = scope.context.parameters;
-        let offer = self.read_offer(parameters, &transaction_id, body).ok()?;
+        let offer =
+            self.read_offer(scope.context.version, parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
         if body.count_budgeted_operations() > 0
             && scope.group_operation_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into()

@@ -64,7 +64,7 @@ impl Ledger {
                     .find_map(|&(assigned_key, account)| (assigned_key == key).then_some(account)),
             });
             let signer = signer.expect("check_form has resolved the signer");
-            // An earlier operation may have reserved a ticket list since the transaction's check.
+            // An earlier operation may have extended a ticket list since the transaction's check.
             if let new_bytes @ 1.. = operation.get_state_bytes() {
                 self.check_capacity(scope.context.parameters, new_bytes)?;
             }

@@ -53,6 +53,8 @@ pub struct Ledger {
     pub(crate) burned: Amount,
     pub(crate) congestion: u32,
     pub(crate) prices: Prices,
+    /// Whether unsold tickets count toward the size of the state, as before protocol version 4.
+    pub(crate) has_reservations: bool,
     /// `None` unless the executing block has record versions.
     pub(crate) version_seed: Option<VersionSeed>,
     /// `None` unless a trace is being recorded.
@@ -76,6 +78,7 @@ impl Ledger {
             burned,
             congestion,
             prices,
+            has_reservations: false,
             version_seed: None,
             trace,
         }
@@ -266,6 +269,7 @@ impl Ledger {
             + self.collections.get_state_bytes()
             + self.draws.get_table().get_state_bytes()
             + REPLAY_STATE_BYTES * self.replay_set.get_id_count()
+            - if self.has_reservations { 0 } else { self.draws.get_table().get_unused_bytes() }
     }
 }
 

@@ -28,6 +28,7 @@ mod preconditions;
 mod prefetch;
 mod prices;
 mod replay_set;
+mod reservations;
 mod results_size;
 mod retired_tree;
 mod sequence_order;

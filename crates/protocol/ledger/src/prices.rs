@@ -7,38 +7,20 @@ const CONGESTION_UNIT: u32 = 1024;
 /// A full block raises the price of space, and an empty one lowers it, by the ratio of the round
 /// interval to this time, at most a half.
 const ADJUSTMENT_TIME_MS: u64 = 20_000;
-/// A reservation of at most `max_state_bytes` over this value is exempt from the limit on unused ones,
-/// so that large draws cannot block small ones.
-const SMALL_RESERVATION_DIVISOR: u64 = 1 << 16;
 
 /// Returns the prices of the block after a state with `congestion` and `state_bytes`, of which
-/// `unused_bytes` are unused reservations.
+/// `excluded_bytes` do not count.
 pub(crate) fn compute_prices(
     parameters: &Parameters,
     congestion: u32,
     state_bytes: u64,
-    unused_bytes: u64,
+    excluded_bytes: u64,
 ) -> Prices {
     let multiplier = u64::from(1 + congestion / CONGESTION_UNIT);
-    let excluded_bytes = unused_bytes.min(get_max_unused_bytes(parameters));
     Prices {
         space_unit: Amount(parameters.transaction_fee.0.saturating_mul(multiplier)),
         state_byte: parameters.compute_state_price(state_bytes, excluded_bytes),
     }
-}
-
-/// Returns whether a new draw may reserve `reserved_bytes` beside unused reservations of `unused_bytes`.
-pub(crate) fn is_reservation_allowed(
-    parameters: &Parameters,
-    unused_bytes: u64,
-    reserved_bytes: u64,
-) -> bool {
-    unused_bytes + reserved_bytes <= get_max_unused_bytes(parameters)
-        || reserved_bytes <= parameters.max_state_bytes / SMALL_RESERVATION_DIVISOR
-}
-
-fn get_max_unused_bytes(parameters: &Parameters) -> u64 {
-    parameters.max_state_bytes / 2
 }
 
 /// The fees of one block.

@@ -21,7 +21,7 @@ pub struct Parameters {
     pub network_delay_ms: u64,
     /// Maximum total size of a block's batches.
     pub max_block_bytes: u32,
-    /// Fee of a purchase, trade or transfer while blocks are not congested.
+    /// Fee of a trade or transfer while blocks are not congested.
     pub transaction_fee: Amount,
     /// Number of members of a group, if there are that many validators.
     pub group_size: u16,

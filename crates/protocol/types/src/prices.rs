@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Amount, AtomicGroup, CollectionTerms, DrawRule, DrawTerms, Height, MAX_EXPIRY_DISTANCE,
+    Amount, AtomicGroup, CollectionTerms, DrawId, DrawRule, DrawTerms, Height, MAX_EXPIRY_DISTANCE,
     MAX_PURCHASE_COUNT, Operation, Parameters, Precondition, TransactionBody, find_account_limit,
 };
 
@@ -27,6 +27,7 @@ pub const KEY_STATE_BYTES: u64 = 128;
 pub const CHANNEL_STATE_BYTES: u64 = 128;
 /// A buyer's ticket count in a draw that limits it.
 const HOLDING_STATE_BYTES: u64 = 24;
+const MAX_PURCHASE_STATE_BYTES: u64 = PURCHASE_STATE_BYTES + HOLDING_STATE_BYTES;
 const COLLECTION_STATE_BYTES: u64 = 256;
 const DRAW_STATE_BYTES: u64 = 512;
 const RULE_STATE_BYTES: u64 = 64;
@@ -39,7 +40,7 @@ const MAX_VALIDITY_MS: u64 = 24 * 60 * 60 * 1000;
 /// The prices of one block.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Prices {
-    /// Price of each started 128 bytes of a transaction: the fee of a purchase, trade or transfer.
+    /// Price of each started 128 bytes of a transaction: the fee of a trade or transfer.
     pub space_unit: Amount,
     /// Price of each byte of new state.
     pub state_byte: Amount,
@@ -48,7 +49,7 @@ pub struct Prices {
 impl Prices {
     /// Returns the fee of a transaction that is applied.
     pub fn compute_fee(&self, usage: &Usage) -> Amount {
-        let state_fee = self.state_byte.0.saturating_mul(usage.state_bytes);
+        let state_fee = self.state_byte.0.saturating_mul(usage.state_bytes + usage.ticket_bytes);
         Amount(self.compute_inclusion_fee(usage).0.saturating_add(state_fee))
     }
 
@@ -73,6 +74,8 @@ pub struct Usage {
     pub replay_bytes: u64,
     /// Size of the records that it creates.
     pub state_bytes: u64,
+    /// Size of the entries that its purchases add to ticket lists.
+    pub ticket_bytes: u64,
 }
 
 impl TransactionBody {
@@ -85,7 +88,8 @@ impl TransactionBody {
         self.get_group().map_or(0, measure_group) as usize
     }
 
-    /// Returns what the transaction uses in the block at `height`.
+    /// Returns what the transaction uses in the block at `height`. `ticket_bytes` is an upper bound,
+    /// since [`Self::measure_ticket_bytes`] needs the draws.
     pub fn measure_usage(&self, parameters: &Parameters, height: Height) -> Usage {
         let distance = self.expiry.0.saturating_sub(height.0);
         let is_long_lived = distance > parameters.get_free_expiry_distance();
@@ -96,7 +100,27 @@ impl TransactionBody {
             size_bytes: self.get_weight() as u64,
             replay_bytes: if is_long_lived { REPLAY_STATE_BYTES } else { 0 },
             state_bytes: operation_bytes + CHANNEL_STATE_BYTES * new_channels.count() as u64,
+            ticket_bytes: MAX_PURCHASE_STATE_BYTES
+                * self.iter_operations().filter_map(Operation::get_purchase).count() as u64,
         }
+    }
+
+    /// Returns the size of the entries that the purchases add. `find_purchase_bytes` returns
+    /// [`measure_purchase`] of a draw that is in the state before the transaction.
+    pub fn measure_ticket_bytes(&self, find_purchase_bytes: impl Fn(DrawId) -> Option<u64>) -> u64 {
+        let measure_new_draws = || {
+            let draws = self.iter_operations().filter_map(Operation::get_draw_terms);
+            draws.map(|(_, rules)| measure_purchase(rules)).fold(PURCHASE_STATE_BYTES, u64::max)
+        };
+        let entries = self.get_group_operations().iter();
+        std::iter::once((&self.operation, 0))
+            .chain(entries.map(|entry| (&entry.operation, entry.reference_mask)))
+            .filter_map(|(operation, reference_mask)| {
+                let (draw, _) = operation.get_purchase()?;
+                let known_bytes = find_purchase_bytes(draw).filter(|_| reference_mask == 0);
+                Some(known_bytes.unwrap_or_else(measure_new_draws))
+            })
+            .sum()
     }
 }
 
@@ -123,6 +147,11 @@ impl Operation {
     }
 }
 
+/// Returns the size in the state of one purchase in a draw with `rules`.
+pub fn measure_purchase(rules: &[DrawRule]) -> u64 {
+    find_account_limit(rules).map_or(PURCHASE_STATE_BYTES, |_| MAX_PURCHASE_STATE_BYTES)
+}
+
 impl CollectionTerms {
     /// Returns the size of the collection's record in the state.
     pub fn get_record_bytes(&self) -> u64 {
@@ -141,16 +170,16 @@ impl DrawTerms {
         DRAW_STATE_BYTES + self.name.len() as u64 + prize_bytes + rule_sizes.sum::<u64>()
     }
 
-    /// Returns the size of the longest ticket list of a draw with `rules`. The deposit reserves it.
+    /// Returns the size of the longest ticket list of a draw with `rules`. Before protocol
+    /// version 4, its deposit reserves that.
     pub fn get_reserved_bytes(&self, rules: &[DrawRule]) -> u64 {
         self.get_unused_bytes(rules, 0)
     }
 
     /// Returns the part of [`Self::get_reserved_bytes`] that `purchase_count` purchases leave unused.
     pub fn get_unused_bytes(&self, rules: &[DrawRule], purchase_count: u32) -> u64 {
-        let holding_bytes = find_account_limit(rules).map_or(0, |_| HOLDING_STATE_BYTES);
         let unused_count = self.ticket_cap.min(MAX_PURCHASE_COUNT).saturating_sub(purchase_count);
-        (PURCHASE_STATE_BYTES + holding_bytes) * u64::from(unused_count)
+        measure_purchase(rules) * u64::from(unused_count)
     }
 }
 

@@ -80,6 +80,17 @@ impl ProtocolVersion {
         self >= Self::V3
     }
 
+    /// Returns whether a purchase pays for its entry in the ticket list. Earlier, a draw's deposit
+    /// reserves the whole list.
+    pub fn charges_for_tickets(self) -> bool {
+        self >= Self::V4
+    }
+
+    /// Returns whether creators take turns in the second half of a closing budget.
+    pub fn closes_draws_in_turns(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether the royalty guard counts purchases and prizes as payments to a seller.
     pub fn guards_indirect_payments(self) -> bool {
         self >= Self::V3

@@ -255,11 +255,10 @@ impl TransactionOptions {
         if !options.json {
             let body = &transaction.body;
             let (fee, max_fee) = (quote.compute_fee(body), body.max_fee.unwrap_or_default());
-            eprintln!("Fee: {fee} at the current prices, at most {max_fee}");
-            for (terms, rules) in body.iter_operations().filter_map(Operation::get_draw_terms) {
-                let deposit = quote.compute_min_deposit(terms, rules);
-                eprintln!("Deposit: at least {deposit}, returned when the draw finishes");
-            }
+            let has_purchase =
+                body.iter_operations().any(|operation| operation.get_purchase().is_some());
+            let qualifier = if has_purchase { "up to " } else { "" };
+            eprintln!("Fee: {qualifier}{fee} at the current prices, at most {max_fee}");
         }
         Ok(transaction)
     }

@@ -294,11 +294,9 @@ fn describe_exclusion(operation: &Operation) -> Option<&'static str> {
     use Operation::*;
 
     match operation {
-        CreateDraw(_) | CreateDrawWithRules { .. } => {
-            Some("the deposit, which returns when the draw ends")
-        }
+        CreateDraw(_) | CreateDrawWithRules { .. } => None,
         BuyTickets { .. } | BuyTicketsWithTotal { .. } => Some("the tickets"),
-        CancelDraw { .. } => Some("the return of the prizes and the deposit"),
+        CancelDraw { .. } => Some("the return of the prizes"),
         ChangeKey { .. } | RecoverAccount { .. } => {
             Some("a new key, which then controls the account")
         }

@@ -1,5 +1,6 @@
 //! Construction and signing of transactions: their salt, maximum fee and sequence number.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -116,7 +117,7 @@ pub struct Quote {
     pub timestamp_ms: u64,
     /// The prices of the next block.
     pub prices: Prices,
-    /// Size of the state after the block, which sets the price of a deposit.
+    /// Size of the state after the block.
     pub state_bytes: u64,
     /// The parameters of the chain.
     pub parameters: Parameters,
@@ -141,15 +142,21 @@ impl Quote {
         Height((self.height.0 + rand::random_range(PURCHASE_MARGINS)).saturating_add(round_count))
     }
 
-    /// Returns the deposit of a new draw at the current size of the state, which the draw itself raises.
-    pub fn compute_min_deposit(&self, terms: &DrawTerms, rules: &[DrawRule]) -> Amount {
-        let price = self.parameters.compute_state_price(self.state_bytes, 0);
-        Amount(terms.get_reserved_bytes(rules).saturating_mul(price.0))
-    }
-
-    /// Returns the fee that `body` pays if the next block applies it.
+    /// Returns the fee that `body` pays if the next block applies it. For a ticket purchase this is an
+    /// upper bound, and [`Self::compute_exact_fee`] takes the draw into account.
     pub fn compute_fee(&self, body: &TransactionBody) -> Amount {
         self.prices.compute_fee(&self.measure_usage(body))
+    }
+
+    /// Performs [`Self::compute_fee`] with the existing `draws` of which `body` buys tickets.
+    pub fn compute_exact_fee(
+        &self,
+        body: &TransactionBody,
+        draws: &HashMap<DrawId, Draw>,
+    ) -> Amount {
+        let ticket_bytes =
+            body.measure_ticket_bytes(|id| Some(measure_purchase(&draws.get(&id)?.rules)));
+        self.prices.compute_fee(&Usage { ticket_bytes, ..self.measure_usage(body) })
     }
 
     /// Returns a maximum fee for `body` that tolerates a rise of the prices while it is pending.

@@ -5,7 +5,7 @@ import { IndexLink } from '../components/values.js';
 import { formatCoins } from '../text/format.js';
 import { listOwnOperations } from './proposal.js';
 
-/** Returns the coins that `operation` takes from its signer, without a fee or a deposit. */
+/** Returns the coins that `operation` takes from its signer, without a fee. */
 function getAmount(operation: StepOperation): bigint {
   switch (operation.type) {
     case 'create_account':
@@ -29,11 +29,11 @@ function getAmount(operation: StepOperation): bigint {
 interface CostProps {
   description: BodyDescription;
   account: number;
-  quote: Quote;
+  quote: Pick<Quote, 'fee' | 'maxFee'>;
 }
 
 /** Everything that a transaction takes from the balance of `account`. */
-export function Cost({ description, account, quote: { fee, maxFee, deposit } }: CostProps) {
+export function Cost({ description, account, quote: { fee, maxFee } }: CostProps) {
   const operations = listOwnOperations(description, account);
   const amount = operations.reduce((sum, operation) => sum + getAmount(operation), 0n);
   const isPayer = description.payer === account;
@@ -42,12 +42,6 @@ export function Cost({ description, account, quote: { fee, maxFee, deposit } }: 
       {amount > 0n && (
         <Fact label={operations[0]?.type === 'create_draw' ? 'Prizes' : 'Payment'}>
           {formatCoins(amount)}
-        </Fact>
-      )}
-      {deposit > 0n && (
-        <Fact label="Deposit">
-          {formatCoins(deposit)}
-          <p class="muted small">at current prices, returned when the draw ends</p>
         </Fact>
       )}
       <Fact label="Fee">
@@ -65,7 +59,7 @@ export function Cost({ description, account, quote: { fee, maxFee, deposit } }: 
         )}
       </Fact>
       <Fact label="Total">
-        <strong>{formatCoins(amount + deposit + (isPayer ? fee : 0n))}</strong>
+        <strong>{formatCoins(amount + (isPayer ? fee : 0n))}</strong>
       </Fact>
     </dl>
   );

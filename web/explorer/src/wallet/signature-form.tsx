@@ -142,11 +142,7 @@ function ConsentForm({
     <Section title="Your signature">
       {repeatId !== undefined && <RepeatNotice />}
       {children}
-      <Cost
-        description={description}
-        account={account}
-        quote={{ fee: maxFee, maxFee, deposit: 0n }}
-      />
+      <Cost description={description} account={account} quote={{ fee: maxFee, maxFee }} />
       <Form
         submitLabel={listMissingSigners(transaction).length > 1 ? 'Sign' : 'Sign and send'}
         isDisabled={checkedTerms !== shownTerms}

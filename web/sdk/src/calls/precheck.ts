@@ -72,8 +72,7 @@ export async function predictFailure(
       isSimulated ? description : { ...description, steps: [] },
       structuredClone(records),
       context.timestampMs,
-      context.depositBytePrice,
-    ).findFailure(quoteBody(body, context).fee, version);
+    ).findFailure(quoteBody(body, context, records.draw).fee, version);
   // A local clock that is ahead must not end the sales early.
   const timeMs = Math.min(view.nowMs, context.timestampMs + roundIntervalMs);
   const failure =
@@ -109,13 +108,20 @@ export async function predictEffect(
   const description = describeBody(body);
   const signers = [...description.signers, { type: 'account', id: account } as const];
   const records = await fetchRecords(reader, { ...description, signers }, options);
-  const { timestampMs, depositBytePrice } = await reader.getRecentContext(options);
-  return computeEffect(
-    description,
-    records,
-    { timestampMs, stateBytePrice: depositBytePrice },
-    account,
+  const { timestampMs } = await reader.getRecentContext(options);
+  return computeEffect(description, records, { timestampMs }, account);
+}
+
+/** Reads the existing draws of which `body` buys tickets. */
+export async function fetchPurchasedDraws(
+  reader: Reader,
+  body: TransactionBody,
+  options: CallOptions,
+): Promise<Records['draw']> {
+  const steps = describeBody(body).steps.filter(
+    ({ operation }) => operation.type === 'buy_tickets',
   );
+  return (await fetchRecords(reader, { signers: [], steps }, options)).draw;
 }
 
 /** Returns the existing records that the signers and the steps name, and the collections of those items. */

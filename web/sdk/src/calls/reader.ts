@@ -10,7 +10,6 @@ import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import type { Table } from '../schema/proofs.js';
 import { type CallOptions, waitUntil } from '../timing.js';
-import { computeDepositBytePrice } from '../transaction/fees.js';
 import { CloseTimes } from '../transaction/close-times.js';
 import type { Verified } from '../verify/proofs.js';
 
@@ -91,10 +90,6 @@ export class Reader {
       ...certificate.statement,
       roundIntervalMs: this.roundIntervalMs,
       prices: summary.ledger.prices,
-      depositBytePrice: computeDepositBytePrice(
-        summary.ledger.stateBytes,
-        this.view.keys.genesis.parameters,
-      ),
       ledger: summary.ledger,
     };
   }

@@ -24,6 +24,7 @@ import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
 import {
+  fetchPurchasedDraws,
   needsSimulation,
   type PrecheckScope,
   type PredictedFailure,
@@ -78,7 +79,8 @@ export class Sender {
     const plan = createPlan(steps, options);
     options.itemVersions = addOwnListings(this.reader.view.keys.chainId, options);
     const context = await this.#getContext(options);
-    return quoteBody(createBody(plan, context, options), context);
+    const body = createBody(plan, context, options);
+    return quoteBody(body, context, await fetchPurchasedDraws(this.reader, body, options));
   }
 
   /** `isReplacementChecked` ends a caller's loop that signs again after each expiry. */

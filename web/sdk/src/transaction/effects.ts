@@ -46,11 +46,11 @@ export interface AccountEffect {
 export function computeEffect(
   description: BodyDescription,
   records: Records,
-  { timestampMs, stateBytePrice }: { timestampMs: number; stateBytePrice: bigint },
+  { timestampMs }: { timestampMs: number },
   account: number,
 ): AccountEffect | undefined {
   const before = structuredClone(records);
-  const simulation = new Simulation(description, records, timestampMs, stateBytePrice);
+  const simulation = new Simulation(description, records, timestampMs);
   if (simulation.findFailure(0n) || !simulation.isComplete) return undefined;
   const publicSales = [...simulation.publicSellerByItem]
     .flatMap(([item, seller]) => (seller === account ? [item] : []))

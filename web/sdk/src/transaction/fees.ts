@@ -4,7 +4,7 @@ import { utf8ToBytes } from '@noble/hashes/utils.js';
 import { countPrizes, filterRules } from '../draw.js';
 import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
-import { MAX_PURCHASE_COUNT } from '../schema/draw.js';
+import type { DrawRule } from '../schema/draw.js';
 import type { Operation } from '../schema/operation.js';
 import {
   findExtension,
@@ -12,7 +12,8 @@ import {
   TRANSACTION_BODY,
   type TransactionBody,
 } from '../schema/transaction.js';
-import { listSigners } from './group.js';
+import { describeBody, listSigners } from './group.js';
+import { isReference } from './references.js';
 
 /** The greatest distance from a block to the expiry of a transaction of format 1. */
 export const FORMAT_1_EXPIRY_DISTANCE = 60;
@@ -38,18 +39,17 @@ const STATE_BYTES = {
 };
 /** Factors by which the prices may rise before the default maximum fee is too low. */
 const PRICE_MARGINS: Prices = { spaceUnit: 4n, stateByte: 2n };
-const MAX_PRICE_MULTIPLIER = 65_536n;
 
 /** The newest known block, with the prices of the next. */
 export interface PriceContext {
   height: number;
   roundIntervalMs: number;
   prices: Prices;
-  /** The price of a byte that a new draw reserves. Default: `prices.stateByte`. */
-  depositBytePrice?: bigint;
   /** If set, the default maximum fee follows these prices, and covers a distant expiry at any height. */
   fixedPrices?: Prices;
 }
+
+type DrawRules = ReadonlyMap<number, { rules: readonly DrawRule[] }>;
 
 /** What an operation costs, besides the amounts that it names. */
 export interface Quote {
@@ -57,7 +57,7 @@ export interface Quote {
   fee: bigint;
   /** The default limit on the fee, which allows for rising prices. */
   maxFee: bigint;
-  /** The coins that a new draw holds until it finishes. */
+  /** Always 0, since a draw needs no deposit from protocol version 4. */
   deposit: bigint;
 }
 
@@ -73,24 +73,11 @@ export function getMaxExpiryDistance(roundIntervalMs: number): number {
 }
 
 /**
- * Returns the price of a reserved byte in a state of `stateBytes`. Unlike that of records, it counts
- * unused reservations. The defaults are the parameters of a chain with a genesis of version 1.
+ * Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is.
+ * `draws` has the existing draws of its purchases. Without it, `fee` is an upper bound.
  */
-export function computeDepositBytePrice(
-  stateBytes: number,
-  {
-    stateBytePrice = 1n,
-    maxStateBytes = 16n << 30n,
-  }: { stateBytePrice?: bigint; maxStateBytes?: bigint },
-): bigint {
-  const freeBytes = maxStateBytes - BigInt(stateBytes);
-  const multiplier = freeBytes > 0n ? maxStateBytes ** 2n / freeBytes ** 2n : MAX_PRICE_MULTIPLIER;
-  return stateBytePrice * (multiplier < MAX_PRICE_MULTIPLIER ? multiplier : MAX_PRICE_MULTIPLIER);
-}
-
-/** Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is. */
-export function quoteBody(body: TransactionBody, context: PriceContext): Quote {
-  const { prices, depositBytePrice = prices.stateByte, fixedPrices } = context;
+export function quoteBody(body: TransactionBody, context: PriceContext, draws?: DrawRules): Quote {
+  const { prices, fixedPrices } = context;
   const maxPrices = {
     spaceUnit: PRICE_MARGINS.spaceUnit * (fixedPrices ?? prices).spaceUnit,
     stateByte: PRICE_MARGINS.stateByte * (fixedPrices ?? prices).stateByte,
@@ -100,13 +87,13 @@ export function quoteBody(body: TransactionBody, context: PriceContext): Quote {
     { ...body, maxFee: MAX_U64 },
     { ...context, height, prices: maxPrices },
   );
-  const deposit = BigInt(sumOverOperations(body, measureReservedState)) * depositBytePrice;
-  return { fee: computeFee({ ...body, maxFee }, context), maxFee, deposit };
+  return { fee: computeFee({ ...body, maxFee }, context, draws), maxFee, deposit: 0n };
 }
 
 function computeFee(
   body: TransactionBody,
   { height, roundIntervalMs, prices }: PriceContext,
+  draws?: DrawRules,
 ): bigint {
   const sizeBytes = measureTransaction(body) + measureGroupSurcharge(body);
   const freeDistance = Math.max(
@@ -116,7 +103,12 @@ function computeFee(
   const replayBytes = body.expiry - (height + 1) > freeDistance ? STATE_BYTES.replayEntry : 0;
   const fee =
     BigInt(Math.ceil(sizeBytes / SPACE_UNIT_BYTES)) * prices.spaceUnit +
-    BigInt(replayBytes + measureNewChannels(body) + sumOverOperations(body, measureNewState)) *
+    BigInt(
+      replayBytes +
+        measureNewChannels(body) +
+        measureTickets(body, draws) +
+        sumOverOperations(body, measureNewState),
+    ) *
       prices.stateByte;
   return fee < MAX_U64 ? fee : MAX_U64;
 }
@@ -182,14 +174,21 @@ function measureNewState(operation: Operation): number {
   }
 }
 
-/** Returns the size of the longest ticket list of a new draw. */
-export function measureReservedState(operation: Operation): number {
-  if (operation.type !== 'create_draw') return 0;
-  const hasLimit = operation.rules?.some(({ type }) => type === 'account_limit');
-  return (
-    (STATE_BYTES.purchase + (hasLimit ? STATE_BYTES.holding : 0)) *
-    Math.min(operation.ticketCap, MAX_PURCHASE_COUNT)
+/** Returns the size of the entries that the purchases of `body` add to ticket lists. */
+function measureTickets(body: TransactionBody, draws?: DrawRules): number {
+  const { purchase, holding } = STATE_BYTES;
+  if (!draws)
+    return sumOverOperations(body, ({ type }) => (type === 'buy_tickets' ? purchase + holding : 0));
+  const operations = describeBody(body).steps.map(({ operation }) => operation);
+  const newRules = operations.flatMap((operation) =>
+    operation.type === 'create_draw' ? (operation.rules ?? []) : [],
   );
+  return operations.reduce((sum, operation) => {
+    if (operation.type !== 'buy_tickets') return sum;
+    const draw = isReference(operation.draw) ? undefined : draws.get(operation.draw);
+    const hasLimit = (draw?.rules ?? newRules).some(({ type }) => type === 'account_limit');
+    return sum + purchase + (hasLimit ? holding : 0);
+  }, 0);
 }
 
 function measureText(text: string): number {

@@ -44,7 +44,7 @@ export function findRefusal(
     const message = `expiry is ${body.expiry}; expected at most ${maxExpiry}`;
     return createRefusal('expiry_too_far', message);
   }
-  const { fee } = quoteBody(body, context);
+  const { fee } = quoteBody(body, context, records.draw);
   if (body.maxFee === undefined || body.maxFee >= fee) return undefined;
   return createRefusal('fee_too_low', `maxFee ${body.maxFee} is below the fee ${fee}`);
 }

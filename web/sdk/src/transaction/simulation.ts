@@ -12,7 +12,6 @@ import { type Account, BURNED_ITEM, type Item } from '../schema/ledger.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
-import { measureReservedState } from './fees.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
 import { type Reference, resolveReferences } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
@@ -79,7 +78,6 @@ export class Simulation {
     private readonly description: BodyDescription,
     private readonly records: Records,
     private readonly timestampMs: number,
-    private readonly stateBytePrice: bigint,
   ) {}
 
   /** Charges `fee` and applies the steps, until one fails. A later `version` fails more of them. */
@@ -235,8 +233,7 @@ export class Simulation {
     const escrow = computeEscrow(prizes, rules);
     if (escrow > 0n || filterRules(rules, 'prize_tier').some((tier) => tier.revenueSharePpm > 0))
       this.#royaltyGuard.recordCoinPrize(creator);
-    const deposit = BigInt(measureReservedState(operation)) * this.stateBytePrice;
-    this.#debitCoins(creator, escrow + deposit);
+    this.#debitCoins(creator, escrow);
     this.records.draw.set(id, {
       creator,
       terms: operation,
@@ -247,7 +244,7 @@ export class Simulation {
       ticketListFormat: 'tree',
       statusHeight: 0,
       openTimeMs: this.timestampMs,
-      deposit,
+      deposit: 0n,
       rules,
     });
   }
@@ -299,7 +296,7 @@ export class Simulation {
     this.#checkSale(id, draw);
     if (draw.ticketCount > 0)
       throw new Rejection('draw_has_tickets', `draw ${id} has sold tickets`);
-    this.#creditCoins(signer, computeEscrow(draw.terms.prizes, draw.rules) + draw.deposit);
+    this.#creditCoins(signer, computeEscrow(draw.terms.prizes, draw.rules));
     for (const prize of draw.terms.prizes) {
       if (prize.type === 'coins') continue;
       const item = this.records.item.get(prize.id);

@@ -133,7 +133,7 @@ impl Ledger {
         let key_histories = history_root.map(|root| read_sparse_table(reader, &root));
         let key_histories = key_histories.transpose()?.unwrap_or_default();
         let channels = read_sparse_table(reader, &RootKind::CHANNELS.find_root(extension_roots))?;
-        let ledger = Self {
+        let mut ledger = Self {
             height,
             accounts,
             items,
@@ -146,9 +146,12 @@ impl Ledger {
             burned,
             congestion,
             prices,
+            has_reservations: false,
             version_seed: None,
             trace: None,
         };
+        ledger.has_reservations =
+            ledger.has_deposits() || ledger.get_state_bytes() != summary.state_bytes;
         ledger.check_invariants()?;
         require_match(ledger.get_summary() == *summary).map(|()| ledger)
     }

@@ -64,7 +64,7 @@ fn waiting_draw_sells_nothing_and_uses_the_beacon_after_its_closing_block() {
     let total_coins = fixture.ledger.compute_total_coins();
     let (empty_id, id) = (2 * DRAWS_PER_BUDGET + 2, 2 * DRAWS_PER_BUDGET + 3);
     let mut creations = build_timed_draws(id, 2);
-    creations.push((2, build_draw(1, 1_000_000, 2, &SMALL_PRIZES)));
+    creations.push((0, build_draw(1, 1_000_000, 2, &SMALL_PRIZES)));
     fixture.execute_operations(&creations);
     fixture.execute_operations(&[(3, build_ticket_purchase(id, 999_999))]);
 
@@ -143,4 +143,43 @@ fn cancellations_beyond_their_budget_fail_until_the_next_block() {
     let outcomes = fixture.execute_operations(&cancellations);
     assert!(outcomes.ends_with(&[APPLIED, Outcome::Failed(Failure::BlockLimitExceeded)]));
     assert_eq!(fixture.execute_operations(&cancellations).last(), Some(&APPLIED));
+}
+
+fn build_costly_draw(close_height: u64) -> Operation {
+    let Operation::CreateDraw(terms) = build_draw(0, 12_000, close_height, &[]) else {
+        unreachable!()
+    };
+    let tier = PrizeTier { winner_count: 12_000, amount: Amount(0), revenue_share_ppm: 0 };
+    Operation::CreateDrawWithRules { terms, rules: vec![DrawRule::PrizeTier(tier)] }
+}
+
+#[test]
+fn backlog_of_other_creators_does_not_delay_a_draw() {
+    const BACKLOG_LENGTH: u64 = 360;
+    for (creator_count, is_sold_out) in [(1, true), (1, false), (18, true), (18, false)] {
+        let mut fixture = create_funded_fixture();
+        let backlog = (0..BACKLOG_LENGTH).flat_map(|id| {
+            let purchase = build_ticket_purchase(id, if is_sold_out { 12_000 } else { 1 });
+            [(1 + id as u32 % creator_count, build_costly_draw(2)), (1, purchase)]
+        });
+        fixture.execute_operations(&Vec::from_iter(backlog));
+        fixture.execute_operations(&[(0, build_draw(1, 2, 3, &SMALL_PRIZES))]);
+        fixture.ledger = restore_snapshot(&fixture.ledger);
+        fixture.execute_operations(&[(
+            1,
+            build_ticket_purchase(BACKLOG_LENGTH, 1 + u32::from(is_sold_out)),
+        )]);
+        assert!(list_closed_draws(&fixture).contains(&BACKLOG_LENGTH), "{creator_count} creators");
+        assert_eq!(fixture.get_status(BACKLOG_LENGTH - 1), DrawStatus::Open);
+    }
+}
+
+#[test]
+fn creators_share_the_second_half_of_a_budget_equally() {
+    let mut fixture = create_funded_fixture();
+    let creations = (0..300).map(|id| (id / 100, build_costly_draw(2)));
+    fixture.execute_operations(&Vec::from_iter(creations));
+    fixture.execute_block(&[]);
+    let expected_ids = (0..15).chain(100..104).chain(200..203);
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter(expected_ids));
 }

@@ -17,5 +17,6 @@ mod prices;
 mod properties;
 mod replay;
 mod snapshots;
+mod ticket_state;
 
 use dervanta_ledger_fixture::{fixture, workload};

@@ -147,7 +147,7 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
         (Operation::BuyItem { item, price: amount }, 0, true),
         (Operation::BurnItem { item }, 0, true),
         (creation.clone(), 512 + 4 + 24, true),
-        (build_ticket_purchase(0, 1), 0, true),
+        (build_ticket_purchase(0, 1), 10, true),
         (Operation::CancelDraw { draw }, 0, true),
         (Operation::Bond(decode_zeros()), 0, false),
         (Operation::Exit { validator }, 0, false),
@@ -158,20 +158,20 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
         let mut initial = create_fixture();
         initial.execute_operations(&[(0, creation.clone()), (0, build_listing(0, 0))]);
         if multiplier > 1 {
-            initial.parameters.max_state_bytes = 10_010_000;
-            // Only version 2 lets one reservation fill the state.
-            let version = std::mem::replace(&mut initial.version, 2);
-            initial
-                .execute_operations(&[(1, build_draw(0, 1_000_000, 999, &[Prize::Coins(amount)]))]);
-            initial.version = version;
+            let max_block_bytes =
+                std::mem::replace(&mut initial.parameters.max_block_bytes, u32::MAX);
+            initial.execute_operations(&vec![
+                (
+                    1,
+                    build_draw(0, 256, 999, &[Prize::Coins(amount); 256])
+                );
+                1_500
+            ]);
+            initial.parameters.max_block_bytes = max_block_bytes;
+            initial.parameters.max_state_bytes = initial.ledger.get_summary().state_bytes + 10_000;
         }
         raise_space_price(&mut initial, multiplier);
         assert_eq!(get_prices(&initial).state_byte, Amount(multiplier));
-        let sum_holdings = |fixture: &Fixture| {
-            let draws = fixture.ledger.iter_draw_ids().filter_map(|id| fixture.ledger.get_draw(id));
-            let own_draws = draws.filter(|draw| draw.creator.0 == 0 && !draw.is_finished());
-            fixture.get_balance(0) + own_draws.map(|draw| draw.deposit.0).sum::<u64>()
-        };
 
         for (operation, state_bytes, is_applied) in &cases {
             let mut fixture = initial.clone();
@@ -185,7 +185,7 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
             let receipt = fixture.execute_block(&[transaction]).results.receipts[0].clone();
             assert_eq!(matches!(receipt.outcome, Outcome::Applied(_)), *is_applied, "{receipt:?}");
             assert_eq!(receipt.fee, Some(fee), "{operation:?}");
-            assert_eq!(sum_holdings(&initial) - sum_holdings(&fixture), fee.0, "{operation:?}");
+            assert_eq!(initial.get_balance(0) - fixture.get_balance(0), fee.0, "{operation:?}");
             assert_eq!(fixture.ledger.compute_total_coins(), initial.ledger.compute_total_coins());
         }
     }
@@ -247,7 +247,7 @@ fn version_3_keeps_draws_whose_reservations_exceed_its_limit() {
 #[test]
 fn purchases_and_cancellations_release_unused_reservations() {
     let parameters = Parameters { max_state_bytes: 40_000, ..build_parameters() };
-    let mut fixture = Fixture::create_funded(parameters);
+    let mut fixture = Fixture { version: 3, ..Fixture::create_funded(parameters) };
     let failed_group =
         GroupBuilder::new(0, build_draw_with_cap(2_000).1).add_operation(0, build_transfer(99, 0));
     assert_eq!(
@@ -267,15 +267,4 @@ fn purchases_and_cancellations_release_unused_reservations() {
         let outcome = fixture.execute_operations(std::slice::from_ref(&operation))[0];
         assert_eq!(matches!(outcome, Outcome::Applied(_)), is_applied, "{operation:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: unsold tickets block a large draw")]
-fn known_issue_unsold_tickets_block_a_large_draw() {
-    let mut fixture = Fixture::create_funded(Parameters::default());
-    let outcomes = fixture.execute_operations(&vec![build_draw_with_cap(MAX_PURCHASE_COUNT); 86]);
-    assert!(
-        !outcomes.contains(&Outcome::Failed(Failure::StateFull)),
-        "known issue: unsold tickets block a large draw"
-    );
 }

@@ -137,7 +137,7 @@ pub struct Draw {
     #[serde(default)]
     #[schema(required)]
     pub open_time_ms: u64,
-    /// Coins that reserve the ticket list. They return to the creator when the draw finishes.
+    /// Coins that reserved the ticket list, if the draw finished before protocol version 4.
     #[serde(default)]
     #[schema(required)]
     pub deposit: Amount,

@@ -72,7 +72,7 @@ fn check_times(body: &TransactionBody, quote: &Quote, records: &Records) -> Resu
 }
 
 fn check_fee(body: &TransactionBody, quote: &Quote, records: &Records) -> Result<(), Refusal> {
-    let (fee, payer) = (quote.compute_fee(body), body.get_payer());
+    let (fee, payer) = (quote.compute_exact_fee(body, &records.draws), body.get_payer());
     if let Some(max_fee) = body.max_fee.filter(|&max_fee| max_fee < fee) {
         return Err((FeeTooLow, format!("max_fee {max_fee} is below the fee {fee}")));
     }

@@ -80,7 +80,7 @@ impl Simulation<'_> {
         for signer in self.body.iter_signers().filter_map(Cosigner::get_account) {
             self.records.get_account(signer)?;
         }
-        let fee = self.quote.compute_fee(self.body);
+        let fee = self.quote.compute_exact_fee(self.body, &self.records.draws);
         (self.records.debit_coins(self.body.get_payer(), fee.0.into()))
             .map_err(|(_, message)| (InsufficientFee, message))
     }
@@ -210,9 +210,7 @@ impl Simulation<'_> {
             // No check depends on the ID of the draw that holds an item.
             (item.owner, item.price) = (Owner::Draw(DrawId(0)), None);
         }
-        let deposit = self.quote.compute_min_deposit(terms, rules);
-        (self.records.debit_coins(creator, terms.sum_coin_prizes(rules) + u128::from(deposit.0)))
-            .map_err(|(failure, message)| (failure, format!("{message}; the deposit is {deposit}")))
+        self.records.debit_coins(creator, terms.sum_coin_prizes(rules))
     }
 
     fn buy_tickets(

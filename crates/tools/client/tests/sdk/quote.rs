@@ -38,19 +38,21 @@ fn maximum_fee_follows_the_quoted_prices_and_the_validity() {
     }
 }
 
-#[test]
-fn deposit_follows_the_size_of_the_state_at_the_base_price_of_records() {
-    let parameters = Parameters::default();
-    let (prices, state_bytes) = (parameters.get_base_prices(), parameters.max_state_bytes / 2);
-    let quote = Quote { height: Height(1), timestamp_ms: 0, prices, state_bytes, parameters };
-    let terms = DrawTerms {
-        name: String::new(),
-        ticket_price: Amount(1),
-        ticket_cap: 100,
-        close_time_ms: 1,
-        prizes: Vec::new(),
-    };
-    assert_eq!(quote.compute_min_deposit(&terms, &[]), Amount(4 * 1_000));
+#[tokio::test]
+async fn exact_fee_of_a_purchase_follows_the_account_limit_of_its_draw() {
+    let chain = start_chain(1_000);
+    close_draw(&chain, 10);
+    let mut draw = chain.lock().ledger.get_draw(DrawId(0)).unwrap();
+    let mut quote = connect_client(&chain, &[Fault::Honest]).await.get_quote().await.unwrap();
+    quote.prices = Parameters::default().get_base_prices();
+    let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 3 };
+    let body = quote.create_body(AccountId(0), quote.get_default_expiry(), purchase);
+    assert_eq!((quote.compute_fee(&body), body.max_fee), (Amount(35), Some(Amount(72))));
+    for (rules, expected_fee) in [(vec![], 11), (vec![DrawRule::AccountLimit(3)], 35)] {
+        draw.rules = rules;
+        let draws = [(DrawId(0), draw.clone())].into();
+        assert_eq!(quote.compute_exact_fee(&body, &draws), Amount(expected_fee));
+    }
 }
 
 #[tokio::test]

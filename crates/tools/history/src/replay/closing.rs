@@ -1,5 +1,7 @@
 //! The closing budgets. The model keeps no queue, and sorts the open draws in each block.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
 use dervanta_types::*;
 
 use super::model::Model;
@@ -49,23 +51,39 @@ impl Model {
 
     /// Closes the sold-out draws until the block's budget for them is spent.
     pub(super) fn close_sold_out_draws(&mut self) {
-        for id in self.list_open_draws(closes_early) {
-            if self.totals.sold_out_cost < CLOSING_BUDGET {
-                self.totals.sold_out_cost += self.close_draw(id);
-            }
-        }
+        let ids = self.list_open_draws(closes_early);
+        self.totals.sold_out_cost = self.close_queue(ids, self.totals.sold_out_cost);
     }
 
     pub(super) fn close_due_draws(&mut self) {
         let mut ids = self
             .list_open_draws(|draw| !closes_early(draw) && self.is_due(draw, self.get_height()));
         ids.sort_by_key(|id| (self.draws.get_records()[id.to_index()].terms.close_time_ms, *id));
-        let mut total_cost = 0;
-        for id in ids {
-            if total_cost < CLOSING_BUDGET {
+        self.close_queue(ids, 0);
+    }
+
+    /// Closes draws of the queue `ids` from a budget that has spent `total_cost`. Returns the new total.
+    fn close_queue(&mut self, ids: Vec<DrawId>, mut total_cost: u64) -> u64 {
+        let ordered_cost = if self.version >= 4 { CLOSING_BUDGET / 2 } else { CLOSING_BUDGET };
+        // For each creator, the cost that it has received, and each waiting draw's cost and index.
+        let mut creators = BTreeMap::<AccountId, (u64, VecDeque<(u64, usize)>)>::new();
+        for (index, &id) in ids.iter().enumerate() {
+            let draw = &self.draws.get_records()[id.to_index()];
+            if total_cost < ordered_cost {
                 total_cost += self.close_draw(id);
+            } else if creators.len() < 65_536 || creators.contains_key(&draw.creator) {
+                creators.entry(draw.creator).or_default().1.push_back((compute_cost(draw), index));
             }
         }
+        let mut turns: BTreeSet<_> = creators.into_values().collect();
+        while total_cost < CLOSING_BUDGET
+            && let Some((received_cost, mut draws)) = turns.pop_first()
+        {
+            let Some((cost, index)) = draws.pop_front() else { continue };
+            total_cost += self.close_draw(ids[index]);
+            turns.insert((received_cost + cost, draws));
+        }
+        total_cost
     }
 
     /// Returns the ascending IDs of the open draws that satisfy `predicate`.

@@ -28,8 +28,9 @@ impl Model {
             u128::from(unit_count) * u128::from(space_unit.0)
                 + u128::from(state_bytes) * u128::from(state_byte.0)
         };
-        let base_fee = compute_fee(self.parameters.get_base_prices(), replay_bytes + new_bytes);
-        let full_fee = compute_fee(self.prices, replay_bytes + new_bytes);
+        let paid_bytes = replay_bytes + new_bytes + self.measure_purchases(body);
+        let base_fee = compute_fee(self.parameters.get_base_prices(), paid_bytes);
+        let full_fee = compute_fee(self.prices, paid_bytes);
         let inclusion_fee = compute_fee(self.prices, replay_bytes);
         let max_fee = body.max_fee.map_or(base_fee, |fee| fee.0.into());
         if max_fee.min(balance) < base_fee {
@@ -81,6 +82,24 @@ impl Model {
             fee: Some(Amount(fee as u64)),
             group: group.map(Box::new),
         })
+    }
+
+    /// Returns the bytes that the purchases of `body` pay for.
+    fn measure_purchases(&self, body: &TransactionBody) -> u64 {
+        let default_bytes = body.iter_operations().fold(10, |bytes, operation| match operation {
+            Operation::CreateDrawWithRules { rules, .. } => measure_purchase(rules).max(bytes),
+            _ => bytes,
+        });
+        let masks = [0]
+            .into_iter()
+            .chain(body.get_group_operations().iter().map(|entry| entry.reference_mask));
+        let sizes = body.iter_operations().zip(masks).filter_map(|(operation, mask)| {
+            let index = operation.get_purchase()?.0.to_index();
+            let draw =
+                self.draws.get_record(index).filter(|_| mask == 0 && !self.draws.is_removed(index));
+            Some(draw.map_or(default_bytes, |draw| measure_purchase(&draw.rules)))
+        });
+        if self.version < 4 { 0 } else { sizes.sum() }
     }
 
     /// Returns the bytes that `body` pays for in the replay set, or `None` if that does not admit it.
@@ -136,7 +155,7 @@ impl Model {
         let space_unit =
             self.parameters.transaction_fee.0.saturating_mul(1 + self.congestion / 1024);
         let max_excluded_bytes =
-            if self.version >= 3 { self.parameters.max_state_bytes / 2 } else { 0 };
+            if self.version == 3 { self.parameters.max_state_bytes / 2 } else { 0 };
         let state_byte =
             self.get_byte_price(self.state_bytes, self.sum_unused_bytes().min(max_excluded_bytes));
         self.prices = Prices { space_unit: Amount(space_unit), state_byte };

@@ -6,7 +6,9 @@ use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::*;
 
-use super::sizes::{count_prizes, measure_draw, measure_item, measure_reservation};
+use super::sizes::{
+    count_prizes, measure_draw, measure_item, measure_purchase, measure_reservation,
+};
 use super::table::Table;
 use super::time::Timeline;
 use super::winners::compute_winners;
@@ -183,10 +185,15 @@ impl Model {
         self.draws.begin_block();
         let height = self.get_height();
 
+        if self.version < 4 && input.version >= 4 {
+            self.return_deposits();
+        }
         (self.version, self.totals) = (input.version, BlockTotals::default());
         self.remove_finished_draws();
         self.settle_closed_draws(&input.randomness);
-        self.close_sold_out_draws();
+        if self.version < 4 {
+            self.close_sold_out_draws();
+        }
         let mut executions = Vec::new();
         for (check_height, body) in transactions {
             let transaction_id = body.compute_id(&self.chain_id);
@@ -207,6 +214,15 @@ impl Model {
         self.state_bytes -= REPLAY_STATE_BYTES * self.counts_by_expiry.remove(&height).unwrap_or(0);
         self.update_prices();
         ReplayedBlock { executions }
+    }
+
+    fn return_deposits(&mut self) {
+        self.state_bytes -= self.sum_unused_bytes();
+        for id in Vec::from_iter(self.ticket_lists.keys().copied()) {
+            let draw = self.draws.edit_record(id.to_index());
+            let (creator, deposit) = (draw.creator, std::mem::take(&mut draw.deposit));
+            self.credit_account(creator, deposit.0);
+        }
     }
 
     /// Hashes the whole ticket list of each draw that the block has changed.
@@ -257,6 +273,10 @@ impl Model {
         (draw.status, draw.status_height) = (status, height);
         let Draw { creator, terms, ticket_count, deposit, status, rules, .. } = draw.clone();
         let purchases = self.ticket_lists.remove(&id).expect("the draw was unfinished");
+        self.state_bytes -= match self.version {
+            ..4 => measure_reservation(&terms, &rules),
+            4.. => purchases.len() as u64 * measure_purchase(&rules),
+        };
         let revenue = u64::from(ticket_count) * terms.ticket_price.0;
         let mut remainder = revenue + deposit.0;
         if let DrawStatus::Refunded { .. } = status {
@@ -287,7 +307,6 @@ impl Model {
             }
         }
         self.credit_account(creator, remainder);
-        self.state_bytes -= measure_reservation(&terms, &rules);
         self.finished_draws.insert((height, id));
         self.finished_draw_bytes += measure_draw(&terms, &rules);
     }

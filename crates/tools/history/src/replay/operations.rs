@@ -9,7 +9,9 @@ use dervanta_types::*;
 
 use super::closing::{compute_cost, is_sold_out};
 use super::model::{Model, sum_coin_prizes};
-use super::sizes::{measure_draw, measure_item, measure_operation, measure_reservation};
+use super::sizes::{
+    measure_draw, measure_item, measure_operation, measure_purchase, measure_reservation,
+};
 
 impl Model {
     pub(super) fn apply_operation(
@@ -238,7 +240,7 @@ impl Model {
                 prize_items.push(item);
             }
         }
-        let reserved_bytes = measure_reservation(terms, rules);
+        let reserved_bytes = if self.version < 4 { measure_reservation(terms, rules) } else { 0 };
         let state_bytes = self.state_bytes + measure_draw(terms, rules) + reserved_bytes;
         let max_bytes = self.parameters.max_state_bytes;
         require(state_bytes <= max_bytes, StateFull)?;
@@ -295,7 +297,12 @@ impl Model {
             let ticket_count: u32 = own_purchases.map(|other| other.ticket_count).sum();
             require(ticket_count <= limit, AccountLimitExceeded)?;
         }
+        let new_bytes = if self.version < 4 { 0 } else { measure_purchase(&draw.rules) };
+        let excess_bytes =
+            (self.state_bytes + new_bytes).saturating_sub(self.parameters.max_state_bytes);
+        require(new_bytes == 0 || 8 * excess_bytes <= self.parameters.max_state_bytes, StateFull)?;
         self.debit_account(purchase.buyer, cost)?;
+        self.state_bytes += new_bytes;
 
         self.ticket_lists.entry(id).or_default().push(purchase);
         let draw = self.draws.edit_record(id.to_index());

@@ -18,12 +18,18 @@ fn build_draw(ticket_cap: u32, close_time_ms: u64, prize_count: usize) -> Operat
     Operation::CreateDraw(terms.into())
 }
 
-/// Executes `operations` of account 1 as the next block, and returns their outcomes.
+/// Executes `operations` of three accounts as the next block, and returns their outcomes.
 fn execute_operations(chain: &mut TestChain, operations: Vec<Operation>) -> Vec<Outcome> {
     let expiry = chain.model.get_height().get_next();
     let bodies: Vec<_> = (operations.into_iter().zip(0..))
         .map(|(operation, salt)| {
-            TransactionBody::new(AccountId(1), expiry, salt, Amount(10_000), operation)
+            TransactionBody::new(
+                AccountId([1, 1, 0, 1, 2][salt as usize / 3 % 5]),
+                expiry,
+                salt,
+                Amount(10_000),
+                operation,
+            )
         })
         .collect();
     let executions = chain.execute_block(GENESIS_TIME_MS + expiry.0, &bodies).executions;

@@ -295,13 +295,13 @@ fn agrees_with_ledger_on_payments_by_a_coin_prize_or_another_royalty() {
 }
 
 #[test]
-fn agrees_with_ledger_on_unused_reservations_across_the_upgrade_to_version_3() {
+fn agrees_with_ledger_on_unused_reservations_across_the_upgrades() {
     let parameters =
         Parameters { max_state_bytes: 1 << 20, network_delay_ms: 0, ..Parameters::default() };
     let mut chain = TestChain::with_parameters(ACCOUNT_COUNT, 0, 1 << 50, parameters);
     let (mut rng, mut refusal_count) = (ChaCha8Rng::seed_from_u64(0), 0);
-    for height in 1..300 {
-        chain.version = if height < 50 { 2 } else { 3 };
+    for height in 1..400 {
+        chain.version = 2 + u32::from(height >= 50) + u32::from(height >= 300);
         let terms = DrawTerms {
             name: String::new(),
             ticket_price: Amount(1),

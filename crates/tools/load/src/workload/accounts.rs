@@ -78,7 +78,7 @@ impl AccountPool {
     }
 
     /// Returns the balance of `account`, which is in the pool.
-    pub fn get_balance(&self, account: AccountId) -> u64 {
+    fn get_balance(&self, account: AccountId) -> u64 {
         match self.created_accounts.get(&account) {
             Some(created) => created.balance,
             None => self.genesis_balances[self.shard.get_rank(account.0)],

@@ -16,10 +16,10 @@ const MIN_TIME_UNIT_MS: u64 = 2000;
 const CLOSE_MARGIN_MS: u64 = 500;
 /// Share of the purchases that go to the draw that closes next, in its last time unit.
 const RUSH_SHARE: f64 = 0.3;
-/// The ticket cap of a draw that closes by time. Its deposit reserves 200 kB of state.
+/// The ticket cap of a draw that closes by time.
 const UNREACHED_TICKET_CAP: u32 = 20_000;
 /// The least ticket cap, which exceeds the number of prizes.
-pub(super) const MIN_TICKET_CAP: u32 = 5;
+const MIN_TICKET_CAP: u32 = 5;
 
 /// How a draw is meant to end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -25,7 +25,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::accounts::AccountPool;
-use self::draws::{DrawKind, DrawPool, MIN_TICKET_CAP};
+use self::draws::{DrawKind, DrawPool};
 use self::items::ItemPools;
 use self::players::PlayerPool;
 use crate::{Keyring, Request};
@@ -38,8 +38,6 @@ const MAX_AMOUNT: u64 = 100;
 const MAX_SETUP_ITEM_COUNT: usize = 5000;
 /// Number of draws in the setup, besides those that scale with the rate.
 const MIN_SETUP_DRAW_COUNT: usize = 12;
-/// Coins that a creator holds for each ticket of a draw, so that deposits do not exhaust its balance.
-const BALANCE_PER_TICKET: u64 = 500;
 /// Share of the requests of the extended mix that the default mix does not have.
 const EXTENDED_SHARE: f64 = 0.4;
 
@@ -206,10 +204,7 @@ impl Workload {
             Some(item) => item.owner,
             None => self.accounts.sample_account(&mut self.rng),
         };
-        let balance = self.accounts.get_balance(sender);
-        let max_ticket_cap = u32::try_from(balance / BALANCE_PER_TICKET).unwrap_or(u32::MAX);
-        let mut terms = self.draws.generate_terms(&mut self.rng, kind, prizes, now_ms);
-        terms.ticket_cap = terms.ticket_cap.min(max_ticket_cap).max(MIN_TICKET_CAP);
+        let terms = self.draws.generate_terms(&mut self.rng, kind, prizes, now_ms);
         (sender, Box::new(terms))
     }
 

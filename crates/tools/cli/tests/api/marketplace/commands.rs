@@ -66,7 +66,7 @@ async fn commands_read_sales_draws_and_statements() {
     }
     assert!(
         causes.contains(&BalanceCause::ProposerReward)
-            && causes.contains(&BalanceCause::DrawDeposit)
+            && causes.contains(&BalanceCause::DrawEscrow)
     );
 
     let height = market.client.get_highest_height().0 + 10;

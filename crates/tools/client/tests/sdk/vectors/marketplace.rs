@@ -182,7 +182,7 @@ pub fn list_vectors() -> Value {
             "id": id,
             "encoding": EncodedTransaction::from(transaction),
             "size_bytes": usage.size_bytes,
-            "state_bytes": usage.state_bytes,
+            "state_bytes": usage.state_bytes + usage.ticket_bytes,
             "receipt": receipt,
             "receipt_leaf_hash": receipt.compute_leaf_hash(),
         })
