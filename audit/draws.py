@@ -119,7 +119,7 @@ def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> i
     draw_id = len(state.draws)
     state.change_balance(creator, -sum_prize_coins(terms, rules), "draw_escrow", draw=draw_id)
     for item_id in item_ids:
-        state.items[item_id] = state.items[item_id] | {"owner": {"draw": draw_id}, "price": None}
+        move_item(state, item_id, {"draw": draw_id})
     state.purchases.append([])
     state.draws.append(
         {
@@ -224,7 +224,7 @@ def finish_draw(state: State, draw_id: int, status: Json, winner_count: int = 0)
     creator = draw["creator"]
     for prize in list_prizes(draw["terms"], draw["rules"])[winner_count:]:
         if "item" in prize:
-            move_item(state, prize["item"], creator, creator)
+            move_item(state, prize["item"], {"account": creator})
         else:
             state.change_balance(creator, int(prize["coins"]), "draw_escrow", draw=draw_id)
     set_status(state, draw_id, status)

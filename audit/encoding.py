@@ -147,6 +147,7 @@ CERTIFICATE = define_record(
     signature=BYTES,
 )
 
+
 def encode_batch_reference(reference: Json) -> bytes:
     sizes = reference.get("surcharge", 0) * 2**32 + reference["size_bytes"]
     return BYTES(reference["id"]) + INTEGER(sizes)
@@ -316,4 +317,16 @@ GROUP = define_record(
         define_record(signer_index=encode_byte, operation=OPERATION, reference_mask=INTEGER)
     ),
 )
-EXTENSIONS = define_list(define_variants(listing_sequence=INTEGER, memo=encode_text, group=GROUP))
+PRECONDITION = define_variants(
+    channel=define_record(account=INTEGER, channel=INTEGER, number=INTEGER),
+    item=define_record(item=INTEGER, versions=define_list(INTEGER)),
+    recovery=define_record(account=INTEGER, version=INTEGER),
+)
+EXTENSIONS = define_list(
+    define_variants(
+        listing_sequence=INTEGER,
+        memo=encode_text,
+        group=GROUP,
+        preconditions=define_list(PRECONDITION),
+    )
+)

@@ -1,10 +1,9 @@
 """The model's operations on items and collections."""
 
 from audit.encoding import Json
-from audit.state import PPM, State, fail_unless
+from audit.state import PPM, State, fail_unless, read_version
 from audit.transactions import Transaction
 
-HEIGHT_ORDERED_OPERATIONS = {"list_item", "recover_account", "set_recovery_key"}
 BURNED_ITEM = {
     "owner": "burned",
     "issuer": 0,
@@ -34,22 +33,17 @@ def get_royalty_ppm(state: State, item: Json) -> int:
     return int(state.collections[item["edition"]["collection"]]["terms"]["royalty_ppm"])
 
 
-def move_item(state: State, item_id: int, previous_owner: int, owner: int) -> None:
-    item = state.items[item_id] | {"owner": {"account": owner}, "price": None}
-    if owner != previous_owner:
-        sequence = 0
-        if state.version >= 3 and state.transaction_id is not None:
-            state.previous_sequences[item_id, previous_owner] = int(item["version"])
-            sequence = state.previous_sequences.get((item_id, owner), 0)
-        item["version"] = str(sequence)
-    state.items[item_id] = item
+def move_item(state: State, item_id: int, owner: Json) -> None:
+    item = state.items[item_id]
+    version = state.derive_version("dervanta/item-version", item_id, item["version"])
+    state.items[item_id] = item | {"owner": owner, "price": None, "version": version}
 
 
 def trade_item(
     state: State, item_id: int, previous_owner: int, owner: int, **details: Json
 ) -> None:
     """Moves an item, and records a trade with the further fields `details`."""
-    move_item(state, item_id, previous_owner, owner)
+    move_item(state, item_id, {"account": owner})
     trade = {
         "height": state.height,
         "timestamp_ms": state.timestamp_ms,
@@ -66,25 +60,11 @@ def set_listing(
     state: State, transaction: Transaction, sender: int, item_id: int, price: str | None
 ) -> None:
     item = get_owned_item(state, item_id, sender)
-    if price is None and transaction.max_fee is None:
-        fail_unless(item["price"] is not None, "item_not_listed")
-    sequence = transaction.get_extension("listing_sequence", transaction.expiry << 20)
-    limit, min_sequence = (state.height + 61) << 20, int(item["version"])
-    if state.version >= 3 and price is not None:
-        previous_sequence = state.previous_sequences.get((item_id, sender), 0)
-        fail_unless(previous_sequence <= sequence < limit, "stale_listing")
-        is_explicit = transaction.get_extension("listing_sequence", None) is not None
-        min_sequence += is_explicit and item["price"] is not None
-    elif state.version >= 3 and item["price"] is not None and sequence >= 1 << 52:
-        min_sequence += 1 << 52
-    is_repeated = state.version >= 3 and ("item", item_id) in state.ordered_records
-    fail_unless(is_repeated or sequence >= min_sequence, "stale_listing")
-    state.ordered_records.add(("item", item_id))
-    if state.version >= 3 and price is None:
-        operations = [entry["operation"] for entry in transaction.operations]
-        names = {name for entry in operations if isinstance(entry, dict) for name in entry}
-        sequence = limit if names & HEIGHT_ORDERED_OPERATIONS else sequence + 1
-    state.items[item_id] = item | {"price": price, "version": str(min(sequence, limit))}
+    if price is None:
+        move_item(state, item_id, item["owner"])
+    else:
+        version = read_version(bytes.fromhex(transaction.id))
+        state.items[item_id] = item | {"price": price, "version": version}
 
 
 def buy_item(state: State, buyer: int, item_id: int, price: int) -> None:

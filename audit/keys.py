@@ -26,13 +26,13 @@ def set_recovery_key(state: State, transaction: Transaction, account_id: int, fi
     key_change = get_key_change(state, account_id)
     if key_change["recovery_key"] is not None:
         _check_recovery_key(state, transaction, account_id)
-    _advance_recovery_height(state, transaction, account_id)
+    _replace_recovery_version(state, account_id)
     state.accounts[account_id] = state.accounts[account_id] | {"key_change": key_change | fields}
 
 
 def recover_account(state: State, transaction: Transaction, fields: Json) -> None:
     _check_recovery_key(state, transaction, fields["account"])
-    _advance_recovery_height(state, transaction, fields["account"])
+    _replace_recovery_version(state, fields["account"])
     replace_key(state, fields["account"], fields["public_key"])
 
 
@@ -41,18 +41,7 @@ def _check_recovery_key(state: State, transaction: Transaction, account_id: int)
     fail_unless(cosigner in transaction.group["cosigners"], "recovery_key_required")
 
 
-def _advance_recovery_height(state: State, transaction: Transaction, account_id: int) -> None:
-    if state.version < 3 or ("account", account_id) in state.ordered_records:
-        return
-    state.ordered_records.add(("account", account_id))
-    sequence = transaction.get_extension("listing_sequence", None)
-    if sequence is None:
-        default_distance = min(max(-(-60_000 // state.round_interval_ms), 12), 120)
-        signing_height = max(transaction.expiry - default_distance, 0)
-        next_height = min(signing_height, state.height)
-    else:
-        signing_height, next_height = max((sequence >> 20) - 61, 0), state.height
-        fail_unless(signing_height < state.height, "recovery_key_required")
-    recovery_height = dict(state.recovery_heights).get(account_id, 0)
-    fail_unless(signing_height >= recovery_height, "recovery_key_required")
-    state.recovery_heights.append((account_id, next_height))
+def _replace_recovery_version(state: State, account_id: int) -> None:
+    old_version = state.get_recovery_version(account_id)
+    version = state.derive_version("dervanta/recovery-version", account_id, old_version)
+    state.recovery_versions.append((account_id, version))

@@ -6,7 +6,7 @@ capacity limits and the membership operations.
 
 from collections import defaultdict
 
-from audit import draws, items, keys
+from audit import draws, items, keys, preconditions
 from audit.encoding import Json, split_variant
 from audit.groups import resolve_operation
 from audit.royalties import RoyaltyGuard
@@ -52,7 +52,7 @@ class Ledger(State):
     ) -> BlockResults:
         """Each of `entries` is a transaction and the check height of its batch."""
         self.height, self.timestamp_ms = block["height"], block["timestamp_ms"]
-        self.closing_time_ms = closing_time_ms
+        self.closing_time_ms, self.randomness = closing_time_ms, randomness
         self.version, self.results = block["header"]["version"], BlockResults()
         draws.remove_finished_draws(self)
         for draw_id in draws.find_draws(self, "closed"):
@@ -81,6 +81,7 @@ class Ledger(State):
         space_fee = -(-size // 128) * self.space_price
         record_bytes = sum(count_record_bytes(each["operation"]) for each in operations)
         record_bytes += draws.count_ticket_bytes(self, operations)
+        record_bytes += preconditions.count_channel_bytes(transaction)
         fee = space_fee + record_bytes * self.state_price
         is_stale = any(
             keys.get_key_change(self, signer["account"])["height"] > check_height
@@ -112,9 +113,12 @@ class Ledger(State):
 
     def _apply_operations(self, transaction: Transaction) -> tuple[Json, Json]:
         """Applies all operations or none, and returns the receipt's `outcome` and `group`."""
+        try:
+            preconditions.check_preconditions(self, transaction)
+        except OperationError as error:
+            return {"failed": str(error)}, None
         created: list[Json] = []
-        guard, self.ordered_records = RoyaltyGuard(self), set()
-        self.previous_sequences = {}
+        guard = RoyaltyGuard(self)
         try:
             with self.roll_back_on_failure():
                 for index in range(len(transaction.operations)):
@@ -126,6 +130,7 @@ class Ledger(State):
                     created.append(result or "nothing")
         except OperationError as error:
             return {"failed": str(error)}, {"failed": {"operation_index": len(created)}}
+        preconditions.advance_channels(self, transaction)
         return {"applied": created[0]}, {"applied": created}
 
     def _apply_operation(

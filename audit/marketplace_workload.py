@@ -59,6 +59,11 @@ class MarketplaceWorkload:
         node = self._random.choice(self._workload.cluster.correct_nodes)
         return await self._workload.client.fetch_json(node, f"{path}?allow_stale=true")
 
+    async def _fetch_item(self, item_id: int) -> Json:
+        if item := await self._fetch_record(f"items/{item_id}"):
+            self._workload.known_versions["item", item_id] = item["version"]
+        return item
+
     async def _submit_concurrently(self, transactions: list[Transaction]) -> None:
         """Submits three random subsets to different nodes, and later requests all receipts."""
         workload = self._workload
@@ -142,8 +147,10 @@ class MarketplaceWorkload:
         """Races key changes against transactions that the replaced key signs in each role."""
         workload, random, sponsor = self._workload, self._random, self._choose_sponsor()
         record = await self._fetch_record(f"accounts/{account.id}")
-        if not record:
+        history = await self._fetch_record(f"accounts/{account.id}/key-history")
+        if not record or not history:
             return
+        workload.known_versions["recovery", account.id] = history["recovery_version"]
         transactions = self._sign_in_each_role(account.id)
         if record["public_key"] != workload.account_keys[account.id]:
             account.previous_key = workload.account_keys[account.id]
@@ -230,7 +237,7 @@ class MarketplaceWorkload:
         """Sends conflicting swaps and sales of two items. Some have an operation that must fail."""
         workload, random = self._workload, self._random
         item_id, other_item_id = random.sample(range(workload.item_count)[-40:], 2)
-        records = [await self._fetch_record(f"items/{each}") for each in (item_id, other_item_id)]
+        records = [await self._fetch_item(each) for each in (item_id, other_item_id)]
         owners = [
             each["owner"]["account"] for each in records if each and "account" in each["owner"]
         ]
@@ -295,7 +302,7 @@ class MarketplaceWorkload:
         random.shuffle(rules)
         creator, item_id = workload.choose_account(), workload.choose_item()
         prizes: list[Json] = random.choice([[], [{"coins": "500"}]])
-        item = await self._fetch_record(f"items/{item_id}")
+        item = await self._fetch_item(item_id)
         if item and item["owner"] in [{"account": each} for each in workload.funded_accounts]:
             creator = item["owner"]["account"]
             prizes += random.choice([[], [], [{"item": item_id}]])

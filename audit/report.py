@@ -26,6 +26,10 @@ REQUIRED_FAILURES = (
     "royalty_bypassed",
     "admission_key_required",
     "account_limit_exceeded",
+    "version_conflict",
+    "precondition_required",
+    "channel_number_used",
+    "channel_number_early",
 )
 
 

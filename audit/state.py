@@ -1,12 +1,14 @@
 """The tables of the ledger model. Records are in their JSON form and are never changed in place."""
 
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from audit.chain_time import TimeRules
-from audit.encoding import Json
+from audit.crypto import hash_parts
+from audit.encoding import Json, encode_integer
 
 PPM = 1_000_000
 
@@ -18,6 +20,10 @@ class OperationError(Exception):
 def fail_unless(condition: object, failure: str) -> None:
     if not condition:
         raise OperationError(failure)
+
+
+def read_version(digest: bytes) -> str:
+    return str(int.from_bytes(digest[:8], "little"))
 
 
 class BalanceChange(NamedTuple):
@@ -64,13 +70,11 @@ class State:
         self.removed_draws: set[int] = set()
         self.height = self.timestamp_ms = self.closing_time_ms = self.version = 0
         self.round_interval_ms: int = parameters["round_interval_ms"]
-        # By account, each replaced key with its height, and each value of the recovery height.
+        # By account, each replaced key with its height, and each recovery version.
         self.replaced_keys: list[tuple[int, str, int]] = []
-        self.recovery_heights: list[tuple[int, int]] = []
-        # The items and accounts whose order the current transaction has checked.
-        self.ordered_records: set[tuple[str, int]] = set()
-        # By item and account, the number with which the item last left it in this transaction.
-        self.previous_sequences: dict[tuple[int, int], int] = {}
+        self.recovery_versions: list[tuple[int, str]] = []
+        self.channel_numbers: Counter[tuple[int, int]] = Counter()  # By account and channel.
+        self.randomness = b""
         self.transaction_id: str | None = None  # None while the block itself changes balances.
         self.results = BlockResults()
 
@@ -81,7 +85,7 @@ class State:
             *self.tables.values(),
             self.purchases,
             self.replaced_keys,
-            self.recovery_heights,
+            self.recovery_versions,
             results.trades,
             results.tickets,
         ]
@@ -97,6 +101,13 @@ class State:
     def get_account(self, account_id: int) -> Json:
         fail_unless(account_id < len(self.accounts), "unknown_account")
         return self.accounts[account_id]
+
+    def get_recovery_version(self, account_id: int) -> str:
+        return dict(self.recovery_versions).get(account_id, "0")
+
+    def derive_version(self, domain: str, record_id: int, old_version: str) -> str:
+        parts = self.randomness, encode_integer(record_id), encode_integer(old_version)
+        return read_version(hash_parts(domain, *parts))
 
     def change_balance(
         self,

@@ -33,6 +33,10 @@ class Body:
         return self.get_extension("group", EMPTY_GROUP)
 
     @property
+    def preconditions(self) -> Json:
+        return self.get_extension("preconditions", [])
+
+    @property
     def signers(self) -> list[Json]:
         return [{"account": self.sender}, *self.group["cosigners"]]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import replace
 from random import Random
 
 from nacl.signing import SigningKey
@@ -9,7 +10,9 @@ from nacl.signing import SigningKey
 from audit.client import Client
 from audit.encoding import Json
 from audit.groups import Signer, Step, build_group
+from audit.preconditions import list_required_records
 from audit.record import get_time_ms
+from audit.state import read_version
 from audit.transactions import EMPTY_GROUP, FIRST_SALT, Body, Transaction, sign_transaction
 
 GENESIS_ACCOUNT_COUNT = 4  # A devnet writes the wallets of four accounts.
@@ -41,6 +44,10 @@ class Workload:
         # The highest values that correct nodes have reported.
         self.height, self.item_count, self.draw_count = 0, GENESIS_ITEM_COUNT, 0
         self.account_count, self.collection_count = GENESIS_ACCOUNT_COUNT, 0
+        # By kind of precondition and ID, the last version that was read.
+        self.known_versions: dict[tuple[str, int], str] = {}
+        # By item, the version of the last listing that was signed.
+        self._listing_versions: dict[int, str] = {}
 
     def _store_key(self, key: SigningKey) -> str:
         public_key = bytes(key.verify_key).hex()
@@ -66,6 +73,7 @@ class Workload:
     def start_writers(self) -> None:
         self.repeat_action(0.1, self._send_transfers_and_purchases)
         self.repeat_action(0.05, self._trade_item)
+        self.repeat_action(0.5, self._send_numbered_payments)
         self.repeat_action(0.8, self._create_records)
         self.repeat_action(0.25, self._resend_transactions)
         self.repeat_action(3, self._send_burst)
@@ -91,7 +99,7 @@ class Workload:
             operation=operation,
             extensions=extensions or [],
         )
-        return self.sign_body(body)
+        return self.sign_body(self._add_versions(body))
 
     def sign_group(
         self, steps: list[Step], payer: int | None = None, cosigners: list[Signer] | None = None
@@ -99,9 +107,6 @@ class Workload:
         """Signs in format 2, and omits a `group` extension that would add nothing."""
         group = build_group(steps, payer, cosigners or [])
         extensions: list[Json] = [] if group == EMPTY_GROUP else [{"group": group}]
-        names = {name for step in steps for name in step.operation}
-        if names & {"recover_account", "set_recovery_key"} and self.random.random() < 0.7:
-            extensions.insert(0, {"listing_sequence": (self.height + 61) << 20})
         body = Body(
             sender=int(steps[0].signer),
             expiry=self.height + MAX_EXPIRY_DISTANCE,
@@ -110,7 +115,23 @@ class Workload:
             operation=steps[0].operation,
             extensions=extensions,
         )
-        return self.sign_body(body)
+        return self.sign_body(self._add_versions(body))
+
+    def _add_versions(self, body: Body) -> Body:
+        """Adds the required preconditions to a body of format 2, with the last known versions."""
+        preconditions: list[Json] = []
+        for kind, record_id in sorted(list_required_records(body)):
+            version = self.known_versions.get((kind, record_id), "0")
+            if kind == "item":
+                versions = sorted(
+                    {version, self._listing_versions.get(record_id, version)}, key=int
+                )
+                preconditions.append({kind: {"item": record_id, "versions": versions}})
+            else:
+                preconditions.append({kind: {"account": record_id, "version": version}})
+        if body.max_fee is None or not preconditions:
+            return body
+        return replace(body, extensions=[*body.extensions, {"preconditions": preconditions}])
 
     def sign_body(self, body: Body, public_keys: list[str] | None = None) -> Transaction:
         """`public_keys` defaults to the last known key of each signer."""
@@ -193,6 +214,27 @@ class Workload:
             [self.sign_operation(self.choose_account(), operation) for operation in operations]
         )
 
+    async def _send_numbered_payments(self) -> None:
+        """Sends payments from a channel's next number to different nodes. Some must fail."""
+        sender, channel = self.random.randrange(GENESIS_ACCOUNT_COUNT), self.random.randrange(2)
+        node = self.random.choice(self.cluster.correct_nodes)
+        record = await self.client.fetch_json(node, f"accounts/{sender}/channels?allow_stale=true")
+        if not record:
+            return
+        numbers = {each["channel"]: each["next_number"] for each in record["channels"]}
+        transactions = []
+        for offset in (0, 0, 1, 3):
+            fields = {
+                "account": sender,
+                "channel": channel,
+                "number": numbers.get(channel, 0) + offset,
+            }
+            amount = self.random.choice([1, 1, 1, 2**64 - 1])
+            transfer = {"transfer": {"recipient": self.choose_account(), "amount": str(amount)}}
+            extensions = [{"preconditions": [{"channel": fields}]}]
+            transactions.append(self.sign_operation(sender, transfer, extensions))
+        await asyncio.gather(*(self.submit_to_random_nodes([each]) for each in transactions))
+
     def _sign_draw(self, creator: int, item_ids: list[int]) -> Transaction:
         prize_count = self.random.choice([1, 3, 20])
         coin_prizes = [{"coins": str(self.random.randrange(100))} for _ in range(prize_count)]
@@ -234,15 +276,16 @@ class Workload:
         if name == "create_draw":
             return self._sign_draw(owner, [item_id])
         fields: Json = {"item": item_id}
-        extensions = []
         if name == "list_item":
             fields["price"] = str(self.random.choice([0, 10, 900]))
         if name == "transfer_item":
             fields["recipient"] = self.choose_account()
-        if name in ("list_item", "cancel_listing") and self.random.random() < 0.5:
-            sequence = ((self.height + 61) << 20) + self.random.randrange(1 << 22)
-            extensions.append({"listing_sequence": sequence})
-        return self.sign_operation(owner, {name: fields}, extensions)
+        # A memo selects format 2, which most listings need.
+        extensions = [{"memo": ""}] if self.random.random() < 0.8 else []
+        transaction = self.sign_operation(owner, {name: fields}, extensions)
+        if name == "list_item":
+            self._listing_versions[item_id] = read_version(bytes.fromhex(transaction.id))
+        return transaction
 
     async def _trade_item(self) -> None:
         """Sends conflicting operations of an item's owner and three buyers to different nodes."""
@@ -252,6 +295,7 @@ class Workload:
             return
         if item["owner"]["account"] not in self.account_keys:
             return
+        self.known_versions["item", item_id] = item["version"]
         transactions = [self._sign_owner_operation(item["owner"]["account"], item_id)]
         if item["price"] is not None:
             purchase = {"buy_item": {"item": item_id, "price": item["price"]}}

@@ -50,7 +50,10 @@ fn create_account_admission(
         Operation::Bond(_) if bond_cost <= balance => (BOND_CLASS, bond_cost, compute_priority(0)),
         Operation::Bond(_) => (BOND_CLASS, balance, compute_priority(1)),
         Operation::SubmitEvidence(_) => (ACCOUNT_EVIDENCE_CLASS, balance, compute_priority(0)),
-        _ if transaction.body.get_weight() as u64 > SPACE_UNIT_BYTES => {
+        // The entries of a channel share one queue whatever their sizes, which keeps their order.
+        _ if transaction.body.get_weight() as u64 > SPACE_UNIT_BYTES
+            || transaction.body.get_channel_number().is_some() =>
+        {
             (Payer::LARGE_CLASS, fee, 0)
         }
         _ => (Payer::PLAIN_CLASS, fee, 0),

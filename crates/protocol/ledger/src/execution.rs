@@ -13,6 +13,7 @@ use crate::balances::Counterparty;
 use crate::closing::{ClosingBudget, Queue};
 use crate::prices::{BlockFees, compute_prices};
 use crate::retired_tree::RetiredTree;
+use crate::sequence_numbers::exceeds_sequence_validity;
 use crate::version_seed::VersionSeed;
 use crate::{Ledger, Refusal, TraceEvent};
 
@@ -121,6 +122,8 @@ impl Ledger {
         } else {
             self.has_reservations = true;
         }
+        self.version_seed =
+            context.version.has_record_versions().then_some(VersionSeed(context.randomness));
         self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
         self.settle_closed_draws(&context.randomness, &mut results);
         let mut sold_out_budget = ClosingBudget::new(context.version);
@@ -153,7 +156,6 @@ impl Ledger {
             chunk.clear();
         }
 
-        self.version_seed = None;
         self.draws.apply_events(&mut results);
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
         let due_time_ms =
@@ -258,8 +260,10 @@ impl Ledger {
         transaction: &CheckedTransaction,
     ) -> Option<Receipt> {
         let CheckedTransaction { id: transaction_id, check_height, ref body } = *transaction;
+        let BlockContext { version, height, .. } = *scope.context;
         if self.get_key_records().has_stale_signer(body, check_height)
-            || body.get_min_version() > scope.context.version
+            || body.get_min_version() > version
+            || exceeds_sequence_validity(body, version, height)
         {
             return None;
         }
@@ -316,10 +320,7 @@ impl Ledger {
                 return Err(Failure::BlockLimitExceeded);
             }
         }
-        // Sequence numbers order a transaction that has no preconditions.
-        self.version_seed =
-            (!body.get_preconditions().is_empty()).then_some(VersionSeed(scope.context.randomness));
-        if self.version_seed.is_some() {
+        if scope.context.version.has_record_versions() {
             self.check_preconditions(body)?;
         }
         scope.ordered_records.clear();

@@ -55,7 +55,7 @@ pub struct Ledger {
     pub(crate) prices: Prices,
     /// Whether unsold tickets count toward the size of the state, as before protocol version 4.
     pub(crate) has_reservations: bool,
-    /// `None` unless the executing block has record versions.
+    /// `None` unless the newest block has record versions.
     pub(crate) version_seed: Option<VersionSeed>,
     /// `None` unless a trace is being recorded.
     pub(crate) trace: Option<Vec<TraceEvent>>,

@@ -31,6 +31,7 @@ mod replay_set;
 mod reservations;
 mod results_size;
 mod retired_tree;
+mod sequence_numbers;
 mod sequence_order;
 mod snapshot;
 mod sparse_table;

@@ -1,14 +1,15 @@
 //! The checks of a transaction's preconditions, and the channels that it advances.
 
-use std::cmp::Ordering;
-
-use dervanta_types::{Failure, Owner, Precondition, TransactionBody};
+use dervanta_types::{Failure, Owner, Precondition, PreconditionKey, TransactionBody};
 
 use crate::Ledger;
 
 impl Ledger {
-    pub(crate) fn check_preconditions(&self, body: &TransactionBody) -> Result<(), Failure> {
-        body.get_preconditions().iter().try_for_each(|entry| self.check_precondition(entry))?;
+    /// Fails unless `body` has its required preconditions, and all of them hold in this state.
+    pub fn check_preconditions(&self, body: &TransactionBody) -> Result<(), Failure> {
+        for precondition in body.get_preconditions() {
+            precondition.check_value(self.read_value(precondition.get_key())?)?;
+        }
         body.find_missing_precondition().map_or(Ok(()), |_| Err(Failure::PreconditionRequired))
     }
 
@@ -21,25 +22,30 @@ impl Ledger {
         }
     }
 
-    fn check_precondition(&self, precondition: &Precondition) -> Result<(), Failure> {
-        let is_accepted = match *precondition {
-            Precondition::Channel { account, channel, number } => {
-                return match number.cmp(&self.channels.get_record(account).get_next_number(channel))
-                {
-                    Ordering::Less => Err(Failure::ChannelNumberUsed),
-                    Ordering::Equal => Ok(()),
-                    Ordering::Greater => Err(Failure::ChannelNumberEarly),
-                };
+    /// Adds each precondition that `body` requires, with its value in this state.
+    pub fn add_current_versions(&self, body: TransactionBody) -> TransactionBody {
+        let keys = body.list_required_preconditions().into_iter();
+        body.with_preconditions(keys.map(|key| self.create_precondition(key)))
+    }
+
+    /// Returns the precondition with the value of `key` in this state, or 0 for a missing record.
+    pub fn create_precondition(&self, key: PreconditionKey) -> Precondition {
+        Precondition::new(key, self.read_value(key).unwrap_or(0))
+    }
+
+    fn read_value(&self, key: PreconditionKey) -> Result<u64, Failure> {
+        match key {
+            PreconditionKey::Channel(account, channel) => {
+                Ok(self.channels.get_record(account).get_next_number(channel))
             }
-            Precondition::Item { item, ref versions } => {
+            PreconditionKey::Item(item) => {
                 let row = self.items.get_row(item.0).filter(|row| row.owner != Owner::Burned);
-                versions.contains(&row.ok_or(Failure::UnknownItem)?.version)
+                Ok(row.ok_or(Failure::UnknownItem)?.version.0)
             }
-            Precondition::Recovery { account, version } => {
+            PreconditionKey::Recovery(account) => {
                 self.accounts.check_existence(account)?;
-                self.key_histories.get_record(account).recovery_version == version
+                Ok(self.key_histories.get_record(account).recovery_version.0)
             }
-        };
-        is_accepted.then_some(()).ok_or(Failure::VersionConflict)
+        }
     }
 }

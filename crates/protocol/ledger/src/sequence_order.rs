@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use dervanta_types::*;
 
 use crate::execution::BlockScope;
+use crate::sequence_numbers::*;
 use crate::{BlockContext, Ledger};
 
 /// The sequence number that each item had when it last left an account in the current group. From
@@ -36,7 +37,7 @@ impl PreviousSequences {
         let previous_row = item_move.and_then(|(item, _)| ledger.items.get_row(item.0));
         let created = ledger.apply_operation(scope, body, signer, operation)?;
         if let Operation::ListItem { item, .. } = *operation
-            && self.0.get(&(item, signer)).is_some_and(|&min| body.get_listing_sequence() < min)
+            && self.0.get(&(item, signer)).is_some_and(|&min| get_sequence(body) < min)
         {
             return Err(Failure::StaleListing);
         }
@@ -63,7 +64,7 @@ impl Ledger {
         price: Option<Amount>,
     ) -> Result<(), Failure> {
         let (sequence, is_strict) =
-            (body.get_listing_sequence(), scope.context.version.has_strict_sequences());
+            (get_sequence(body), scope.context.version.has_strict_sequences());
         // The limit lets whoever has seen this block replace the listing.
         let limit = get_first_listing_sequence(scope.context.height);
         let is_compared = !is_strict || scope.begin_order_check(RecordId::Item(item));
@@ -88,7 +89,7 @@ impl Ledger {
             {
                 return Err(Failure::StaleListing);
             }
-            let is_shared = body.iter_operations().any(Operation::needs_signing_height);
+            let is_shared = body.iter_operations().any(needs_signing_height);
             row.version.0 = if is_strict_cancellation && is_shared {
                 // The number is that of another operation, and so cannot be a cancellation's.
                 limit

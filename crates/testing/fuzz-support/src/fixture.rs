@@ -58,7 +58,11 @@ impl Fixture {
         // Half of the IDs retire in block 1, and the others stay in the replay set.
         let sign_operation = |(salt, operation)| {
             let expiry = Height(1 + salt % 2);
-            TransactionBody::new(AccountId(0), expiry, salt, Amount(10_000), operation)
+            let body = TransactionBody::new(AccountId(0), expiry, salt, Amount(10_000), operation);
+            let channel =
+                (salt == 0).then_some(PreconditionKey::Channel(AccountId(0), ChannelId(0)));
+            let keys = body.list_required_preconditions().into_iter().chain(channel);
+            body.with_preconditions(keys.map(|key| Precondition::new(key, 0)))
                 .sign(&chain_id, &account_key)
         };
         let transactions: Vec<_> =
@@ -157,7 +161,7 @@ fn list_operations(account: Account) -> Vec<Operation> {
         mint_item(),
         mint_item(),
         Operation::TransferItem { item: ItemId(1), recipient },
-        Operation::CancelListing { item },
+        Operation::CancelListing { item: ItemId(2) },
         Operation::BuyItem { item, price: amount },
         Operation::ListItem { item, price: amount },
         create_draw(2, vec![Prize::Coins(amount), Prize::Item(ItemId(2))]),

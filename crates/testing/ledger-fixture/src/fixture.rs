@@ -40,6 +40,11 @@ pub fn build_item(owner: u32) -> Item {
     Item::new(AccountId(owner), String::new())
 }
 
+/// Returns `item` with the version of a new one.
+pub fn clear_version(item: Item) -> Item {
+    Item { version: RecordVersion(0), ..item }
+}
+
 pub fn build_allocation() -> LedgerBuilder {
     let mut builder = LedgerBuilder::new();
     let account = Account::new(get_public_key(), Amount(INITIAL_BALANCE));
@@ -252,13 +257,32 @@ impl Fixture {
         )
     }
 
-    /// Executes one block of senders' operations, and returns their outcomes.
+    /// Executes [`Self::build_block`], and returns its outcomes.
     pub fn execute_operations(&mut self, operations: &[(u32, Operation)]) -> Vec<Outcome> {
-        let expiry = self.ledger.get_height().0 + 1;
-        let transactions: Vec<_> = (operations.iter().cloned().zip(0..))
-            .map(|((sender, operation), salt)| build_transaction(sender, expiry, salt, operation))
-            .collect();
-        self.execute_transactions(&transactions)
+        self.execute_transactions(&self.build_block(operations))
+    }
+
+    /// Returns a next block of senders' operations. Each states the versions that earlier ones leave.
+    pub fn build_block(&self, operations: &[(u32, Operation)]) -> Vec<Transaction> {
+        let (expiry, mut block) = (self.ledger.get_height().0 + 1, Vec::new());
+        for ((sender, operation), salt) in operations.iter().cloned().zip(0..) {
+            let mut transaction = build_transaction(sender, expiry, salt, operation);
+            if transaction.body.find_missing_precondition().is_some() {
+                let mut fixture = self.clone();
+                fixture.execute_block(&block);
+                transaction = fixture.add_current_versions(transaction);
+            }
+            block.push(transaction);
+        }
+        block
+    }
+
+    /// Adds the preconditions that the next block requires, with their current values.
+    pub fn add_current_versions(&self, mut transaction: Transaction) -> Transaction {
+        if ProtocolVersion::from_number(self.version).has_record_versions() {
+            transaction.body = self.ledger.add_current_versions(transaction.body);
+        }
+        transaction
     }
 
     pub fn check_transaction(
@@ -279,7 +303,7 @@ impl Fixture {
     /// Executes a block with only `group`, and returns its receipt.
     pub fn execute_group(&mut self, mut group: GroupBuilder) -> Receipt {
         group.body.salt = self.ledger.get_height().0;
-        self.execute_block(&[group.build()]).results.receipts.remove(0)
+        self.execute_block(&[self.add_current_versions(group.build())]).results.receipts.remove(0)
     }
 
     pub fn get_balance(&self, account: u32) -> u64 {

@@ -25,10 +25,17 @@ impl Workload {
         for _ in 0..self.rng.random_range(0..40) {
             let (sender, operation) = self.generate_operation(ledger);
             let expiry = ledger.get_height().0 + self.rng.random_range(0..64);
-            let salt = self.rng.random::<u32>().into();
+            let salt = u64::from(self.rng.random::<u32>());
             let max_fee =
                 *[None, Some(1), Some(3), Some(5_000), Some(5_000)].choose(&mut self.rng).unwrap();
-            block.push(set_max_fee(build_transaction(sender, expiry, salt, operation), max_fee));
+            let mut transaction =
+                set_max_fee(build_transaction(sender, expiry, salt, operation), max_fee);
+            if max_fee.is_some() {
+                let number = (salt % 10 == 0).then(|| build_number(sender, 0, salt / 10 % 2));
+                transaction.body =
+                    ledger.add_current_versions(transaction.body).with_preconditions(number);
+            }
+            block.push(transaction);
         }
         self.previous_transactions.extend(block.iter().cloned());
         block.extend(self.previous_transactions.sample(&mut self.rng, 5).cloned());

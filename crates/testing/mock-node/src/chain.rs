@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_client::Signer;
+use dervanta_client::{Signer, TransactionBuilder};
 use dervanta_crypto::bls::SecretKey;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{BlsSignature, Hash};
@@ -56,6 +56,12 @@ pub struct MockChain {
 /// The key of genesis account `index` has the seed `[index; 32]`.
 pub fn create_signer(index: u8) -> Signer {
     Signer::new(AccountId(index.into()), SigningKey::from_seed(&[index; 32]))
+}
+
+/// Adds the version 0 of each record that `builder` changes.
+pub fn add_initial_versions(builder: TransactionBuilder) -> TransactionBuilder {
+    let keys = builder.list_versioned_records().into_iter();
+    keys.fold(builder, |builder, key| builder.with_precondition(Precondition::new(key, 0)))
 }
 
 pub fn derive_group_key(group_id: GroupId) -> SecretKey {

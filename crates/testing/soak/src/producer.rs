@@ -40,7 +40,7 @@ impl Producer {
                 rayon::join(
                     || {
                         build_batches(
-                            height,
+                            &state,
                             [workload.generate_operations(&state), churn],
                             key_setup,
                         )
@@ -100,14 +100,15 @@ impl Producer {
 }
 
 fn build_batches(
-    height: Height,
+    state: &dervanta_state::State,
     operations: [Vec<(AccountId, Operation)>; 2],
     key_setup: Vec<ValidatorTransaction>,
 ) -> Vec<Arc<Batch>> {
-    let expiry = Height(height.0 + EXPIRY_DISTANCE);
+    let expiry = Height(state.tip.height.get_next().0 + EXPIRY_DISTANCE);
     let transactions =
         operations.into_iter().flatten().zip(0..).map(|((sender, operation), salt)| {
             let body = TransactionBody::new(sender, expiry, salt, MAX_FEE, operation);
+            let body = state.ledger.add_current_versions(body);
             // No node verifies the transaction signatures of a final block.
             Entry::Account(Transaction::new(body, Ed25519Signature([0; 64])))
         });

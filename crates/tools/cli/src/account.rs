@@ -36,6 +36,16 @@ pub enum AccountCommand {
         /// Index or address of the account; the default is the wallet's
         account: Option<AccountArgument>,
     },
+    /// Show the next number of each channel that an account has used; any other has 0
+    Channels {
+        /// Index or address of the account; the default is the wallet's
+        account: Option<AccountArgument>,
+    },
+    /// Show an account's recovery version and its recently replaced keys
+    KeyHistory {
+        /// Index or address of the account; the default is the wallet's
+        account: Option<AccountArgument>,
+    },
     /// List an account's items, as a node with an index reports them
     Items(AccountListArguments),
     /// List an account's tickets and their results, newest first, as a node with an index reports them
@@ -76,6 +86,24 @@ impl AccountCommand {
                 let select_list =
                     if recovery { List::for_recovery_key } else { List::for_public_key };
                 page.print_list(options, select_list(&key)).await
+            }
+            Self::Channels { account } => {
+                let client = options.connect_client().await?;
+                let account = select_account(options, &client, account).await?;
+                options.print_record(
+                    "account",
+                    account.0.into(),
+                    &client.get_channels(account).await?,
+                )
+            }
+            Self::KeyHistory { account } => {
+                let client = options.connect_client().await?;
+                let account = select_account(options, &client, account).await?;
+                options.print_record(
+                    "account",
+                    account.0.into(),
+                    &client.get_key_history(account).await?,
+                )
             }
             Self::Show { account } => {
                 let client = options.connect_client().await?;

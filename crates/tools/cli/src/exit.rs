@@ -77,16 +77,19 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
 }
 
 fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
-    use ClientError::{InvalidOperation, WouldBeRefused, WouldFail};
+    use ClientError::{InvalidListEntry, InvalidOperation, WouldBeRefused, WouldFail};
 
     let client_error = error.downcast_ref::<ClientError>();
     let verification_error = (error.downcast_ref::<VerificationError>())
         .or(client_error.and_then(ClientError::get_verification_error));
     match (error.downcast_ref::<Failure>(), client_error) {
         _ if error.is::<EndpointError>() || error.is::<AddressError>() => (2, "invalid_arguments"),
-        (Some(Failure::Receipt(_)), _) => (3, "failed"),
+        (Some(Failure::Receipt(_)), _) | (_, Some(ClientError::ChannelStopped { .. })) => {
+            (3, "failed")
+        }
         (Some(Failure::Unproven), _) => (4, "unproven"),
         (Some(Failure::Timeout(_)), _)
+        | (_, Some(ClientError::ChannelTimeout { .. }))
         | (_, Some(ClientError::Timeout(_) | ClientError::BeaconTimeout { .. })) => (4, "timeout"),
         _ if verification_error.is_some() => match verification_error {
             Some(VerificationError::NotAnchored) => (10, "not_anchored"),
@@ -97,7 +100,10 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
             (11, "checkpoint_required")
         }
         (Some(Failure::Refused(_)), _)
-        | (_, Some(InvalidOperation(_) | WouldFail(_) | WouldBeRefused(_))) => (6, "refused"),
+        | (
+            _,
+            Some(InvalidOperation(_) | InvalidListEntry { .. } | WouldFail(_) | WouldBeRefused(_)),
+        ) => (6, "refused"),
         (Some(Failure::Expired), _) => (7, "expired"),
         (Some(Failure::LostResult), _) => (12, "applied"),
         (Some(Failure::Absent), _) | (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),

@@ -7,22 +7,18 @@ use anyhow::{Context, Result, bail};
 use dervanta_client::{
     Client, ClientError, TransactionBuilder, WalletFile, list_missing_signers, save_transaction,
 };
-use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Operation, Transaction};
+use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Failure, Operation, Transaction};
 
 use crate::address::AccountArgument;
 use crate::key_changes::{
-    check_key_change_order, list_equivalent_changes, mark_key_change_applied, store_key_change,
-    store_key_change_or_warn,
+    check_key_change_order, mark_key_change_applied, store_key_change, store_key_change_or_warn,
 };
 use crate::options::GlobalOptions;
+use crate::own_listings::store_versions_or_warn;
+use crate::preconditions::PreconditionOptions;
 use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
-use crate::wallet_state::{
-    advance_listing_sequence, check_start_times, load_listing_sequence, lock_listing_order,
-    select_account_steps, store_item_sequences_or_warn, store_start_times_or_warn,
-};
 
 #[derive(clap::Args)]
 pub struct TransactionOptions {
@@ -48,9 +44,8 @@ pub struct TransactionOptions {
     /// The content that the file at `new_wallet_path` gets once the checks have passed.
     #[arg(skip)]
     pub linked_new_wallet: Option<Box<WalletFile>>,
-    /// The start of the command, which precedes its first request.
-    #[arg(skip = get_unix_time_ms())]
-    start_time_ms: u64,
+    #[command(flatten)]
+    preconditions: PreconditionOptions,
     /// Write the transaction to this file for `dervanta transaction`, and do not send it
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -103,6 +98,7 @@ impl TransactionOptions {
         client: &Client,
         builder: TransactionBuilder,
     ) -> Result<()> {
+        let builder = self.configure_builder(options, client, builder).await?;
         // A password prompt must not consume the transaction's validity.
         let wallet =
             self.from.is_none().then(|| unlock_wallet(options, &options.wallet)).transpose()?;
@@ -112,15 +108,7 @@ impl TransactionOptions {
             self.new_wallet_path.as_ref().map(|path| unlock_wallet(options, path)).transpose()?;
 
         let chain_id = client.get_chain_id();
-        let wallet_steps: Vec<_> = (wallet.iter().chain(&cosigners))
-            .map(|wallet| select_account_steps(builder.iter_signed_steps(), wallet.get_account()))
-            .zip(self.list_signer_paths(options))
-            .collect();
-        // Either this command sees a later one, or it has its sequence number before that one.
-        for (steps, path) in &wallet_steps {
-            store_start_times_or_warn(path, &chain_id, steps, self.start_time_ms);
-        }
-        let mut transaction = self.build_transaction(options, client, builder).await?;
+        let mut transaction = build_transaction(options, client, builder).await?;
         if let Some(wallet) = wallet {
             wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
         }
@@ -146,19 +134,22 @@ impl TransactionOptions {
             let result = if self.output.is_none() && missing_signers.is_empty() {
                 client.precheck_transaction(&transaction).await
             } else {
-                client.precheck_body(&transaction.body).await
+                match client.precheck_body(&transaction.body).await {
+                    // The lower numbers can apply before the file is sent.
+                    Err(ClientError::WouldFail(cause))
+                        if cause.failure == Failure::ChannelNumberEarly =>
+                    {
+                        Ok(())
+                    }
+                    result => result,
+                }
             };
             report_precheck(options, result)?;
             check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
         }
-        let locks = lock_listing_order(&wallet_steps, &chain_id);
-        for (steps, path) in &wallet_steps {
-            check_start_times(path, &chain_id, steps, self.start_time_ms)?;
-        }
         for path in self.list_signer_paths(options) {
-            store_item_sequences_or_warn(path, &chain_id, &transaction.body);
+            store_versions_or_warn(path, &chain_id, &transaction.body);
         }
-        drop(locks);
         if let Some(path) = &self.output {
             self.link_new_wallet()?;
             // The file may exist, and a stored change that nobody can send would block later ones.
@@ -198,25 +189,21 @@ impl TransactionOptions {
         chain_id: &ChainId,
         transaction: &Transaction,
     ) -> Result<()> {
-        let mut equivalent_changes = Vec::new();
         if let Some(path) = &self.new_wallet_path {
-            equivalent_changes = list_equivalent_changes(path, chain_id, &transaction.body)?;
             store_key_change(path, chain_id, transaction)?;
         }
         for path in self.list_signer_paths(options) {
-            for change in equivalent_changes.iter().chain([transaction]) {
-                store_key_change_or_warn(path, chain_id, change);
-            }
+            store_key_change_or_warn(path, chain_id, transaction);
         }
         Ok(())
     }
 
-    async fn build_transaction(
+    async fn configure_builder(
         &self,
         options: &GlobalOptions,
         client: &Client,
         mut builder: TransactionBuilder,
-    ) -> Result<Transaction> {
+    ) -> Result<TransactionBuilder> {
         if let Some(sponsor) = &self.sponsor {
             builder = builder.with_sponsor(options.resolve_account(sponsor)?);
         }
@@ -229,37 +216,31 @@ impl TransactionOptions {
         if let Some(validity) = self.valid_for {
             builder = builder.with_validity(validity);
         }
-        let chain_id = client.get_chain_id();
-        // A command that starts while this one waits for a state must keep the higher number.
-        let last_sequence = load_listing_sequence(&options.wallet, &chain_id);
-        let (mut transaction, quote) = match client.prepare_quoted_transaction(builder).await {
-            Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
-                bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")
-            }
-            result => result?,
-        };
-        if self.from.is_none()
-            && let Err(error) = advance_listing_sequence(
-                &options.wallet,
-                &chain_id,
-                &quote,
-                last_sequence,
-                &mut transaction.body,
-            )
-        {
-            eprintln!(
-                "warning: cannot store the listing's sequence number beside {:?}: {error}",
-                options.wallet
-            );
-        }
-        if !options.json {
-            let body = &transaction.body;
-            let (fee, max_fee) = (quote.compute_fee(body), body.max_fee.unwrap_or_default());
-            let has_purchase =
-                body.iter_operations().any(|operation| operation.get_purchase().is_some());
-            let qualifier = if has_purchase { "up to " } else { "" };
-            eprintln!("Fee: {qualifier}{fee} at the current prices, at most {max_fee}");
-        }
-        Ok(transaction)
+        self.preconditions
+            .add_preconditions(client, &self.list_signer_paths(options), builder)
+            .await
     }
+}
+
+/// Returns the unsigned transaction of `builder`, and prints its cost.
+async fn build_transaction(
+    options: &GlobalOptions,
+    client: &Client,
+    builder: TransactionBuilder,
+) -> Result<Transaction> {
+    let (transaction, quote) = match client.prepare_quoted_transaction(builder).await {
+        Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
+            bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")
+        }
+        result => result?,
+    };
+    if !options.json {
+        let body = &transaction.body;
+        let (fee, max_fee) = (quote.compute_fee(body), body.max_fee.unwrap_or_default());
+        let has_purchase =
+            body.iter_operations().any(|operation| operation.get_purchase().is_some());
+        let qualifier = if has_purchase { "up to " } else { "" };
+        eprintln!("Fee: {qualifier}{fee} at the current prices, at most {max_fee}");
+    }
+    Ok(transaction)
 }

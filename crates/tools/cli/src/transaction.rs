@@ -4,15 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    Client, ClientError, SendOutcome, TransactionBuilder, TransactionFileError, iter_steps,
-    load_transaction, replace_signatures, save_transaction,
+    Client, ClientError, SendOutcome, TransactionBuilder, TransactionFileError, load_transaction,
+    replace_signatures, save_transaction,
 };
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::json_file::read_json_file;
 use dervanta_types::api::ErrorCode;
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{
-    Amount, ChainId, Cosigner, Height, MAX_GROUP_LENGTH, Operation, Transaction, TransactionBody,
+    Amount, ChainId, Cosigner, MAX_GROUP_LENGTH, Operation, Transaction, TransactionBody,
 };
 use serde_json::json;
 
@@ -23,14 +22,12 @@ use crate::key_changes::{
     check_key_change_order, mark_key_change_applied, store_key_change_or_warn,
 };
 use crate::options::GlobalOptions;
+use crate::ordered_send::OrderedSendArguments;
+use crate::own_listings::{check_listing_order, store_versions_or_warn};
 use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
-use crate::transaction_review::{check_effects, check_revocation, print_review};
+use crate::transaction_review::{check_effects, print_review};
 use crate::wallet::unlock_wallet;
-use crate::wallet_state::{
-    check_item_sequences, lock_listing_order, select_account_steps, store_item_sequences_or_warn,
-    store_start_times_or_warn,
-};
 
 #[derive(clap::Subcommand)]
 pub enum TransactionCommand {
@@ -42,7 +39,7 @@ pub enum TransactionCommand {
         #[arg(long = "cosigning-key", value_name = "KEY")]
         cosigning_keys: Vec<Ed25519PublicKey>,
         #[command(flatten)]
-        transaction: TransactionOptions,
+        transaction: Box<TransactionOptions>,
     },
     /// Show what a transaction file requests, its net effect on each signer, and who has yet to sign
     Inspect {
@@ -61,6 +58,8 @@ pub enum TransactionCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
+    /// Apply a list of transactions in order and exactly once; repeat the command after any interruption
+    SendInOrder(OrderedSendArguments),
 }
 
 #[derive(clap::Args)]
@@ -76,11 +75,7 @@ pub struct SignArguments {
     /// Sign as a new key, a recovery key or an admission key, and not for an account
     #[arg(long, conflicts_with_all = ["account", "sponsor_up_to"])]
     as_key: bool,
-    /// The current final height, with which a listing or a recovery is checked without a node
-    #[arg(long)]
-    height: Option<u64>,
-    /// Sign even if the effect is unknown, a listing or a recovery might be irrevocable, or an earlier
-    /// key change or listing could undo this one
+    /// Sign even if the effect is unknown, or an earlier recovery or listing could undo this one
     #[arg(long)]
     no_precheck: bool,
 }
@@ -108,6 +103,7 @@ impl TransactionCommand {
                 check_effects(options, &effects, None)
             }
             Self::Sign(arguments) => arguments.sign_file(options).await,
+            Self::SendInOrder(arguments) => arguments.run_command(options).await,
             Self::Send { file, no_precheck, wait } => {
                 send_file(options, &file, !no_precheck, &wait).await
             }
@@ -134,10 +130,7 @@ impl SignArguments {
         let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
         if !self.no_precheck {
             check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
-            check_revocation(options, &transaction.body, signer, self.height.map(Height))
-                .await
-                .context("nothing was signed")?;
-            check_item_sequences(&options.wallet, &chain_id, &transaction.body, signer)
+            check_listing_order(&options.wallet, &chain_id, &transaction.body)
                 .context("nothing was signed")?;
             check_wallet_key_changes(options, &chain_id, &transaction.body)
                 .await
@@ -146,18 +139,7 @@ impl SignArguments {
         if is_interactive(options) {
             prompt_confirmation("Sign this transaction?")?;
         }
-        let body = &transaction.body;
-        let steps = iter_steps(body).map(|step| (body.get_signer(step.signer_index), step));
-        let steps = select_account_steps(steps, account);
-        let lock = lock_listing_order(&[(steps.clone(), &options.wallet)], &chain_id);
-        // Another command may have signed a listing during the prompt.
-        if !self.no_precheck {
-            check_item_sequences(&options.wallet, &chain_id, body, signer)
-                .context("nothing was signed")?;
-        }
-        store_item_sequences_or_warn(&options.wallet, &chain_id, body);
-        store_start_times_or_warn(&options.wallet, &chain_id, &steps, get_unix_time_ms());
-        drop(lock);
+        store_versions_or_warn(&options.wallet, &chain_id, &transaction.body);
         store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.

@@ -1,6 +1,6 @@
 //! The readable form of a transaction, decoded from the bytes that its parties sign.
 
-use dervanta_client::{get_listing_height, get_recovery_height, iter_steps, list_missing_signers};
+use dervanta_client::{iter_steps, list_missing_signers};
 use dervanta_types::*;
 use serde_json::{Map, Value, json};
 
@@ -20,7 +20,6 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
             _ => None,
         }));
     }
-    let has_sequence = body.iter_operations().any(Operation::is_listing_change);
     let memo = body.extensions.iter().find_map(|extension| match extension {
         TransactionExtension::Memo(memo) => Some(memo),
         _ => None,
@@ -34,9 +33,7 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
         "payer": body.get_payer(),
         "max_fee": body.max_fee,
         "memo": memo,
-        "listing_sequence": has_sequence.then(|| body.get_listing_sequence()),
-        "listing_height": get_listing_height(body),
-        "recovery_height": get_recovery_height(body),
+        "preconditions": body.get_preconditions(),
         "steps": steps,
         "addresses": addresses,
         "signers": Vec::from_iter(body.iter_signers()),

@@ -1,8 +1,7 @@
 //! What a party is shown, and what is checked for it, before it signs a transaction file.
 
-use anyhow::{Context, Result, ensure};
-use dervanta_client::{SigningHeightError, check_signing_height};
-use dervanta_types::{ChainId, Cosigner, Height, Transaction, TransactionBody};
+use anyhow::{Context, Result};
+use dervanta_types::{ChainId, Cosigner, Transaction};
 use serde_json::json;
 
 use crate::known_records::KnownRecords;
@@ -61,30 +60,4 @@ pub fn check_effects(
     } else {
         "pass --endpoint or --devnet"
     })
-}
-
-/// Performs [`check_signing_height`]. `final_height` replaces a node's height. The body bounds none,
-/// since its author chose the expiry too.
-pub async fn check_revocation(
-    options: &GlobalOptions,
-    body: &TransactionBody,
-    signer: Cosigner,
-    final_height: Option<Height>,
-) -> Result<()> {
-    let result = check_signing_height(body, signer, final_height.unwrap_or_default());
-    match result {
-        Ok(())
-        | Err(
-            SigningHeightError::UnorderedRecovery | SigningHeightError::ListingAfterTransfer(_),
-        ) => Ok(result?),
-        Err(error) if final_height.is_some() => Err(error.into()),
-        Err(_) => {
-            ensure!(
-                options.has_endpoints(),
-                "pass the current height as --height, or --endpoint or --devnet: you could not \
-                 revoke this transaction if its listing_height or recovery_height is not final"
-            );
-            Ok(options.connect_client().await?.check_signing_height(body, signer).await?)
-        }
-    }
 }

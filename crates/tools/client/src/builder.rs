@@ -1,5 +1,6 @@
 //! Construction of a transaction from its operations, its parties and its options.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_crypto::Ed25519PublicKey;
@@ -7,6 +8,13 @@ use dervanta_types::*;
 
 use crate::signer::MISSING_SIGNATURE;
 use crate::{ClientError, Quote};
+
+/// Returns all operations of `body`, with their signers and references.
+pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation> {
+    let operation = body.operation.clone();
+    let first_step = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
+    std::iter::once(first_step).chain(body.get_group_operations().iter().cloned())
+}
 
 /// Describes a transaction of one or more operations, which apply together or not at all.
 #[derive(Debug, Clone)]
@@ -16,6 +24,7 @@ pub struct TransactionBuilder {
     operation: Operation,
     group: AtomicGroup,
     memo: Option<String>,
+    preconditions: BTreeMap<PreconditionKey, Precondition>,
     max_fee: Option<Amount>,
     pub(crate) validity: Option<Duration>,
     close_time_ms: Option<u64>,
@@ -25,8 +34,8 @@ impl TransactionBuilder {
     /// Starts a transaction whose operation 0 `sender` requests.
     pub fn new(sender: AccountId, operation: Operation) -> Self {
         let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations: Vec::new() };
-        let (memo, max_fee, validity, close_time_ms) = Default::default();
-        Self { sender, operation, group, memo, max_fee, validity, close_time_ms }
+        let (memo, preconditions, max_fee, validity, close_time_ms) = Default::default();
+        Self { sender, operation, group, memo, preconditions, max_fee, validity, close_time_ms }
     }
 
     /// Appends an `operation` that `account` requests.
@@ -79,9 +88,50 @@ impl TransactionBuilder {
         Self { close_time_ms: Some(close_time_ms), ..self }
     }
 
-    /// Returns whether an operation is ordered by the height of the transaction's quote.
-    pub fn needs_signing_height(&self) -> bool {
-        self.iter_operations().any(Operation::needs_sequence)
+    /// Requires the `version` of `item` that the caller has read. A listing, a cancellation and a
+    /// group that gives the item up need it. Further calls add versions, of which the first four count.
+    pub fn with_item_version(mut self, item: ItemId, version: RecordVersion) -> Self {
+        let entry = self.preconditions.entry(PreconditionKey::Item(item));
+        if let Precondition::Item { versions, .. } =
+            entry.or_insert(Precondition::Item { item, versions: Vec::new() })
+            && versions.len() < MAX_ACCEPTED_VERSION_COUNT
+            && let Err(position) = versions.binary_search(&version)
+        {
+            versions.insert(position, version);
+        }
+        self
+    }
+
+    /// Requires the recovery `version` of `account` that the caller has read. A recovery and a change
+    /// of the recovery key need it.
+    pub fn with_recovery_version(self, account: AccountId, version: RecordVersion) -> Self {
+        self.with_precondition(Precondition::Recovery { account, version })
+    }
+
+    /// Makes the transaction apply only as `number` of the sender's `channel`. It is then safe to sign
+    /// it again.
+    pub fn with_channel_number(self, channel: ChannelId, number: u64) -> Self {
+        let account = self.sender;
+        self.with_precondition(Precondition::Channel { account, channel, number })
+    }
+
+    /// Adds `precondition`, which replaces any other with its key.
+    pub fn with_precondition(mut self, precondition: Precondition) -> Self {
+        self.preconditions.insert(precondition.get_key(), precondition);
+        self
+    }
+
+    /// Returns each of [`TransactionBody::list_versioned_records`] once.
+    pub fn list_versioned_records(&self) -> Vec<PreconditionKey> {
+        let body =
+            TransactionBody::new(self.sender, Height(0), 0, Amount(0), self.operation.clone());
+        let keys = body.with_group(self.group.clone()).list_versioned_records();
+        BTreeSet::from_iter(keys).into_iter().collect()
+    }
+
+    /// Returns whether `signer` must sign the transaction.
+    pub fn has_signer(&self, signer: Cosigner) -> bool {
+        signer == Cosigner::Account(self.sender) || self.group.cosigners.contains(&signer)
     }
 
     /// Returns a well-formed transaction with a new ID and no signature.
@@ -97,46 +147,25 @@ impl TransactionBuilder {
         if !self.group.cosigners.is_empty() || !self.group.operations.is_empty() {
             extensions.push(TransactionExtension::Group(Box::new(self.group)));
         }
+        if !self.preconditions.is_empty() {
+            extensions.push(TransactionExtension::Preconditions(
+                self.preconditions.into_values().collect(),
+            ));
+        }
         let mut body = quote.create_extended_body(self.sender, expiry, self.operation, extensions);
         body.max_fee = self.max_fee.or(body.max_fee);
         body.check_form()?;
+        if let Some(key) = body.find_missing_precondition() {
+            return Err(ClientError::MissingPrecondition(key));
+        }
         Ok(Transaction::new(body, MISSING_SIGNATURE))
     }
 
-    /// Returns the existing items that the transaction lists, or `None` if it has no listing.
-    pub fn get_listed_items(&self) -> Option<Vec<ItemId>> {
-        let items = self.iter_independent_operations().filter_map(|operation| match *operation {
-            Operation::ListItem { item, .. } => Some(item),
+    pub(crate) fn iter_versioned_items(&self) -> impl Iterator<Item = ItemId> {
+        self.preconditions.keys().filter_map(|key| match *key {
+            PreconditionKey::Item(item) => Some(item),
             _ => None,
-        });
-        self.iter_operations().any(crate::is_listing).then(|| items.collect())
-    }
-
-    /// Returns the existing items whose listings the transaction cancels.
-    pub fn get_cancelled_items(&self) -> Vec<ItemId> {
-        let items = self.iter_independent_operations().filter_map(|operation| match *operation {
-            Operation::CancelListing { item } => Some(item),
-            _ => None,
-        });
-        items.collect()
-    }
-
-    /// Returns all steps, each with the party that requests it.
-    pub fn iter_signed_steps(&self) -> impl Iterator<Item = (Option<Cosigner>, GroupOperation)> {
-        let operation = self.operation.clone();
-        let first_step = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
-        std::iter::once(first_step).chain(self.group.operations.iter().cloned()).map(|step| {
-            let signer = match usize::from(step.signer_index).checked_sub(1) {
-                Some(index) => self.group.cosigners.get(index).copied(),
-                None => Some(Cosigner::Account(self.sender)),
-            };
-            (signer, step)
         })
-    }
-
-    fn iter_independent_operations(&self) -> impl Iterator<Item = &Operation> {
-        let entries = self.group.operations.iter().filter(|entry| entry.reference_mask == 0);
-        entries.map(|entry| &entry.operation).chain([&self.operation])
     }
 
     fn iter_operations(&self) -> impl Iterator<Item = &Operation> {

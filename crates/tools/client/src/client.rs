@@ -1,6 +1,5 @@
 //! The verifying client: its connection, its view of the chain, and signing.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +12,11 @@ use serde::Serialize;
 use crate::endpoints::Endpoints;
 use crate::height_cache::HeightCache;
 use crate::height_store::HeightStore;
+use crate::own_listings::OwnListings;
 use crate::pacing::Pacing;
-use crate::pending_listings::PendingListings;
 use crate::{
-    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
-    TransactionBuilder, VerificationError, VerifiedBeacon, VerifiedState, Verifier, is_listing,
+    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, VerificationError,
+    VerifiedBeacon, VerifiedState, Verifier,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -46,11 +45,9 @@ pub struct Client {
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
-    /// Held by the listing that is selecting its sequence number.
-    pub(crate) listing_mutex: Arc<tokio::sync::Mutex<()>>,
-    pub(crate) pending_listings: Arc<PendingListings>,
-    /// The timestamps that listings have read from the history.
-    pub(crate) block_timestamps: Arc<Mutex<BTreeMap<Height, u64>>>,
+    /// Makes the calls that sign for items finish in the order in which they start.
+    pub(crate) signing_mutex: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) own_listings: Arc<Mutex<OwnListings>>,
     height_store: Option<Arc<HeightStore>>,
     pub(crate) beacon_reads: Arc<HeightCache<VerifiedBeacon>>,
     pub(crate) beacon_waits: Arc<HeightCache<VerifiedBeacon>>,
@@ -95,9 +92,8 @@ impl Client {
                 checkpoint_store,
                 pacing,
                 highest_state: Arc::default(),
-                listing_mutex: Arc::default(),
-                pending_listings: Arc::default(),
-                block_timestamps: Arc::default(),
+                signing_mutex: Arc::default(),
+                own_listings: Arc::default(),
                 height_store,
                 beacon_reads: Arc::default(),
                 beacon_waits: Arc::default(),
@@ -150,19 +146,8 @@ impl Client {
         self.get_quote_for_validity(None).await
     }
 
-    /// Performs [`Self::select_quote`] for the operations and the validity of `builder`.
-    pub async fn select_builder_quote(
-        &self,
-        builder: &TransactionBuilder,
-    ) -> Result<Quote, ClientError> {
-        if builder.needs_signing_height() {
-            return self.select_quote(true).await;
-        }
-        self.get_quote_for_validity(builder.validity).await
-    }
-
     /// An expiry counts from the quote's height, so the age of a known state shortens `validity`.
-    async fn get_quote_for_validity(
+    pub(crate) async fn get_quote_for_validity(
         &self,
         validity: Option<Duration>,
     ) -> Result<Quote, ClientError> {
@@ -180,15 +165,6 @@ impl Client {
         Ok(self.create_quote(&state))
     }
 
-    /// Performs [`Self::get_quote`], but reads the state in any case if `needs_signing_height`: the
-    /// height of a quote orders its listings, cancellations and recoveries among those of other processes.
-    pub async fn select_quote(&self, needs_signing_height: bool) -> Result<Quote, ClientError> {
-        if needs_signing_height {
-            return Ok(self.create_quote(&self.get_state().await?.value));
-        }
-        self.get_quote().await
-    }
-
     /// Returns the prices in the highest verified state, whatever its age. It makes no request.
     pub fn get_known_quote(&self) -> Option<Quote> {
         self.highest_state.lock().as_ref().map(|state| self.create_quote(state))
@@ -201,31 +177,9 @@ impl Client {
         Quote { height, timestamp_ms, prices, state_bytes, parameters }
     }
 
-    /// Returns the expiry of a new transaction that stays valid for about a minute, and for at most
-    /// [`MAX_EXPIRY_DISTANCE`] heights, so that it suits any [`Signer::sign_operation`].
+    /// Returns the expiry of a new transaction that stays valid for about a minute.
     pub async fn select_expiry(&self) -> Result<Height, ClientError> {
-        let quote = self.get_quote().await?;
-        Ok(quote.get_default_expiry().min(Height(quote.height.0 + MAX_EXPIRY_DISTANCE)))
-    }
-
-    /// Signs `operation` with the default expiry and maximum fee, without sending it.
-    pub async fn sign_operation(
-        &self,
-        signer: &Signer,
-        operation: Operation,
-    ) -> Result<Transaction, ClientError> {
-        operation.check_form()?;
-        if is_listing(&operation) {
-            let builder = TransactionBuilder::new(signer.get_account(), operation);
-            let body = self.prepare_transaction(builder).await?.body;
-            return Ok(signer.sign_body(&self.config.chain_id, body));
-        }
-        if let Operation::CancelListing { item } = operation {
-            self.pending_listings.record_cancellations(&[item]);
-        }
-        let quote = self.select_quote(operation.needs_sequence()).await?;
-        let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
-        Ok(signer.sign_body(&self.config.chain_id, body))
+        Ok(self.get_quote().await?.get_default_expiry())
     }
 
     /// Returns a clone that accepts state of any age.

@@ -158,7 +158,7 @@ pub struct PredictedFailure {
     pub failure: Failure,
     /// The values that cause it.
     pub message: String,
-    /// The failing operation; `None` if a signer or the fee is the cause.
+    /// The failing operation; `None` if a signer, the fee or a precondition is the cause.
     pub operation_index: Option<u8>,
     /// Height of the newest state that was read.
     pub height: Height,
@@ -219,7 +219,27 @@ pub enum ClientError {
     #[error(transparent)]
     InvalidOperation(#[from] FormError),
     #[error(transparent)]
-    Irrevocable(#[from] SigningHeightError),
+    Signing(#[from] crate::signer::SigningError),
+    #[error("the transaction does not state {0}; read it, and pass it to the TransactionBuilder")]
+    MissingPrecondition(PreconditionKey),
+    #[error(
+        "the transaction accepts version {version} of item {item}, which is neither current nor that \
+         of a listing of this client"
+    )]
+    ForeignVersion { item: ItemId, version: RecordVersion },
+    #[error("transaction {index} of the list: {cause}")]
+    InvalidListEntry { index: usize, cause: Box<ClientError> },
+    #[error(
+        "channel {channel} has the next number {next_number}, which is below first_number {first_number}"
+    )]
+    ChannelGap { channel: ChannelId, next_number: u64, first_number: u64 },
+    #[error("number {number} of channel {channel} failed, so no later one has applied: {failure}")]
+    ChannelStopped { channel: ChannelId, number: u64, failure: Failure },
+    #[error(
+        "number {number} of channel {channel} has not applied within {timeout:?}; it is safe to send \
+         the same list again"
+    )]
+    ChannelTimeout { channel: ChannelId, number: u64, timeout: Duration },
     #[error("the validity is {round_count} rounds; expected 1 to {max_round_count}")]
     InvalidValidity { round_count: u64, max_round_count: u64 },
     #[error("the transaction would fail: {0}")]
@@ -240,32 +260,6 @@ pub enum ClientError {
     /// Certified data contradicts itself, which no other endpoint can repair.
     #[error("verification failed: {0}")]
     Verification(VerificationError),
-}
-
-/// Reason that a party could not revoke its signature of another party's transaction.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the error message documents each variant")]
-pub enum SigningHeightError {
-    #[error(
-        "a cancellation could not revoke this listing: listing_height is {height}; expected at \
-         most {final_height}"
-    )]
-    FutureListing { height: Height, final_height: Height },
-    #[error(
-        "a cancellation might not revoke this listing: the transaction transfers item {0} \
-         before it lists it"
-    )]
-    ListingAfterTransfer(ItemId),
-    #[error(
-        "a later recovery could not revoke this transaction: recovery_height is {height}; \
-         expected at most {final_height}"
-    )]
-    FutureRecovery { height: Height, final_height: Height },
-    #[error(
-        "a later recovery could not revoke this transaction: it has no recovery_height; create it \
-         again with a current client"
-    )]
-    UnorderedRecovery,
 }
 
 // `#[from]` would also make the cause a source, which a printed error chain then repeats.

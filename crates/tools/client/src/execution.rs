@@ -2,6 +2,7 @@
 
 use dervanta_types::api::ApiError;
 use dervanta_types::*;
+use futures::future::OptionFuture;
 
 use crate::client::Client;
 use crate::precheck::needs_simulation;
@@ -22,14 +23,29 @@ pub struct Execution {
 }
 
 impl Client {
-    /// Signs `operation` once, and performs [`Self::execute_transaction`]. Nobody else has the
-    /// bytes, so [`ClientError::WouldBeRefused`] becomes [`SendOutcome::Refused`].
+    /// Performs [`Self::execute_builder`] for an `operation` that needs no precondition.
     pub async fn execute_operation(
         &self,
         signer: &Signer,
         operation: Operation,
     ) -> Result<Execution, ClientError> {
-        let transaction = self.sign_operation(signer, operation).await?;
+        self.execute_new_transaction(self.sign_operation(signer, operation).await?).await
+    }
+
+    /// Signs `builder` once, and performs [`Self::execute_transaction`]. Nobody else has the
+    /// bytes, so [`ClientError::WouldBeRefused`] becomes [`SendOutcome::Refused`].
+    pub async fn execute_builder(
+        &self,
+        signer: &Signer,
+        builder: TransactionBuilder,
+    ) -> Result<Execution, ClientError> {
+        self.execute_new_transaction(self.sign_builder(signer, builder).await?).await
+    }
+
+    async fn execute_new_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Execution, ClientError> {
         match self.execute_transaction(transaction.clone()).await {
             Err(ClientError::WouldBeRefused(error)) => Ok(Execution {
                 id: transaction.body.compute_id(&self.config.chain_id),
@@ -41,7 +57,32 @@ impl Client {
         }
     }
 
-    /// Returns the unsigned transaction of `builder` at the current prices.
+    /// Performs [`Self::sign_builder`] for an `operation` that needs no precondition.
+    pub async fn sign_operation(
+        &self,
+        signer: &Signer,
+        operation: Operation,
+    ) -> Result<Transaction, ClientError> {
+        operation.check_form()?;
+        self.sign_builder(signer, TransactionBuilder::new(signer.get_account(), operation)).await
+    }
+
+    /// Returns [`Self::prepare_transaction`] with the signature of `signer`, without sending it.
+    pub async fn sign_builder(
+        &self,
+        signer: &Signer,
+        builder: TransactionBuilder,
+    ) -> Result<Transaction, ClientError> {
+        let has_items = builder.iter_versioned_items().next().is_some();
+        let _guard = OptionFuture::from(has_items.then(|| self.signing_mutex.lock())).await;
+        let mut transaction = self.prepare_transaction(builder).await?;
+        signer.sign_transaction(&self.config.chain_id, &mut transaction)?;
+        self.record_listings(&transaction.body);
+        Ok(transaction)
+    }
+
+    /// Returns the unsigned transaction of `builder` at the current prices. The precondition of each
+    /// item also accepts the client's [earlier listings](Self::record_listings).
     pub async fn prepare_transaction(
         &self,
         builder: TransactionBuilder,
@@ -50,23 +91,18 @@ impl Client {
     }
 
     /// Performs [`Self::prepare_transaction`], and also returns the quote.
-    ///
-    /// A listing is ordered by the start of the call. That needs a state with every block up to that
-    /// time, so it fails with [`ClientError::Timeout`] if no endpoint has one within the read timeout.
     pub async fn prepare_quoted_transaction(
         &self,
-        builder: TransactionBuilder,
+        mut builder: TransactionBuilder,
     ) -> Result<(Transaction, Quote), ClientError> {
-        self.pending_listings.record_cancellations(&builder.get_cancelled_items());
-        let Some(items) = builder.get_listed_items() else {
-            let quote = self.select_builder_quote(&builder).await?;
-            return Ok((builder.build_transaction(&quote)?, quote));
-        };
-        let sequence = self.select_listing_sequence(&items).await?;
-        let quote = self.get_known_quote().expect("select_listing_sequence has verified a state");
-        let mut transaction = builder.build_transaction(&quote)?;
-        transaction.body.extensions[0] = TransactionExtension::ListingSequence(sequence);
-        Ok((transaction, quote))
+        for item in Vec::from_iter(builder.iter_versioned_items()) {
+            let height = self.get_highest_height();
+            for version in self.own_listings.lock().list_versions(item, height) {
+                builder = builder.with_item_version(item, version);
+            }
+        }
+        let quote = self.get_quote_for_validity(builder.validity).await?;
+        Ok((builder.build_transaction(&quote)?, quote))
     }
 
     /// Sends a new `transaction` and waits for its outcome. An error means that nothing was sent.

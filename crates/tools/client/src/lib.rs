@@ -36,18 +36,17 @@ mod height_cache;
 mod height_store;
 mod history;
 mod keys;
-mod listing_order;
 mod marketplace;
 mod node;
+mod ordered_sender;
+mod own_listings;
 mod pacing;
 mod past_accounts;
-mod pending_listings;
 mod precheck;
 mod previous_chain;
 mod read;
 mod send;
 mod signer;
-mod signing_height;
 mod statement;
 mod transaction_file;
 mod trusted_keys;
@@ -58,7 +57,7 @@ pub use dervanta_http_client::create_http_client_builder;
 
 pub use beacon::{VerifiedBeacon, get_beacon_key_height};
 pub use beacon_sampler::BeaconSampler;
-pub use builder::TransactionBuilder;
+pub use builder::{TransactionBuilder, iter_steps};
 pub use checkpoint::{
     CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
     parse_checkpoint,
@@ -71,18 +70,17 @@ pub use draw::{
     compute_odds_at_cap,
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
-pub use error::{ClientError, NodeError, PredictedFailure, SigningHeightError, VerificationError};
+pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};
+pub use ordered_sender::ChannelPosition;
+pub use own_listings::iter_listed_items;
 pub use previous_chain::PreviousChainClient;
 pub use send::{SendEvent, SendOptions, SendOutcome};
-pub use signer::{Quote, Signer, SigningError, is_listing, is_signed_by_key, list_missing_signers};
-pub use signing_height::{
-    check_signing_height, get_listing_height, get_recovery_height, iter_steps,
-};
+pub use signer::{Quote, Signer, SigningError, list_missing_signers};
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
 pub use transaction_file::{
     TransactionFileError, format_transaction, load_transaction, parse_transaction,

@@ -30,6 +30,22 @@ impl Client {
         self.get_record(account.0.into()).await
     }
 
+    /// Returns the recovery version and the replaced keys of `account`.
+    pub async fn get_key_history(
+        &self,
+        account: AccountId,
+    ) -> Result<Verified<KeyHistory>, ClientError> {
+        self.get_record(account.0.into()).await
+    }
+
+    /// Returns the next numbers of the channels of `account`.
+    pub async fn get_channels(
+        &self,
+        account: AccountId,
+    ) -> Result<Verified<AccountChannels>, ClientError> {
+        self.get_record(account.0.into()).await
+    }
+
     /// Returns the current value of `item`.
     pub async fn get_item(&self, item: ItemId) -> Result<Verified<Item>, ClientError> {
         self.get_record(item.0).await

@@ -1,4 +1,4 @@
-//! Construction and signing of transactions: their salt, maximum fee and sequence number.
+//! Construction and signing of transactions: their salt and maximum fee.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -7,9 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use dervanta_crypto::ed25519::{SigningKey, verify_signature};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
-use parking_lot::Mutex;
 
 /// The default maximum fee covers this multiple of the price of space. The price takes 28 s or more
 /// of full blocks to rise that far.
@@ -19,12 +17,6 @@ const STATE_PRICE_MARGIN: u64 = 2;
 /// Number of blocks for which a purchase stays valid after the last one that can apply it. One block
 /// retires all IDs with one expiry, so a random choice spreads the purchases of a popular draw.
 const PURCHASE_MARGINS: RangeInclusive<u64> = 3..=6;
-/// The highest sequence number, for a cancellation whose signer cannot bound the final height. It
-/// revokes every listing signed before its block.
-const CANCELLATION_SEQUENCE: u64 = (1 << SALT_BIT_COUNT) - 1;
-
-/// The sequence number that a [`Quote`] of this process generated last.
-pub(crate) static LAST_SEQUENCE: Mutex<u64> = Mutex::new(0);
 
 /// Stands for the signature of a party that has yet to sign.
 pub(crate) const MISSING_SIGNATURE: Ed25519Signature = Ed25519Signature([0; 64]);
@@ -37,6 +29,10 @@ pub enum SigningError {
     NotASigner(Cosigner),
     #[error("the transaction requests an operation in the name of the sponsor, account {0}")]
     OperationOfSponsor(AccountId),
+    #[error("the transaction advances a channel of the sponsor, account {0}")]
+    ChannelOfSponsor(AccountId),
+    #[error("the transaction also needs the signature of {0}")]
+    OtherSigner(Cosigner),
     #[error("the transaction has max_fee {actual}; expected at most {maximum}")]
     FeeAboveMaximum { actual: Amount, maximum: Amount },
 }
@@ -46,18 +42,6 @@ pub fn list_missing_signers(transaction: &Transaction) -> Vec<Cosigner> {
     iter_signatures(transaction)
         .filter_map(|(signer, signature)| (signature == MISSING_SIGNATURE).then_some(signer))
         .collect()
-}
-
-/// Returns whether `key` has signed `transaction` in any role.
-pub fn is_signed_by_key(
-    chain_id: &ChainId,
-    transaction: &Transaction,
-    key: &Ed25519PublicKey,
-) -> bool {
-    let id = transaction.body.compute_id(chain_id);
-    (0..).zip(iter_signatures(transaction)).any(|(signer_index, (_, signature))| {
-        is_valid_signature(&id, signer_index, key, &signature)
-    })
 }
 
 pub(crate) fn is_valid_signature(
@@ -92,11 +76,6 @@ pub(crate) fn add_signature(
 fn find_signer_index(body: &TransactionBody, signer: Cosigner) -> Result<u8, SigningError> {
     let index = body.iter_signers().position(|other| other == signer);
     index.and_then(|index| index.try_into().ok()).ok_or(SigningError::NotASigner(signer))
-}
-
-/// Returns whether `operation` offers an item for sale.
-pub fn is_listing(operation: &Operation) -> bool {
-    matches!(operation, Operation::ListItem { .. })
 }
 
 /// Returns a salt that no other transaction of this process has.
@@ -166,9 +145,7 @@ impl Quote {
         Prices { space_unit, state_byte }.compute_fee(&self.measure_usage(body))
     }
 
-    /// Returns a body with a new ID and the default maximum fee. A listing takes precedence over those
-    /// that were created before it, and so does a cancellation. A
-    /// recovery or a change of the recovery key fails after another one above the quote's height.
+    /// Returns a body with a new ID and the default maximum fee.
     pub fn create_body(
         &self,
         sender: AccountId,
@@ -178,7 +155,7 @@ impl Quote {
         self.create_extended_body(sender, expiry, operation, Vec::new())
     }
 
-    /// Performs [`Self::create_body`] with a memo, a group or both as `extensions`.
+    /// Performs [`Self::create_body`] with `extensions`, in the order of their variants.
     pub fn create_extended_body(
         &self,
         sender: AccountId,
@@ -189,14 +166,6 @@ impl Quote {
         let mut body =
             TransactionBody::new(sender, expiry, generate_salt(), Amount(u64::MAX), operation);
         body.extensions = extensions;
-        let sequence = if body.iter_operations().any(Operation::needs_signing_height) {
-            Some(self.generate_sequence())
-        } else {
-            body.iter_operations()
-                .any(Operation::is_listing_change)
-                .then(|| self.select_cancellation_sequence())
-        };
-        body.extensions.splice(..0, sequence.map(TransactionExtension::ListingSequence));
         body.max_fee = Some(self.compute_max_fee(&body));
         body
     }
@@ -204,33 +173,6 @@ impl Quote {
     fn measure_usage(&self, body: &TransactionBody) -> Usage {
         body.measure_usage(&self.parameters, self.height.get_next())
     }
-
-    /// Block timestamps are at least a round interval apart, so the age of the quote bounds the final
-    /// height even if the quote lags. One more round allows for a slow clock.
-    fn select_cancellation_sequence(&self) -> u64 {
-        let age_ms = get_unix_time_ms().checked_sub(self.timestamp_ms);
-        age_ms.map_or(CANCELLATION_SEQUENCE, |age_ms| {
-            let round_count = age_ms / self.parameters.round_interval_ms.max(1) + 1;
-            compute_cancellation_sequence(Height(self.height.0.saturating_add(round_count)))
-        })
-    }
-
-    fn generate_sequence(&self) -> u64 {
-        let elapsed_ms = get_unix_time_ms().saturating_sub(self.timestamp_ms);
-        let mut last_sequence = LAST_SEQUENCE.lock();
-        *last_sequence = compute_sequence(self.height, elapsed_ms, *last_sequence);
-        *last_sequence
-    }
-}
-
-/// The height orders listings without a clock. Within one height, the time since the block
-/// orders those of different processes, and `last_sequence` those of this one.
-pub(crate) fn compute_sequence(height: Height, elapsed_ms: u64, last_sequence: u64) -> u64 {
-    let first_sequence = get_first_listing_sequence(height);
-    let next_offset = last_sequence.saturating_add(1).saturating_sub(first_sequence);
-    // A larger offset belongs to a later height or to another chain.
-    let min_offset = if next_offset < SEQUENCES_PER_HEIGHT { next_offset } else { 0 };
-    first_sequence.saturating_add(elapsed_ms.min(SEQUENCES_PER_HEIGHT / 2).max(min_offset))
 }
 
 /// Signs for one account.
@@ -258,7 +200,7 @@ impl Signer {
 
     /// Adds the account's signature, which authorizes each of its operations, and the fee if it is
     /// the payer. Check the body of another party's transaction first, also with
-    /// [`Client::check_signing_height`](crate::Client::check_signing_height).
+    /// [`Client::check_accepted_versions`](crate::Client::check_accepted_versions).
     pub fn sign_transaction(
         &self,
         chain_id: &ChainId,
@@ -280,6 +222,10 @@ impl Signer {
         {
             return Err(SigningError::OperationOfSponsor(self.account));
         }
+        let is_own_channel = |precondition: &Precondition| matches!(*precondition, Precondition::Channel { account, .. } if account == self.account);
+        if body.get_preconditions().iter().any(is_own_channel) {
+            return Err(SigningError::ChannelOfSponsor(self.account));
+        }
         if let Some(actual) = body.max_fee.filter(|&actual| actual > max_fee) {
             return Err(SigningError::FeeAboveMaximum { actual, maximum: max_fee });
         }
@@ -287,12 +233,8 @@ impl Signer {
     }
 
     /// Signs `operation` without a [`Quote`]. Each call creates a distinct transaction, whose
-    /// maximum fee suits the default base prices. Listings are ordered by `expiry`, which for them
-    /// may be at most [`MAX_EXPIRY_DISTANCE`] above the next height. Only that greatest expiry
-    /// orders a listing after a cancellation in the last final block.
-    ///
-    /// A `SetRecoveryKey` counts as signed at height 0, so that it undoes no other. It fails if the
-    /// account has set a recovery key before; use [`Quote::create_body`] then.
+    /// maximum fee suits the default base prices. It has no precondition, so use a
+    /// [`TransactionBuilder`](crate::TransactionBuilder) for a listing, a cancellation or a recovery.
     pub fn sign_operation(
         &self,
         chain_id: &ChainId,
@@ -307,20 +249,12 @@ impl Signer {
             state_bytes: 0,
             parameters,
         };
-        let mut body = TransactionBody::new(
-            self.account,
-            expiry,
-            generate_salt(),
-            Amount(u64::MAX),
-            operation,
-        );
-        let sequence = match body.operation {
-            Operation::CancelListing { .. } => Some(CANCELLATION_SEQUENCE),
-            Operation::SetRecoveryKey { .. } => Some(get_first_listing_sequence(Height(0))),
-            _ => None,
-        };
-        body.extensions.extend(sequence.map(TransactionExtension::ListingSequence));
-        body.max_fee = Some(quote.compute_max_fee(&body));
-        self.sign_body(chain_id, body)
+        self.sign_body(chain_id, quote.create_body(self.account, expiry, operation))
+    }
+
+    /// Fails unless the account is the only signer of `body`.
+    pub(crate) fn check_sole_signer(&self, body: &TransactionBody) -> Result<(), SigningError> {
+        let other = body.iter_signers().find(|&signer| signer != Cosigner::Account(self.account));
+        other.map_or(Ok(()), |signer| Err(SigningError::OtherSigner(signer)))
     }
 }

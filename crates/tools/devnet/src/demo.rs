@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_chain::genesis::Genesis;
-use dervanta_client::{Client, SendOutcome, VerifiedDraw};
+use dervanta_client::{Client, SendOutcome, TransactionBuilder, VerifiedDraw};
 use dervanta_types::{
     AccountId, Amount, Created, DrawId, DrawTerms, Height, ItemId, Operation, Outcome, Owner,
     Prize, Winner,
@@ -186,7 +186,10 @@ impl<'a> Demo<'a> {
             bail!("the receipt of mint_item names no item");
         };
         print_step(height, format!("account {SELLER} minted item {item}, {name:?}"));
-        let (height, _) = self.apply_operation(SELLER, Operation::ListItem { item, price }).await?;
+        let version = self.client.get_item(item).await?.value.version;
+        let listing = TransactionBuilder::new(SELLER, Operation::ListItem { item, price });
+        let (height, _) =
+            self.apply_builder(SELLER, listing.with_item_version(item, version)).await?;
         print_step(height, format!("account {SELLER} listed item {item} for {price} coins"));
         Ok(item)
     }
@@ -214,8 +217,16 @@ impl<'a> Demo<'a> {
         sender: AccountId,
         operation: Operation,
     ) -> Result<(Height, Created)> {
+        self.apply_builder(sender, TransactionBuilder::new(sender, operation)).await
+    }
+
+    async fn apply_builder(
+        &self,
+        sender: AccountId,
+        builder: TransactionBuilder,
+    ) -> Result<(Height, Created)> {
         let signer = self.manifest.create_signer(sender);
-        let execution = (self.client.execute_operation(&signer, operation).await)
+        let execution = (self.client.execute_builder(&signer, builder).await)
             .with_context(|| format!("cannot send a transaction of account {sender}"))?;
         match execution.outcome {
             SendOutcome::Final { height, outcome: Outcome::Applied(created), .. } => {

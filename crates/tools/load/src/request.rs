@@ -1,6 +1,8 @@
 //! What a workload or a trace asks the generator to send.
 
-use dervanta_types::{AccountId, AtomicGroup, Cosigner, GroupOperation, Operation};
+use dervanta_client::Quote;
+use dervanta_history::replay::Model;
+use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
 /// An operation with its sender.
@@ -12,12 +14,39 @@ pub struct Request {
     pub operation: Operation,
     /// Further signers and operations.
     pub group: Option<Box<AtomicGroup>>,
+    /// The versions that the request states, in any order.
+    pub preconditions: Vec<Precondition>,
 }
 
 impl Request {
     /// Returns a request without a group.
     pub fn new(sender: AccountId, operation: Operation) -> Self {
-        Self { sender, operation, group: None }
+        Self { sender, operation, group: None, preconditions: Vec::new() }
+    }
+
+    /// Returns the body of a new transaction for the request.
+    pub fn create_body(self, quote: &Quote, expiry: Height) -> TransactionBody {
+        let Self { sender, operation, group, mut preconditions } = self;
+        preconditions.sort_by_key(Precondition::get_key);
+        let mut extensions = Vec::from_iter(group.map(TransactionExtension::Group));
+        if !preconditions.is_empty() {
+            extensions.push(TransactionExtension::Preconditions(preconditions));
+        }
+        quote.create_extended_body(sender, expiry, operation, extensions)
+    }
+
+    pub(crate) fn with_precondition(mut self, key: PreconditionKey, value: u64) -> Self {
+        self.preconditions.push(Precondition::new(key, value));
+        self
+    }
+
+    /// Adds the preconditions that a request without a group needs, with their values in `model`.
+    pub(crate) fn with_current_versions(self, model: &Model) -> Self {
+        let body =
+            TransactionBody::new(self.sender, Height(0), 0, Amount(0), self.operation.clone());
+        body.list_required_preconditions().into_iter().fold(self, |request, key| {
+            request.with_precondition(key, model.read_precondition_value(key).unwrap_or(0))
+        })
     }
 
     pub(crate) fn with_group(

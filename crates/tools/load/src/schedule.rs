@@ -61,7 +61,7 @@ impl Schedule {
             Self::Trace(entries) => {
                 let model = view.history.read_model();
                 let copy_request = |(index, offset): (usize, _)| {
-                    let request = entries[index].request.clone();
+                    let request = entries[index].request.clone().with_current_versions(&model);
                     let seed = (view.keyring.find_seed(&model, request.sender))
                         .expect("the setup checks each sender");
                     ScheduledRequest::new(offset, request, seed)

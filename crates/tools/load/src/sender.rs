@@ -7,7 +7,7 @@ use dervanta_client::{Client, Quote, SendEvent, SendOptions, SendOutcome};
 use dervanta_devnet::process::raise_open_file_limit;
 use dervanta_history::{Rejections, TransactionRecord, TransactionTags};
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Cosigner, Height, MAX_EXPIRY_DISTANCE, TransactionExtension};
+use dervanta_types::{Cosigner, Height, MAX_EXPIRY_DISTANCE};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -155,9 +155,7 @@ impl<'a> Sender<'a> {
             let is_tracked = self.players.tracked_sender == Some(request.sender);
             let expiry = (scheduled.close_time_ms)
                 .map_or(expiry, |time_ms| quote.compute_purchase_expiry(time_ms).min(expiry));
-            let extensions = Vec::from_iter(request.group.map(TransactionExtension::Group));
-            let body =
-                quote.create_extended_body(request.sender, expiry, request.operation, extensions);
+            let body = request.create_body(quote, expiry);
             new_records.push(TransactionRecord {
                 id: body.compute_id(&chain_id),
                 scheduled_ms: origin_ms + offset.as_millis() as u64,

@@ -4,8 +4,7 @@ use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::{
     Account, AccountId, Amount, DrawId, DrawTerms, Height, Item, ItemId, Operation, Parameters,
-    Prize, SALT_BIT_COUNT, Transaction, TransactionBody, TransactionExtension,
-    get_first_listing_sequence,
+    Prize, SALT_BIT_COUNT, Transaction, TransactionBody,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,7 +62,11 @@ impl Workload {
         while block.len() < self.block_length {
             let draw = DrawId(draw_count - self.rng.random_range(1..=open_count));
             let (sender, operation) = self.generate_operation(ledger, draw);
-            block.push(self.build_transaction(height, sender, operation));
+            let transaction = self.build_transaction(height, sender, operation);
+            block.push(Transaction {
+                body: ledger.add_current_versions(transaction.body),
+                ..transaction
+            });
         }
         block
     }
@@ -130,12 +133,7 @@ impl Workload {
         let expiry = Height(height.0 + self.rng.random_range(9..=11));
         let salt = self.rng.random_range(0..1 << SALT_BIT_COUNT);
         let max_fee = Amount(if matches!(operation, Operation::CreateDraw(_)) { 1_200 } else { 4 });
-        let mut body = TransactionBody::new(sender, expiry, salt, max_fee, operation);
-        if body.operation.is_listing_change() {
-            body.salt = 0;
-            body.extensions =
-                vec![TransactionExtension::ListingSequence(get_first_listing_sequence(height))];
-        }
+        let body = TransactionBody::new(sender, expiry, salt, max_fee, operation);
         // The ledger does not check signatures.
         Transaction::new(body, Ed25519Signature([0; 64]))
     }

@@ -1,8 +1,9 @@
-//! Key operations that reach a block after others that were signed later.
+//! Key operations that reach a block after others that were signed later, in versions 2 and 3.
 
 use dervanta_types::*;
 
 use crate::fixture::*;
+use crate::listing_sequences::get_first_listing_sequence;
 
 const ACCOUNT: AccountId = AccountId(1);
 const RECOVERY_SEED: u8 = 50;
@@ -190,16 +191,4 @@ fn snapshot_with_histories_rejects_every_truncation_and_changed_byte() {
             );
         }
     }
-}
-
-/// A client of version 2 signs both from one cached state, so they have one expiry.
-#[test]
-#[should_panic(expected = "known issue: recoveries without a sequence tie")]
-fn known_issue_recoveries_without_a_sequence_tie() {
-    let mut fixture = create_protected_fixture(3);
-    let [delayed, later] =
-        [7, 8].map(|seed| sign_without_sequence(Height(1), build_recovery(seed)));
-    assert_eq!(execute_transaction(&mut fixture, later), APPLIED);
-    let outcome = execute_transaction(&mut fixture, delayed);
-    assert_eq!(outcome, STALE, "known issue: recoveries without a sequence tie");
 }

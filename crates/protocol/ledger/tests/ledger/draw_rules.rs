@@ -80,7 +80,10 @@ fn draw_below_its_minimum_is_refunded_in_the_closing_block() {
     assert_eq!(results.draw_changes, [DrawChange { draw: DrawId(0), status }]);
     assert_eq!((results.finished_draws.len(), results.settled_draws[0].purchases.len()), (1, 2));
     assert_eq!([0, 1, 2].map(|id| INITIAL_BALANCE - fixture.get_balance(id)), [0, FEE, FEE]);
-    assert_eq!(restore_snapshot(&fixture.ledger).get_item(ItemId(0)), Some(build_item(0)));
+    assert_eq!(
+        restore_snapshot(&fixture.ledger).get_item(ItemId(0)).map(clear_version),
+        Some(build_item(0))
+    );
 
     at_minimum.execute_operations(&[(3, build_ticket_purchase(0, 1))]);
     execute_until(&mut at_minimum, 5);

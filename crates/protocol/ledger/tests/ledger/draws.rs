@@ -66,7 +66,7 @@ fn cancelled_draw_returns_prizes_and_never_closes() {
     assert_eq!(fixture.execute_block(&[]).results.settled_draws, []);
     assert_eq!(fixture.get_status(0), DrawStatus::Cancelled);
     assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - 2 * FEE);
-    assert_eq!(fixture.get_item(0), build_item(0));
+    assert_eq!(clear_version(fixture.get_item(0)), build_item(0));
 }
 
 #[test]
@@ -305,7 +305,10 @@ fn relaunch_pays_the_winners_of_a_published_beacon() {
         for account in (0..3).map(AccountId) {
             assert_eq!(successor.get_account(account), fixture.ledger.get_account(account));
         }
-        assert_eq!(successor.get_item(ItemId(0)), fixture.ledger.get_item(ItemId(0)));
+        assert_eq!(
+            successor.get_item(ItemId(0)).map(clear_version),
+            Some(clear_version(fixture.get_item(0)))
+        );
         assert_eq!(successor.compute_total_coins(), fixture.ledger.compute_total_coins());
     }
 }

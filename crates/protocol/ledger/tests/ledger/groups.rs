@@ -25,7 +25,7 @@ fn swap_moves_both_items_or_neither() {
     assert_eq!(owners, [2, 1].map(AccountId).map(Owner::Account));
 
     cheated.execute_operations(&[(2, build_item_transfer(2, 3))]);
-    let swap = [build_swap().set_payer(5).build()];
+    let swap = [cheated.add_current_versions(build_swap().set_payer(5).build())];
     let receipt = cheated.execute_block(&swap).results.receipts.remove(0);
     assert_eq!(receipt.outcome, Outcome::Failed(Failure::NotItemOwner));
     assert_eq!(receipt.group, Some(GroupOutcome::Failed { operation_index: 1 }.into()));
@@ -88,20 +88,22 @@ fn swaps_neither_need_nor_spend_the_operation_budget() {
     let parameters = Parameters { max_block_bytes: 15 * 128, ..build_parameters() };
     let block = [add_transfers(15, |index| index), add_transfers(15, |_| 0), build_swap()];
     let mut fixture = Fixture::create_funded(parameters);
-    assert_eq!(fixture.execute_transactions(&block.map(GroupBuilder::build)), [APPLIED; 3]);
+    let block = block.map(|group| fixture.add_current_versions(group.build()));
+    assert_eq!(fixture.execute_transactions(&block), [APPLIED; 3]);
 }
 
 #[test]
 fn delayed_group_replaces_no_later_listing_and_buys_no_late_ticket() {
     let mut fixture = Fixture::new();
     let draw = build_draw(0, 9, 9, &[Prize::Coins(Amount(1))]);
-    fixture.execute_transactions(
-        &[build_listing(2, 900), draw].map(|operation| build_transaction(2, 60, 0, operation)),
-    );
     let build_group =
         |operation| GroupBuilder::new(1, build_transfer(1, 0)).add_operation(2, operation);
-    let receipt = fixture.execute_group(build_group(build_listing(2, 1)));
-    assert_eq!(receipt.outcome, Outcome::Failed(Failure::StaleListing));
+    let delayed = fixture.add_current_versions(build_group(build_listing(2, 1)).build());
+    fixture.execute_operations(&[(2, build_listing(2, 900)), (2, draw)]);
+    assert_eq!(
+        fixture.execute_transactions(&[delayed]),
+        [Outcome::Failed(Failure::VersionConflict)]
+    );
     let result =
         fixture.check_transaction(&build_group(build_ticket_purchase(0, 1)).build(), 9_001);
     assert_eq!(result, Err(Refusal::DrawClosed { draw: DrawId(0), close_time_ms: 9_000 }));

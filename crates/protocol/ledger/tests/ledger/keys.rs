@@ -43,7 +43,7 @@ fn stolen_key_can_neither_remove_the_recovery_key_nor_prevent_recovery() {
     }
     let block = [
         build_change(9).build(),
-        build_recovery(RECOVERY_SEED).set_payer(3).build(),
+        fixture.add_current_versions(build_recovery(RECOVERY_SEED).set_payer(3).build()),
         build_transaction(1, 50, 0, build_item_transfer(1, 9)),
     ];
     assert_eq!(fixture.execute_transactions(&block), [APPLIED; 2]);

@@ -10,7 +10,7 @@ mod formats;
 mod groups;
 mod growth;
 mod keys;
-mod listings;
+mod listing_sequences;
 mod migration;
 mod operations;
 mod prices;
@@ -18,5 +18,6 @@ mod properties;
 mod replay;
 mod snapshots;
 mod ticket_state;
+mod versions;
 
 use dervanta_ledger_fixture::{fixture, workload};

@@ -119,7 +119,7 @@ fn purchase_exchanges_item_and_coins_once() {
         (2, build_item_purchase(0, 50)),
     ]);
     assert_eq!(outcomes, [APPLIED, APPLIED, Outcome::Failed(Failure::ItemNotListed)]);
-    assert_eq!(fixture.get_item(0), Item { issuer: AccountId(0), ..build_item(1) });
+    assert_eq!(clear_version(fixture.get_item(0)), Item { issuer: AccountId(0), ..build_item(1) });
     assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE + 50);
     assert_eq!(fixture.get_balance(1), INITIAL_BALANCE - FEE - 50);
 }
@@ -167,7 +167,9 @@ fn ids_far_beyond_the_tables_are_unknown_to_reads_and_operations() {
         ];
         let salt = u64::from(index.count_ones());
         let transactions = Vec::from_iter(cases.iter().flat_map(|(operation, _)| {
-            [0, account.0].map(|sender| build_transaction(sender, 60, salt, operation.clone()))
+            [0, account.0].map(|sender| {
+                fixture.add_current_versions(build_transaction(sender, 60, salt, operation.clone()))
+            })
         }));
         // An item or draw ID above 53 bits is malformed, so its operation has no receipt.
         let receipt_count = if index >> 53 == 0 { cases.len() } else { 2 };

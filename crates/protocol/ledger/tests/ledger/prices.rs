@@ -175,7 +175,11 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
 
         for (operation, state_bytes, is_applied) in &cases {
             let mut fixture = initial.clone();
-            let transaction = build_next_transaction(&fixture, 0, operation.clone());
+            let transaction = fixture.add_current_versions(build_next_transaction(
+                &fixture,
+                0,
+                operation.clone(),
+            ));
             let unit_count = encode(&transaction).len().div_ceil(128) as u64;
             let fee = Amount(multiplier * (unit_count * FEE + state_bytes));
             let charge =

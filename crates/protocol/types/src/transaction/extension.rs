@@ -8,50 +8,19 @@ use utoipa::ToSchema;
 
 use super::form::{check_maximum, check_width};
 use super::{
-    AtomicGroup, FormError, MAX_EXPIRY_DISTANCE, MAX_PRECONDITION_COUNT, Operation, Precondition,
-    SALT_BIT_COUNT, TransactionBody,
+    AtomicGroup, FormError, MAX_PRECONDITION_COUNT, Operation, Precondition, SALT_BIT_COUNT,
+    TransactionBody,
 };
 use crate::encoding::deserialize_bounded_list;
 use crate::{
-    AccountId, Cosigner, GroupOperation, Height, MAX_GROUP_LENGTH, MAX_MEMO_BYTES, ProtocolVersion,
+    AccountId, Cosigner, GroupOperation, MAX_GROUP_LENGTH, MAX_MEMO_BYTES, ProtocolVersion,
 };
-
-/// Number of sequence numbers for the listings that are signed at one final height.
-pub const SEQUENCES_PER_HEIGHT: u64 = 1 << 20;
-/// A cancellation's number from this value states, by its excess, the highest number of a listing
-/// that it removes. Protocol version 2 takes any such number for the highest.
-pub const CANCELLATION_SEQUENCE_BASE: u64 = 1 << (SALT_BIT_COUNT - 1);
-
-/// Returns the least sequence number of a listing whose signer knows the final `height`. It equals
-/// that of a listing of format 1 with the latest expiry that the next block accepts.
-pub fn get_first_listing_sequence(height: Height) -> u64 {
-    height.0.saturating_add(1 + MAX_EXPIRY_DISTANCE).saturating_mul(SEQUENCES_PER_HEIGHT)
-}
-
-/// Returns the final height that the signer of `sequence` claims to know.
-pub fn get_signing_height(sequence: u64) -> Height {
-    Height(sequence.saturating_sub(get_first_listing_sequence(Height(0))) / SEQUENCES_PER_HEIGHT)
-}
-
-/// Returns the sequence number of a cancellation that is signed at a final height of at most
-/// `max_height`.
-pub fn compute_cancellation_sequence(max_height: Height) -> u64 {
-    let bound = get_first_listing_sequence(max_height).saturating_add(SEQUENCES_PER_HEIGHT - 1);
-    CANCELLATION_SEQUENCE_BASE + bound.min(CANCELLATION_SEQUENCE_BASE - 1)
-}
-
-/// Returns whether a cancellation with `sequence` states that it was signed before the item's
-/// current listing, which has `listing_sequence`.
-pub fn is_cancellation_superseded(sequence: u64, listing_sequence: u64) -> bool {
-    sequence.checked_sub(CANCELLATION_SEQUENCE_BASE).is_some_and(|bound| bound < listing_sequence)
-}
 
 /// An optional part of a transaction.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionExtension {
-    /// Orders a listing or cancellation among those of its item, and a recovery or a change of the
-    /// recovery key among those of its account, so that a delayed one fails.
+    /// Orders a listing or a recovery in a block of version 2 or 3. It has no effect in a later one.
     ListingSequence(u64),
     /// Text for the recipient. It has no effect on the state.
     Memo(String),

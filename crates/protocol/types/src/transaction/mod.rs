@@ -25,7 +25,7 @@ use crate::{
     ProtocolVersion, TransactionId,
 };
 
-/// Width of a salt and of a listing's sequence number, which a JSON number holds exactly.
+/// Width of a salt, a sequence number and a channel number, which a JSON number holds exactly.
 pub const SALT_BIT_COUNT: u32 = 53;
 /// Ed25519 namespace of transactions. The payload is a [`SignerPayload`].
 pub const TRANSACTION_NAMESPACE: &[u8] = b"dervanta/transaction";
@@ -111,24 +111,9 @@ impl TransactionBody {
             .fold(format_version, Ord::max)
     }
 
-    /// Returns the sequence number of each listing or cancellation among the operations.
-    ///
-    /// Without the extension, the transaction counts as signed at the lowest height at which a node
-    /// would accept its expiry in format 1. It then never replaces a listing that was signed later.
-    pub fn get_listing_sequence(&self) -> u64 {
-        self.get_explicit_sequence().unwrap_or(self.expiry.0.saturating_mul(SEQUENCES_PER_HEIGHT))
-    }
-
-    /// Returns the greatest distance from an including block to `expiry`. A listing that is ordered
-    /// by its expiry has the limit of format 1, since its item stores no higher sequence number.
+    /// Returns the greatest distance from an including block to `expiry`.
     pub fn get_max_expiry_distance(&self, parameters: &Parameters) -> u64 {
-        let is_ordered_by_expiry = self.iter_operations().any(Operation::is_listing_change)
-            && self.get_explicit_sequence().is_none()
-            && self.get_preconditions().is_empty();
-        if self.max_fee.is_none() || is_ordered_by_expiry {
-            return MAX_EXPIRY_DISTANCE;
-        }
-        parameters.get_max_expiry_distance()
+        self.max_fee.map_or(MAX_EXPIRY_DISTANCE, |_| parameters.get_max_expiry_distance())
     }
 
     /// Returns the encoded size of the transaction, with its format byte and signatures.

@@ -171,25 +171,6 @@ impl Operation {
         }
     }
 
-    /// Returns whether the operation lists an item or cancels a listing.
-    pub fn is_listing_change(&self) -> bool {
-        matches!(self, Self::ListItem { .. } | Self::CancelListing { .. })
-    }
-
-    /// Returns whether the operation lists an item, recovers an account or sets a recovery key. The
-    /// sequence number of its transaction must then state a height that is already final.
-    pub fn needs_signing_height(&self) -> bool {
-        matches!(
-            self,
-            Self::ListItem { .. } | Self::RecoverAccount { .. } | Self::SetRecoveryKey { .. }
-        )
-    }
-
-    /// Returns whether the sequence number of its transaction orders the operation.
-    pub fn needs_sequence(&self) -> bool {
-        self.needs_signing_height() || self.is_listing_change()
-    }
-
     /// Returns the draw and the ticket count, if the operation buys tickets.
     pub fn get_purchase(&self) -> Option<(DrawId, u32)> {
         match *self {

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 use super::form::{check_count, check_maximum, check_width};
 use super::{Cosigner, FormError, Operation, RecordId, SALT_BIT_COUNT, TransactionBody};
 use crate::encoding::deserialize_bounded_list;
-use crate::{AccountId, ChannelId, ItemId, RecordVersion, TransactionId};
+use crate::{AccountId, ChannelId, Failure, ItemId, RecordVersion, TransactionId};
 
 /// Maximum number of preconditions of a transaction.
 pub const MAX_PRECONDITION_COUNT: usize = 256;
@@ -71,6 +71,21 @@ impl std::fmt::Display for PreconditionKey {
 }
 
 impl Precondition {
+    /// Returns the precondition that accepts only `value` for `key`.
+    pub fn new(key: PreconditionKey, value: u64) -> Self {
+        match key {
+            PreconditionKey::Channel(account, channel) => {
+                Self::Channel { account, channel, number: value }
+            }
+            PreconditionKey::Item(item) => {
+                Self::Item { item, versions: vec![RecordVersion(value)] }
+            }
+            PreconditionKey::Recovery(account) => {
+                Self::Recovery { account, version: RecordVersion(value) }
+            }
+        }
+    }
+
     /// Returns the value that the precondition reads.
     pub fn get_key(&self) -> PreconditionKey {
         match *self {
@@ -78,6 +93,19 @@ impl Precondition {
             Self::Item { item, .. } => PreconditionKey::Item(item),
             Self::Recovery { account, .. } => PreconditionKey::Recovery(account),
         }
+    }
+
+    /// Compares the precondition with the current `value` of its key.
+    pub fn check_value(&self, value: u64) -> Result<(), Failure> {
+        let (is_accepted, failure) = match *self {
+            Self::Channel { number, .. } if number < value => (false, Failure::ChannelNumberUsed),
+            Self::Channel { number, .. } => (number == value, Failure::ChannelNumberEarly),
+            Self::Item { ref versions, .. } => {
+                (versions.contains(&RecordVersion(value)), Failure::VersionConflict)
+            }
+            Self::Recovery { version, .. } => (version.0 == value, Failure::VersionConflict),
+        };
+        is_accepted.then_some(()).ok_or(failure)
     }
 
     fn check_form(&self, body: &TransactionBody) -> Result<(), FormError> {
@@ -116,6 +144,13 @@ impl TransactionId {
 }
 
 impl TransactionBody {
+    /// Returns the key and the number of the body's first channel precondition.
+    pub fn get_channel_number(&self) -> Option<(PreconditionKey, u64)> {
+        let precondition = self.get_preconditions().first()?;
+        let Precondition::Channel { number, .. } = *precondition else { return None };
+        Some((precondition.get_key(), number))
+    }
+
     /// Returns the first of [`Self::list_required_preconditions`] that the body lacks.
     pub fn find_missing_precondition(&self) -> Option<PreconditionKey> {
         let preconditions = self.get_preconditions();
@@ -126,10 +161,18 @@ impl TransactionBody {
     /// Returns the preconditions without which the transaction fails, in the order of its
     /// operations. A record that the transaction creates needs none.
     pub fn list_required_preconditions(&self) -> Vec<PreconditionKey> {
+        // A counterparty can hold a group back, so the owner of its items must be able to revoke it.
+        self.list_version_keys(self.get_group().is_some())
+    }
+
+    /// Returns [`Self::list_required_preconditions`], and the items that a plain transaction gives up.
+    pub fn list_versioned_records(&self) -> Vec<PreconditionKey> {
+        self.list_version_keys(true)
+    }
+
+    fn list_version_keys(&self, is_group: bool) -> Vec<PreconditionKey> {
         use Operation::*;
 
-        // A counterparty can hold a group back, so the owner of its items must be able to revoke it.
-        let is_group = self.get_group().is_some();
         let entries = (self.get_group_operations().iter())
             .map(|entry| (entry.signer_index, &entry.operation, entry.reference_mask));
         let mut keys = Vec::new();

@@ -76,6 +76,11 @@ impl TestChain {
         self.states.write().push(state);
     }
 
+    pub fn execute_operations(&self, operations: &[(u32, Operation)]) {
+        let block = self.states.read().last().unwrap().build_block(operations);
+        self.execute_block(block);
+    }
+
     pub fn execute_random_blocks(&self, block_count: usize) {
         for _ in 0..block_count {
             let ledger = self.read_ledger();

@@ -107,7 +107,7 @@ impl MarketplaceWorkload {
             rng.random::<u32>().into(),
             operation,
         );
-        transaction.body = transaction.body.with_group(group);
+        transaction.body = ledger.add_current_versions(transaction.body.with_group(group));
         transaction
     }
 }

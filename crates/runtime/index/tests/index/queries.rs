@@ -38,9 +38,7 @@ fn attributes_each_sale_within_a_block_to_its_seller() {
     let purchase = Operation::BuyItem { item: GENESIS_LISTING, price: Amount(7) };
     let operations =
         [(2, purchase.clone()), (2, build_listing(GENESIS_LISTING.0, 7)), (3, purchase)];
-    chain.execute_block(
-        operations.map(|(sender, operation)| build_transaction(sender, 1, 0, operation)).into(),
-    );
+    chain.execute_operations(&operations);
     let node = Node::start(&chain, directory.path());
     let list_senders = |account| -> Vec<_> {
         let history =

@@ -1,8 +1,6 @@
 //! Key changes that are interrupted, delayed or prepared offline.
 
-use dervanta_client::{format_transaction, parse_transaction};
 use dervanta_mock_node::Fault;
-use dervanta_types::{Height, TransactionExtension, get_first_listing_sequence};
 
 use crate::Fixture;
 
@@ -33,7 +31,7 @@ fn names_no_current_wallet_while_a_key_change_may_execute() {
     fixture.run_command(message.split('`').nth(1).unwrap().trim_start_matches("dervanta "), 0);
     fixture.run_command("account show --wallet new.json", 0);
     fixture.assert_error("account show", 1, "changed its key");
-    fixture.assert_error("account change-key wallet.json --wallet new.json", 1, "would revive");
+    fixture.assert_error("account change-key wallet.json --wallet new.json", 6, "would revive");
 }
 
 #[test]
@@ -48,75 +46,66 @@ fn prepares_a_key_change_for_an_offline_wallet() {
 }
 
 #[test]
-fn signs_no_recovery_that_a_delayed_one_would_undo() {
-    let fixture = Fixture::new();
-    fixture.save_wallet(2);
-    let [recovery_key, next_recovery_key, _, second_key] =
-        ["recovery", "next", "first", "second"].map(|name| create_wallet(&fixture, name));
-    fixture.run_command(&format!("account set-recovery-key {recovery_key}"), 0);
+fn delayed_recovery_undoes_no_later_one() {
+    let fixture = create_protected_fixture();
     let signers = "--wallet 2.json --cosigner recovery.json";
-    let resend = delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
-
-    let recovery = format!("account recover 1 second.json {signers}");
-    let endpoint = fixture.start_node(Fault::DropUnknown);
-    fixture.assert_error(
-        &format!("{recovery} --timeout 1s --endpoint {endpoint}"),
-        1,
-        "would undo this one",
-    );
-    fixture.run_command(&format!("{recovery} --new-recovery-key {next_recovery_key}"), 0);
-    assert_eq!(fixture.run_json(&resend, 3)["failure"], "recovery_key_required");
-    assert_eq!(fixture.run_json("account show --wallet second.json", 0)["public_key"], second_key);
+    let next_key_flag = format!(" --new-recovery-key {}", create_wallet(&fixture, "next"));
+    for (name, flags) in [("second", ""), ("third", &next_key_flag)] {
+        let resend = delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
+        fixture.run_command(&format!("account recover 1 {name}.json {signers}{flags}"), 0);
+        assert_eq!(fixture.run_json(&resend, 3)["failure"], "version_conflict");
+        fixture.run_command(&format!("account show --wallet {name}.json"), 0);
+    }
 }
 
 #[test]
-fn changes_no_recovery_key_while_an_earlier_change_may_execute() {
+fn delayed_recovery_key_does_not_return_after_its_removal() {
     let fixture = Fixture::new();
     let command = format!("account set-recovery-key {}", create_wallet(&fixture, "recovery"));
     let resend = delay_command(&fixture, &command);
-    let endpoint = fixture.start_node(Fault::DropUnknown);
-    fixture.assert_error(
-        &format!("{command} --timeout 1s --endpoint {endpoint}"),
-        1,
-        "would undo this one",
-    );
-    fixture.run_command(&resend, 0);
-    fixture.run_command("account set-recovery-key --remove --cosigner recovery.json", 0);
+    fixture.run_command(&command, 0);
+    let removal = "account set-recovery-key --remove --cosigner recovery.json --expected-version";
+    assert_eq!(fixture.run_json(&format!("{removal} 0"), 6)["failure"], "version_conflict");
+    let history = fixture.run_json("account key-history", 0);
+    fixture.run_command(&format!("{removal} {}", history["recovery_version"].as_str().unwrap()), 0);
+    assert_eq!(fixture.run_json(&resend, 3)["failure"], "version_conflict");
 }
 
 #[test]
-fn signs_no_recovery_file_that_a_signed_one_would_undo() {
-    let fixture = Fixture::new();
-    fixture.save_wallet(2);
-    fixture.run_command(
-        &format!("account set-recovery-key {}", create_wallet(&fixture, "recovery")),
-        0,
-    );
-    std::os::unix::fs::symlink("recovery.json", fixture.directory.path().join("link.json"))
-        .unwrap();
+fn offline_recovery_undoes_no_later_one() {
+    let fixture = create_protected_fixture();
     for name in ["first", "second"] {
-        create_wallet(&fixture, name);
         fixture.run_command(
-            &format!("account recover 1 {name}.json --from 2 --valid-for 1h --output {name}.tx"),
+            &format!(
+                "account recover 1 {name}.json --wallet 2.json --valid-for 1h --output {name}.tx"
+            ),
             0,
         );
+        let command = format!("transaction sign {name}.tx --as-key --wallet recovery.json");
+        assert_eq!(fixture.run_offline(&command), Some(0));
     }
-    let height = fixture.chain.lock().get_height();
-    let format_command = |name, wallet| {
-        format!("transaction sign {name}.tx --as-key --wallet {wallet}.json --height {height}")
-    };
-    for _ in 0..2 {
-        assert_eq!(fixture.run_offline(&format_command("first", "recovery")), Some(0));
+    fixture.run_command("transaction send second.tx", 0);
+    let result = fixture.run_json("transaction send first.tx --no-precheck", 3);
+    assert_eq!(result["failure"], "version_conflict");
+}
+
+#[test]
+fn signs_no_key_change_that_a_pending_recovery_would_undo() {
+    let fixture = create_protected_fixture();
+    std::os::unix::fs::symlink("wallet.json", fixture.directory.path().join("link.json")).unwrap();
+    delay_command(&fixture, "account recover 1 first.json --cosigner recovery.json");
+    for wallet in ["wallet", "link"] {
+        let command = format!("account change-key second.json --wallet {wallet}.json");
+        fixture.assert_error(&command, 1, "would undo this change");
     }
-    for wallet in ["recovery", "link"] {
-        assert_eq!(fixture.run_offline(&format_command("second", wallet)), Some(1), "{wallet}");
-    }
-    let command = format_command("second", "recovery");
-    let endpoint = fixture.start_node(Fault::DropUnknown);
-    fixture.assert_error(&format!("{command} --endpoint {endpoint}"), 1, "would undo this one");
-    fixture.run_command("transaction sign first.tx --wallet 2.json", 0);
-    fixture.run_command("transaction send first.tx", 0);
-    fixture.run_command(&command, 0);
+    fixture.run_command(
+        "account change-key second.json --from 1 --valid-for 1h --output change.tx",
+        0,
+    );
+    assert_eq!(fixture.run_offline("transaction sign change.tx"), Some(1));
+    fixture.run_command("account set-recovery-key --remove --cosigner recovery.json", 0);
+    fixture.run_command("transaction sign change.tx", 0);
+    fixture.run_command("transaction send change.tx", 0);
 }
 
 #[test]
@@ -128,7 +117,7 @@ fn returns_to_no_key_that_a_recovery_has_replaced() {
     fixture.run_command(&format!("account set-recovery-key {recovery_key}"), 0);
     let signers = "--wallet 2.json --cosigner recovery.json";
     fixture.run_command(&format!("account recover 1 first.json {signers}"), 0);
-    fixture.assert_error("account change-key wallet.json --wallet first.json", 1, "would revive");
+    fixture.assert_error("account change-key wallet.json --wallet first.json", 6, "would revive");
 
     // An attempt that was refused or not applied leaves a new wallet usable.
     fixture.run_command("account recover 1 second.json --wallet 2.json", 1);
@@ -137,7 +126,7 @@ fn returns_to_no_key_that_a_recovery_has_replaced() {
     let recovery = format!("account recover 1 second.json {signers} --endpoint {endpoint}");
     fixture.run_command(&format!("{recovery} --output recovery.tx"), 0);
     fixture.run_command("transaction send recovery.tx", 0);
-    fixture.assert_error("account change-key first.json --wallet second.json", 1, "would revive");
+    fixture.assert_error("account change-key first.json --wallet second.json", 6, "would revive");
 }
 
 /// Returns a fixture in which account 1 has the key of `recovery.json` as its recovery key.
@@ -156,7 +145,6 @@ fn applied_recovery_without_a_receipt_blocks_no_later_change() {
     let signers = "--wallet 2.json --cosigner recovery.json";
     let flags =
         format!("--valid-for 1h --endpoint {}", fixture.start_node(Fault::WithheldReceipts));
-    // `resend` marks nothing as applied, so only the account's key shows the outcome.
     let resend = delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
     fixture.run_command(&resend, 0);
     fixture.run_command(
@@ -164,7 +152,6 @@ fn applied_recovery_without_a_receipt_blocks_no_later_change() {
         0,
     );
 
-    // The key has changed again, so only the marker shows the outcome.
     fixture.run_command("transaction send first.tx --wallet recovery.json", 0);
     for name in ["fourth", "fifth", "sixth"] {
         create_wallet(&fixture, name);
@@ -178,67 +165,24 @@ fn applied_recovery_without_a_receipt_blocks_no_later_change() {
     );
 }
 
-/// Requires the refusal of a recovery that follows a pending one, whose key a change through
-/// `new_wallet` has assigned.
-fn assert_recovery_is_refused(new_wallet: &str, is_change_delayed: bool) {
-    let fixture = create_protected_fixture();
-    let signers = "--wallet 2.json --cosigner recovery.json";
-    // A change through a copy of the new wallet leaves nothing beside the original.
-    fixture.write_file("copy.json", &fixture.read_file("first.json"));
-    let resend_change = delay_command(&fixture, &format!("account change-key {new_wallet}"));
-    if !is_change_delayed {
+#[test]
+fn unseen_key_change_hides_no_pending_recovery() {
+    for (new_wallet, is_change_delayed) in
+        [("first.json", true), ("copy.json", false), ("copy.json", true)]
+    {
+        let fixture = create_protected_fixture();
+        let signers = "--wallet 2.json --cosigner recovery.json";
+        // A change through a copy of the new wallet leaves nothing beside the original.
+        fixture.write_file("copy.json", &fixture.read_file("first.json"));
+        let resend_change = delay_command(&fixture, &format!("account change-key {new_wallet}"));
+        if !is_change_delayed {
+            fixture.run_command(&resend_change, 0);
+        }
+        let resend = delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
         fixture.run_command(&resend_change, 0);
+        fixture.run_command(&format!("account recover 1 second.json {signers}"), 0);
+        assert_eq!(fixture.run_json(&resend, 3)["failure"], "version_conflict");
     }
-    delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
-    fixture.run_command(&resend_change, 0);
-
-    let endpoint = fixture.start_node(Fault::DropUnknown);
-    fixture.assert_error(
-        &format!("account recover 1 second.json {signers} --timeout 1s --endpoint {endpoint}"),
-        1,
-        "would undo this one",
-    );
-}
-
-#[test]
-fn pending_recovery_is_not_taken_for_applied_after_another_change_to_its_key() {
-    assert_recovery_is_refused("first.json", true);
-    assert_recovery_is_refused("copy.json", false);
-}
-
-/// Exit code 4 shows that the second recovery was sent.
-#[test]
-#[should_panic(expected = "left: Some(4)\n right: Some(1)")]
-fn known_issue_unseen_key_change_hides_a_pending_recovery() {
-    assert_recovery_is_refused("copy.json", true);
-}
-
-#[test]
-fn signs_no_recovery_that_a_later_one_could_not_revoke() {
-    let fixture = create_protected_fixture();
-    let request = fixture
-        .run_json("account recover 1 first.json --from 2 --valid-for 1h --output request.tx", 0);
-    let command = "transaction sign request.tx --as-key --wallet recovery.json";
-    let (chain_id, original) = (fixture.chain.lock().chain_id, fixture.read_file("request.tx"));
-    let future_height = Height(request["expiry"].as_u64().unwrap() - 1);
-    for height in [Some(future_height), None] {
-        let mut transaction = parse_transaction(&chain_id, &original).unwrap();
-        let sequence = height.map(get_first_listing_sequence);
-        transaction
-            .body
-            .extensions
-            .splice(..1, sequence.map(TransactionExtension::ListingSequence));
-        let content = format_transaction(&chain_id, &transaction);
-        fixture.write_file("request.tx", &content);
-        let description = fixture.run_json("transaction inspect request.tx", 0);
-        assert_eq!(description["recovery_height"], serde_json::json!(height));
-        fixture.assert_error(command, 1, "could not revoke");
-        assert_eq!(fixture.read_file("request.tx"), content);
-    }
-    fixture.write_file("request.tx", &original);
-    assert_eq!(fixture.run_offline(command), Some(1));
-    let command = format!("{command} --height {}", request["recovery_height"]);
-    assert_eq!(fixture.run_offline(&command), Some(0));
 }
 
 #[test]
@@ -269,7 +213,7 @@ fn names_no_unlinked_wallet_as_current_while_its_key_change_may_execute() {
     fixture.assert_error(&command, 1, "keep both wallets");
 
     fixture.run_command("transaction send change.json", 0);
-    fixture.assert_error("account change-key old.json --wallet new.json", 1, "would revive");
+    fixture.assert_error("account change-key old.json --wallet new.json", 6, "would revive");
 }
 
 #[test]

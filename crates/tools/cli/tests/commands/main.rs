@@ -1,5 +1,6 @@
 //! Tests of the client commands against the SDK's mock nodes.
 
+mod channels;
 mod closed_pipes;
 mod draw_proofs;
 mod inputs;

@@ -1,8 +1,5 @@
-//! What a party sees of a transaction that another party proposes, and the order of listings.
+//! What a party sees of a transaction that another party proposes.
 
-use dervanta_client::{format_transaction, parse_transaction};
-use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Height, TransactionExtension, get_first_listing_sequence};
 use serde_json::{Value, json};
 
 use crate::Fixture;
@@ -94,37 +91,6 @@ fn applies_the_royalty_of_an_item_that_the_group_mints() {
     }
 }
 
-#[test]
-fn signs_no_listing_that_a_cancellation_could_not_revoke() {
-    let fixture = create_market();
-    write_proposal(&fixture, "sale.json", &list_buyback_steps("0"));
-    let chain_id = fixture.chain.lock().chain_id;
-    let mut transaction = parse_transaction(&chain_id, fixture.read_file("sale.json")).unwrap();
-    let height = Height(transaction.body.expiry.0 - 1);
-    transaction.body.extensions[0] =
-        TransactionExtension::ListingSequence(get_first_listing_sequence(height));
-    fixture.write_file("sale.json", &format_transaction(&chain_id, &transaction));
-
-    assert_eq!(fixture.run_json("transaction inspect sale.json", 0)["listing_height"], height.0);
-    fixture.assert_error("transaction sign sale.json", 1, "could not revoke");
-    assert_eq!(fixture.run_offline("transaction sign sale.json"), Some(1));
-    assert_eq!(parse_transaction(&chain_id, fixture.read_file("sale.json")).unwrap(), transaction);
-}
-
-/// The local clock is behind the block, so the time since it orders nothing.
-#[test]
-fn orders_the_listings_of_one_wallet_without_a_clock() {
-    let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(60_000));
-    fixture.chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 600_000);
-    fixture.chain.lock().produce_block(&[]);
-    let chain_id = fixture.chain.lock().chain_id;
-    let sequences = ["first.json", "second.json"].map(|name| {
-        fixture.run_command(&format!("item list 0 --price 1 --no-precheck --output {name}"), 0);
-        parse_transaction(&chain_id, fixture.read_file(name)).unwrap().body.get_listing_sequence()
-    });
-    assert!(sequences[0] < sequences[1], "{sequences:?}");
-}
-
 /// Account 1 can sell item 0 to a third account after it has signed, and the group still applies.
 #[test]
 fn promises_no_proceeds_from_a_public_listing() {
@@ -141,20 +107,6 @@ fn promises_no_proceeds_from_a_public_listing() {
         assert_eq!(fixture.read_file(name), content);
     }
     assert_eq!(fixture.run_json("transaction inspect sale.json", 1)["effects"][1]["coins"], "-491");
-}
-
-#[test]
-fn signs_a_listing_offline_only_up_to_a_stated_height() {
-    let fixture = create_market();
-    let file =
-        fixture.run_json("item list 0 --price 5 --from 1 --valid-for 1h --output offer.json", 0);
-    let height = file["listing_height"].as_u64().unwrap();
-    let sign_offline =
-        |option: &str| fixture.run_offline(&format!("transaction sign offer.json{option}"));
-    assert_eq!(sign_offline(""), Some(1));
-    assert_eq!(sign_offline(&format!(" --height {}", height - 1)), Some(1));
-    assert_eq!(sign_offline(&format!(" --height {height}")), Some(0));
-    fixture.run_command("transaction send offer.json", 0);
 }
 
 #[test]

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
+use dervanta_client::{
+    Client, ClientConfig, NodeClient, SendOutcome, Signer, TransactionBuilder, Wallet,
+};
 use dervanta_devnet::files::read_log_tail;
 use dervanta_devnet::log::find_events;
 use dervanta_devnet::{Devnet, DevnetOptions, derive_account_seed, find_free_base_port};
@@ -94,7 +96,13 @@ impl TestNetwork {
         let config = ClientConfig::new(vec![node.get_endpoint().to_owned()], chain_id);
         let client =
             Client::connect(ClientConfig { checkpoint_directory: None, ..config }).await.unwrap();
-        match client.execute_operation(&self.load_signer(), operation).await.unwrap().outcome {
+        let signer = self.load_signer();
+        let mut builder = TransactionBuilder::new(signer.get_account(), operation.clone());
+        if let Operation::ListItem { item, .. } = operation {
+            builder =
+                builder.with_item_version(item, client.get_item(item).await.unwrap().value.version);
+        }
+        match client.execute_builder(&signer, builder).await.unwrap().outcome {
             SendOutcome::Final { outcome: Outcome::Applied(created), .. } => created,
             outcome => panic!("the operation was not applied: {outcome:?}"),
         }

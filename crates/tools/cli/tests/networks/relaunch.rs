@@ -8,9 +8,11 @@ use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainState, ChainWriter, load_final_state, open_chain};
 use dervanta_client::{
-    Client, ClientConfig, ClosedDrawAnchor, DrawProof, NodeClient, VerificationError,
+    Client, ClientConfig, ClosedDrawAnchor, DrawProof, NodeClient, TransactionBuilder,
+    VerificationError,
 };
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_mock_node::add_initial_versions;
 use dervanta_storage::HeightLog;
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::*;
@@ -50,8 +52,9 @@ async fn run_previous_chain(
     let client = Client::connect(manifest.create_client_config()).await.unwrap();
     let mut transactions = Vec::new();
     for (sender, operation) in operations {
+        let builder = add_initial_versions(TransactionBuilder::new(AccountId(sender), operation));
         let execution = client
-            .execute_operation(&manifest.create_signer(AccountId(sender)), operation)
+            .execute_builder(&manifest.create_signer(AccountId(sender)), builder)
             .await
             .unwrap();
         transactions.push((execution.id, execution.transaction.body.expiry));

@@ -137,13 +137,8 @@ fn check_key_changes(market: &Market) {
     let expected_text = format!("key {recovery_key} must sign too");
     market.assert_refusal("second", "account set-recovery-key --remove", &expected_text);
 
-    let request =
-        market.run_online("5", "account recover 4 third.json --valid-for 1h --output request.json");
-    let height = &request["recovery_height"];
-    market.run_offline(
-        "recovery",
-        &format!("transaction sign request.json --as-key --height {height}"),
-    );
+    market.run_online("5", "account recover 4 third.json --valid-for 1h --output request.json");
+    market.run_offline("recovery", "transaction sign request.json --as-key");
     market.run_online("5", "transaction send request.json");
     assert_eq!(market.get_account_field("third", "public_key"), third_key);
     market.run_online("third", "account set-recovery-key --remove --cosigner recovery.json");

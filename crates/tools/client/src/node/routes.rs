@@ -251,20 +251,31 @@ impl NodeClient {
         index: u64,
         options: ReadOptions,
     ) -> Result<RecordResponse<R>, NodeError> {
-        let path =
-            format!("/v1/{}s/{index}?{}&proof={}", R::KIND, format_query(options), options.proof);
+        let (query, proof) = (format_query(options), options.proof);
+        let path = format!("/v1/{}s/{index}{}?{query}&proof={proof}", R::KIND, R::PATH_SUFFIX);
         self.get_bounded_json(&path, R::MAX_RESPONSE_BYTES).await
     }
 }
 
-/// A record that the API serves at `/v1/{KIND}s/{index}`.
+/// A record that the API serves at `/v1/{KIND}s/{index}{PATH_SUFFIX}`.
 pub(crate) trait RemoteRecord: Record + DeserializeOwned + Clone {
     const KIND: &'static str;
+    const PATH_SUFFIX: &'static str = "";
     const MAX_RESPONSE_BYTES: usize = MAX_RECORD_BYTES;
 }
 
 impl RemoteRecord for Account {
     const KIND: &'static str = "account";
+}
+
+impl RemoteRecord for KeyHistory {
+    const KIND: &'static str = "account";
+    const PATH_SUFFIX: &'static str = "/key-history";
+}
+
+impl RemoteRecord for AccountChannels {
+    const KIND: &'static str = "account";
+    const PATH_SUFFIX: &'static str = "/channels";
 }
 
 impl RemoteRecord for Item {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use self::admission::{check_admission, iter_admission_ids};
 use self::simulation::{Records, iter_independent_operations, simulate_body};
-use crate::{Client, ClientError, NodeClient, PredictedFailure, Quote};
+use crate::{Client, ClientError, PredictedFailure, Quote};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
@@ -28,7 +28,7 @@ impl Client {
         body: &TransactionBody,
     ) -> Result<Option<PredictedFailure>, ClientError> {
         let (records, quote) = self.read_records(body, true).await?;
-        self.find_failure(body, &quote, records).await
+        Ok(simulate_body(body, &quote, records).err())
     }
 
     /// Fails with the result of [`Self::predict_failure`], unless a lagging node caused it.
@@ -55,8 +55,7 @@ impl Client {
         self.retry_lagging_read(|| async {
             let (records, quote) = self.read_records(&transaction.body, is_simulated).await?;
             let admission = check_admission(&self.config.chain_id, transaction, &quote, &records);
-            if is_simulated
-                && let Some(failure) = self.find_failure(&transaction.body, &quote, records).await?
+            if is_simulated && let Err(failure) = simulate_body(&transaction.body, &quote, records)
             {
                 return Err(ClientError::WouldFail(failure));
             }
@@ -95,6 +94,8 @@ impl Client {
                 NotFound { .. }
                 | WouldFail(_)
                 | WouldBeRefused(_)
+                | ForeignVersion { .. }
+                | ChannelGap { .. }
                 | WrongAccount { .. }
                 | KeyReplaced { .. }
                 | NoTicketResult(..)
@@ -125,31 +126,6 @@ impl Client {
         }
     }
 
-    /// Simulates `body`. No state proves the protocol version, so a node is asked for it if the
-    /// result depends on it.
-    async fn find_failure(
-        &self,
-        body: &TransactionBody,
-        quote: &Quote,
-        records: Records,
-    ) -> Result<Option<PredictedFailure>, ClientError> {
-        let result = simulate_body(body, quote, records.clone(), ProtocolVersion::LATEST).err();
-        let versioned_failures = [Failure::RoyaltyBypassed, Failure::StaleListing];
-        if result.as_ref().is_none_or(|result| !versioned_failures.contains(&result.failure))
-            || result == simulate_body(body, quote, records.clone(), ProtocolVersion::V2).err()
-        {
-            return Ok(result);
-        }
-        let status = self.endpoints.read_with_failover(NodeClient::get_status).await?;
-        Ok(simulate_body(
-            body,
-            quote,
-            records,
-            ProtocolVersion::from_number(status.protocol.version),
-        )
-        .err())
-    }
-
     /// Reads the records that [`check_admission`] needs, and if `is_simulated` all that `body` names.
     async fn read_records(
         &self,
@@ -158,10 +134,14 @@ impl Client {
     ) -> Result<(Records, Quote), ClientError> {
         body.check_form()?;
         let named_ids = (iter_independent_operations(body).filter(|_| is_simulated))
-            .flat_map(|(_, operation)| operation.list_record_ids());
+            .flat_map(|(_, operation)| operation.list_record_ids())
+            .chain(iter_precondition_ids(body).filter(|_| is_simulated));
         let (ids, records) =
             (iter_admission_ids(body).chain(named_ids).collect(), Mutex::default());
         self.load_records(ids, &records).await?;
+        if is_simulated {
+            self.load_account_records(body, &records).await?;
+        }
         // A royalty affects only later operations.
         if !body.get_group_operations().is_empty() {
             let ids = (records.lock().items.values())
@@ -187,6 +167,35 @@ impl Client {
         reads.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
     }
 
+    /// Reads the channels and the key histories on which `body` depends, for the accounts in `records`.
+    async fn load_account_records(
+        &self,
+        body: &TransactionBody,
+        records: &Mutex<Records>,
+    ) -> Result<(), ClientError> {
+        let (mut channel_owners, mut key_holders) = (HashSet::new(), HashSet::new());
+        for precondition in body.get_preconditions() {
+            match precondition.get_key() {
+                PreconditionKey::Channel(account, _) => _ = channel_owners.insert(account),
+                PreconditionKey::Recovery(account) => _ = key_holders.insert(account),
+                PreconditionKey::Item(_) => {}
+            }
+        }
+        key_holders.extend(iter_independent_operations(body).filter_map(|(signer, operation)| {
+            matches!(operation, Operation::ChangeKey { .. }).then_some(signer)
+        }));
+        let accounts = HashSet::from_iter(records.lock().accounts.keys().copied());
+        for &account in channel_owners.intersection(&accounts) {
+            let channels = self.get_channels(account).await?.value;
+            records.lock().channels.insert(account, channels);
+        }
+        for &account in key_holders.intersection(&accounts) {
+            let history = self.get_key_history(account).await?.value;
+            records.lock().key_histories.insert(account, history);
+        }
+        Ok(())
+    }
+
     async fn load_record(&self, id: RecordId, records: &Mutex<Records>) -> Result<(), ClientError> {
         match id {
             RecordId::Account(id) => {
@@ -208,6 +217,13 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn iter_precondition_ids(body: &TransactionBody) -> impl Iterator<Item = RecordId> {
+    body.get_preconditions().iter().map(|precondition| match precondition.get_key() {
+        PreconditionKey::Channel(id, _) | PreconditionKey::Recovery(id) => RecordId::Account(id),
+        PreconditionKey::Item(id) => RecordId::Item(id),
+    })
 }
 
 /// Returns whether `body` is worth a simulation. A plain purchase, trade or transfer competes with

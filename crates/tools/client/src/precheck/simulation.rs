@@ -30,6 +30,8 @@ pub(super) struct Records {
     pub items: HashMap<ItemId, Item>,
     pub draws: HashMap<DrawId, Draw>,
     pub collections: HashMap<CollectionId, Collection>,
+    pub channels: HashMap<AccountId, AccountChannels>,
+    pub key_histories: HashMap<AccountId, KeyHistory>,
 }
 
 /// Returns the operations, with their signers, before the first that depends on a new record.
@@ -43,12 +45,11 @@ pub(super) fn iter_independent_operations(
     std::iter::once((body.sender, &body.operation)).chain(operations)
 }
 
-/// Charges the fee and applies the operations, in a block of `version` after that of `quote`.
+/// Charges the fee and applies the operations, in the block after that of `quote`.
 pub(super) fn simulate_body(
     body: &TransactionBody,
     quote: &Quote,
     records: Records,
-    version: ProtocolVersion,
 ) -> Result<(), PredictedFailure> {
     let describe_failure = |operation_index, (failure, message)| PredictedFailure {
         failure,
@@ -57,14 +58,13 @@ pub(super) fn simulate_body(
         height: quote.height,
     };
     let (mut simulation, mut guard) =
-        (Simulation { body, quote, records, version }, RoyaltyGuard::default());
-    simulation.charge_fee().map_err(|cause| describe_failure(None, cause))?;
+        (Simulation { body, quote, records }, RoyaltyGuard::default());
+    (simulation.charge_fee().and_then(|()| simulation.check_preconditions()))
+        .map_err(|cause| describe_failure(None, cause))?;
     (0..).zip(iter_independent_operations(body)).try_for_each(|(index, (signer, operation))| {
         guard.record_operation(&simulation.records, signer, operation);
-        (simulation
-            .apply_operation(signer, operation)
-            .and_then(|()| check_royalties(&guard, version)))
-        .map_err(|cause| describe_failure(Some(index), cause))
+        (simulation.apply_operation(signer, operation).and_then(|()| check_royalties(&guard)))
+            .map_err(|cause| describe_failure(Some(index), cause))
     })
 }
 
@@ -72,7 +72,6 @@ struct Simulation<'a> {
     body: &'a TransactionBody,
     quote: &'a Quote,
     records: Records,
-    version: ProtocolVersion,
 }
 
 impl Simulation<'_> {
@@ -83,6 +82,42 @@ impl Simulation<'_> {
         let fee = self.quote.compute_exact_fee(self.body, &self.records.draws);
         (self.records.debit_coins(self.body.get_payer(), fee.0.into()))
             .map_err(|(_, message)| (InsufficientFee, message))
+    }
+
+    fn check_preconditions(&mut self) -> Result<(), Rejection> {
+        for precondition in self.body.get_preconditions() {
+            let (records, key) = (&mut self.records, precondition.get_key());
+            let value = match key {
+                PreconditionKey::Channel(id, channel) => {
+                    records.channels.entry(id).or_default().get_next_number(channel)
+                }
+                PreconditionKey::Item(id) => records.get_item(id)?.version.0,
+                PreconditionKey::Recovery(id) => {
+                    records.get_account(id)?;
+                    records.key_histories.entry(id).or_default().recovery_version.0
+                }
+            };
+            precondition
+                .check_value(value)
+                .map_err(|failure| (failure, format!("{key} is {value}")))?;
+        }
+        let missing_key = self.body.find_missing_precondition();
+        missing_key.map_or(Ok(()), |key| Err((PreconditionRequired, format!("it lacks {key}"))))
+    }
+
+    fn change_key(&mut self, id: AccountId, key: Ed25519PublicKey) -> Result<(), Rejection> {
+        let old_key = std::mem::replace(&mut self.records.get_account(id)?.public_key, key);
+        let (history, height) =
+            (self.records.key_histories.entry(id).or_default(), self.quote.height.get_next());
+        if key != old_key {
+            reject_unless!(
+                !history.has_replaced_key(key, height),
+                WeakPublicKey,
+                "a change of account {id} back to {key} would revive what that key has signed"
+            );
+            history.add_replaced_key(old_key, height);
+        }
+        Ok(())
     }
 
     fn apply_operation(
@@ -113,16 +148,7 @@ impl Simulation<'_> {
                 self.move_item(item, signer, recipient, Amount(0))?;
             }
             ListItem { item, price } => records.get_owned_item(signer, item)?.price = Some(price),
-            CancelListing { item: id } => {
-                let item = records.get_owned_item(signer, id)?;
-                let is_superseded = item.price.take().is_some()
-                    && is_cancellation_superseded(self.body.get_listing_sequence(), item.version.0);
-                reject_unless!(
-                    !self.version.has_strict_sequences() || !is_superseded,
-                    StaleListing,
-                    "item {id} has a later listing"
-                );
-            }
+            CancelListing { item } => records.get_owned_item(signer, item)?.price = None,
             BurnItem { item } => *records.get_owned_item(signer, item)? = Item::BURNED,
             BuyItem { item, price } => self.buy_item(signer, item, price)?,
             CreateDraw(ref terms) => self.create_draw(signer, terms, &[])?,
@@ -142,7 +168,7 @@ impl Simulation<'_> {
                     check_cosigner(self.body, key, RecoveryKeyRequired)?;
                 }
             }
-            RecoverAccount { account, .. } => {
+            RecoverAccount { account, public_key } => {
                 let key =
                     (records.get_account(account)?.key_change.unwrap_or_default().recovery_key)
                         .ok_or((
@@ -150,12 +176,14 @@ impl Simulation<'_> {
                             format!("account {account} has no recovery key"),
                         ))?;
                 check_cosigner(self.body, key, RecoveryKeyRequired)?;
+                self.change_key(account, public_key)?;
             }
+            ChangeKey { public_key } => self.change_key(signer, public_key)?,
             MintEditions { collection, count, recipient } => {
                 records.mint_editions(signer, collection, count.into())?;
                 records.get_account(recipient)?;
             }
-            MintItem { .. } | ChangeKey { .. } | CreateCollection(_) => {}
+            MintItem { .. } | CreateCollection(_) => {}
             Bond(_) | Exit { .. } | Withdraw { .. } | SubmitEvidence(_) => {}
         }
         Ok(())
@@ -354,8 +382,8 @@ impl Records {
     }
 }
 
-fn check_royalties(guard: &RoyaltyGuard, version: ProtocolVersion) -> Result<(), Rejection> {
-    let seller = guard.find_bypassing_seller(version);
+fn check_royalties(guard: &RoyaltyGuard) -> Result<(), Rejection> {
+    let seller = guard.find_bypassing_seller(ProtocolVersion::LATEST);
     seller.map_or(Ok(()), |id| Err((RoyaltyBypassed, format!("the seller is account {id}"))))
 }
 

@@ -20,11 +20,13 @@ use parking_lot::Mutex;
 
 use self::chunk::Chunk;
 use self::entry::Entry;
-use crate::{Client, iter_steps};
+use crate::Client;
 
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
 /// encoding takes 1 MiB.
 const MAX_CHUNK_LENGTH: usize = 128;
+/// Maximum size of the transactions in one request.
+pub(crate) const MAX_CHUNK_BYTES: usize = MAX_CHUNK_LENGTH * MAX_TRANSACTION_BYTES;
 
 /// Settings of one [`Client::send_transactions`] call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -131,11 +133,22 @@ impl Client {
         &self,
         transactions: &[Transaction],
         options: SendOptions,
+        on_event: impl FnMut(SendEvent),
+    ) {
+        self.send_chunks(transactions, options, MAX_CHUNK_LENGTH, on_event).await;
+    }
+
+    /// Performs [`Self::send_with_events`] with `chunk_length` transactions in each request.
+    pub(crate) async fn send_chunks(
+        &self,
+        transactions: &[Transaction],
+        options: SendOptions,
+        chunk_length: usize,
         mut on_event: impl FnMut(SendEvent),
     ) {
         let mut entries = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
-            self.record_sent_cancellations(&transaction.body);
+            self.record_listings(&transaction.body);
             match self.resolve_locally(transaction) {
                 Some(outcome) => {
                     on_event(SendEvent::Resolved { index, outcome, last_refusal: None })
@@ -147,19 +160,10 @@ impl Client {
         let mut chunks = Vec::new();
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
-            let entries = entries.by_ref().take(MAX_CHUNK_LENGTH).collect();
+            let entries = entries.by_ref().take(chunk_length).collect();
             chunks.push(Chunk::send_entries(self, entries, options, &on_event));
         }
         join_all(chunks).await;
-    }
-
-    /// A cancellation in `body` may have been signed without this client.
-    fn record_sent_cancellations(&self, body: &TransactionBody) {
-        for step in iter_steps(body).filter(|step| step.reference_mask == 0) {
-            if let Operation::CancelListing { item } = step.operation {
-                self.pending_listings.record_cancellations(&[item]);
-            }
-        }
     }
 
     /// Returns the outcome of a transaction whose ID no block can include. A missing signature is

@@ -52,6 +52,13 @@ async fn sponsors_only_a_bounded_fee() {
             request.clone().with_max_fee(Amount(21)),
             Err(FeeAboveMaximum { actual: Amount(21), maximum }),
         ),
+        (
+            request.clone().with_precondition(Precondition::new(
+                PreconditionKey::Channel(sponsor, ChannelId(0)),
+                1,
+            )),
+            Err(ChannelOfSponsor(sponsor)),
+        ),
         (request.add_operation(sponsor, TRANSFER), Err(OperationOfSponsor(sponsor))),
         (TransactionBuilder::new(sponsor, TRANSFER), Err(OperationOfSponsor(sponsor))),
         (
@@ -167,60 +174,4 @@ async fn keeps_every_signature_that_parties_save_concurrently() {
     let message = save_signature(wrong_signer).unwrap_err().to_string();
     assert!(message.contains("another signature of account 1"), "{message}");
     assert_eq!(load_transaction(&path, &chain_id).unwrap(), signed);
-}
-
-#[tokio::test]
-async fn detects_a_signing_height_that_its_cosigner_could_not_revoke() {
-    use SigningHeightError::*;
-
-    let client = connect_client(&create_chain(600_000), &[Honest]).await;
-    let final_height = client.get_state().await.unwrap().height;
-    let (payer, owner) = (AccountId(1), AccountId(2));
-    let (height, public_key) = (final_height.get_next(), Wallet::generate().get_public_key());
-    let listing = Operation::ListItem { item: ItemId(0), price: Amount(1) };
-    let recovery = Operation::RecoverAccount { account: owner, public_key };
-    for (builder, signer, expected) in [
-        (
-            TransactionBuilder::new(payer, TRANSFER).add_operation(owner, listing),
-            Cosigner::Account(owner),
-            FutureListing { height, final_height },
-        ),
-        (
-            TransactionBuilder::new(payer, recovery).add_cosigning_key(public_key),
-            Cosigner::Key(public_key),
-            FutureRecovery { height, final_height },
-        ),
-    ] {
-        let mut body = client.prepare_transaction(builder).await.unwrap().body;
-        client.check_signing_height(&body, signer).await.unwrap();
-
-        let sequence = get_first_listing_sequence(height);
-        body.extensions[0] = TransactionExtension::ListingSequence(sequence);
-        let error = client.check_signing_height(&body, signer).await.unwrap_err();
-        assert!(matches!(error, ClientError::Irrevocable(actual) if actual == expected), "{error}");
-        assert_eq!(check_signing_height(&body, signer, height), Ok(()));
-        assert_eq!(check_signing_height(&body, Cosigner::Account(payer), final_height), Ok(()));
-
-        body.extensions.remove(0);
-        let is_unordered = check_signing_height(&body, signer, height) == Err(UnorderedRecovery);
-        assert_eq!(is_unordered, signer == Cosigner::Key(public_key));
-    }
-}
-
-#[tokio::test]
-async fn detects_a_listing_whose_item_first_leaves_its_cosigner() {
-    let client = connect_client(&create_chain(600_000), &[Honest]).await;
-    let (buyer, seller, item) = (AccountId(1), AccountId(2), ItemId(0));
-    for (listed_item, expected) in
-        [(item, Err(SigningHeightError::ListingAfterTransfer(item))), (ItemId(1), Ok(()))]
-    {
-        let builder =
-            TransactionBuilder::new(seller, Operation::TransferItem { item, recipient: buyer })
-                .add_operation(buyer, Operation::TransferItem { item, recipient: seller })
-                .add_operation(seller, Operation::ListItem { item: listed_item, price: Amount(1) });
-        let body = client.prepare_transaction(builder).await.unwrap().body;
-        let height = client.get_highest_height();
-        assert_eq!(check_signing_height(&body, Cosigner::Account(seller), height), expected);
-        assert_eq!(check_signing_height(&body, Cosigner::Account(buyer), height), Ok(()));
-    }
 }

@@ -5,6 +5,7 @@ mod checkpoints;
 mod draw_proof;
 mod load_balancer;
 mod marketplace;
+mod ordering;
 mod payouts;
 mod precheck;
 mod quote;

@@ -1,51 +1,157 @@
-//! The manual's payout loop, with several workers.
+//! The ordered sender.
 
-use std::error::Error;
-use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_client::*;
 use dervanta_types::*;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 
 use crate::mock::*;
-use crate::send::{TRANSFER, is_applied, sign_transfers};
 
-async fn pay_once(client: &Client, directory: &Path) -> Result<SendOutcome, Box<dyn Error>> {
-    let chain_id = client.get_chain_id();
-    let get_path = |attempt: u32| directory.join(format!("payout-{attempt}.json"));
-    let mut attempt = 0;
-    while get_path(attempt + 1).try_exists()? {
-        attempt += 1;
-    }
-    let options = SendOptions { timeout: Duration::from_secs(120), first_endpoint_index: None };
-    loop {
-        let path = get_path(attempt);
-        if !path.try_exists()? {
-            let transaction = client.sign_operation(&create_signer(1), TRANSFER).await?;
-            client.precheck_transaction(&transaction).await?;
-            match save_transaction(&path, &chain_id, &transaction) {
-                Err(TransactionFileError::WouldOverwrite(_)) => {}
-                result => result?,
+const TREASURY: AccountId = AccountId(1);
+const POSITION: ChannelPosition = ChannelPosition { channel: ChannelId(3), first_number: 0 };
+
+/// Returns a chain whose blocks have the pending transactions in the order that `arrange` leaves.
+fn start_arranged_chain(
+    mut arrange: impl FnMut(&mut Vec<Transaction>) + Send + 'static,
+) -> SharedChain {
+    let chain = create_chain(60_000);
+    let weak_chain = Arc::downgrade(&chain);
+    tokio::spawn(async move {
+        while let Some(chain) = weak_chain.upgrade() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let mut chain = chain.lock();
+            let mut transactions = Vec::from_iter(chain.pending.drain().map(|(_, value)| value));
+            transactions.sort_by_key(|transaction| transaction.body.get_channel_number());
+            if !transactions.is_empty() {
+                arrange(&mut transactions);
+                chain.produce_block(&transactions);
             }
         }
-        match client.send_transaction(&load_transaction(&path, &chain_id)?, options).await {
-            SendOutcome::Expired => attempt += 1,
-            outcome => return Ok(outcome),
-        }
-    }
+    });
+    chain
+}
+
+fn build_payouts(amounts: impl IntoIterator<Item = u64>) -> Vec<TransactionBuilder> {
+    let build_transfer =
+        |amount| Operation::Transfer { recipient: AccountId(2), amount: Amount(amount) };
+    amounts
+        .into_iter()
+        .map(|amount| TransactionBuilder::new(TREASURY, build_transfer(amount)))
+        .collect()
+}
+
+fn get_paid_amount(chain: &SharedChain) -> u64 {
+    chain.lock().ledger.get_account(AccountId(2)).unwrap().balance.0 - INITIAL_BALANCE
+}
+
+/// Sends `payouts` with a new client. Returns the result, and for each reported index whether this
+/// call applied it.
+async fn send_payouts(
+    chain: &SharedChain,
+    payouts: &[TransactionBuilder],
+) -> (Result<(), ClientError>, Vec<bool>) {
+    let client = connect_client(chain, &[Fault::DropPending, Fault::Honest]).await;
+    let mut reports = Vec::new();
+    let record_report = |index, execution: Option<Execution>| {
+        assert_eq!(index, reports.len());
+        let number =
+            execution.and_then(|execution| execution.transaction.body.get_channel_number());
+        assert!(number.is_none_or(|(_, number)| number == index as u64));
+        reports.push(number.is_some());
+    };
+    (client.send_in_order(&create_signer(1), POSITION, payouts, record_report).await, reports)
 }
 
 #[tokio::test]
-async fn concurrent_workers_replace_an_expired_payout_once() {
-    let (chain, directory) = (start_chain(100), tempfile::tempdir().unwrap());
-    let client = connect_client(&chain, &[Fault::Honest]).await;
-    let expired = sign_transfers(&client, 1, 0, 1).remove(0);
-    save_transaction(&directory.path().join("payout-0.json"), &client.get_chain_id(), &expired)
-        .unwrap();
-    let workers = [(); 4].map(|()| pay_once(&client, directory.path()));
-    for outcome in futures::future::join_all(workers).await {
-        assert!(is_applied(&outcome.unwrap()));
+async fn pays_once_across_a_crash_with_a_window_in_flight() {
+    let (chain, payouts) = (start_arranged_chain(|_| ()), build_payouts(1..=2_500));
+    let wait_for_second_window = async {
+        while get_paid_amount(&chain) == 0 || chain.lock().pending.is_empty() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        result = send_payouts(&chain, &payouts) => panic!("the first sender finished: {:?}", result.0),
+        () = wait_for_second_window => {}
     }
-    let balance = chain.lock().ledger.get_account(AccountId(2)).unwrap().balance;
-    assert_eq!(balance, Amount(INITIAL_BALANCE + 10));
+    let (result, reports) = send_payouts(&chain, &payouts).await;
+    assert_eq!((result, reports.len(), reports[0], reports[2_499]), (Ok(()), 2_500, false, true));
+    assert_eq!(send_payouts(&chain, &payouts).await, (Ok(()), vec![false; 2_500]));
+    assert_eq!(get_paid_amount(&chain), 2_500 * 2_501 / 2);
+}
+
+#[tokio::test]
+async fn concurrent_senders_pay_once_although_every_block_is_shuffled() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let chain = start_arranged_chain(move |transactions| transactions.shuffle(&mut rng));
+    let payouts = build_payouts((0..12).map(|index| 1 << (2 * index)));
+    let results = futures::future::join_all([(); 3].map(|()| send_payouts(&chain, &payouts))).await;
+    for index in 0..payouts.len() {
+        let senders = results.iter().filter(|(result, reports)| result.is_ok() && reports[index]);
+        assert_eq!(senders.count(), 1, "{results:?}");
+    }
+    assert_eq!(get_paid_amount(&chain), 0x55_5555);
+}
+
+#[tokio::test]
+async fn stops_at_a_payout_that_fails_and_continues_with_its_replacement() {
+    let chain = start_arranged_chain(|_| ());
+    let (channel, failure) = (POSITION.channel, Failure::InsufficientBalance);
+    assert_eq!(
+        send_payouts(&chain, &build_payouts([1, 2, INITIAL_BALANCE, 4])).await,
+        (Err(ClientError::ChannelStopped { channel, number: 2, failure }), vec![true; 2])
+    );
+    assert_eq!(get_paid_amount(&chain), 3);
+    let expected = (Ok(()), vec![false, false, true, true]);
+    assert_eq!(send_payouts(&chain, &build_payouts([1, 2, 0, 4])).await, expected);
+    assert_eq!(get_paid_amount(&chain), 7);
+}
+
+#[tokio::test]
+async fn sends_nothing_after_the_payout_that_empties_the_account() {
+    let chain = start_arranged_chain(|_| ());
+    let amounts = [INITIAL_BALANCE - 500, 1_000].into_iter().chain([1; 900]);
+    let (channel, failure) = (POSITION.channel, Failure::InsufficientBalance);
+    assert_eq!(
+        send_payouts(&chain, &build_payouts(amounts)).await,
+        (Err(ClientError::ChannelStopped { channel, number: 1, failure }), vec![true])
+    );
+    let balance = chain.lock().ledger.get_account(TREASURY).unwrap().balance;
+    assert_eq!(balance, Amount(500 - CHANNEL_STATE_BYTES - 2));
+}
+
+#[tokio::test]
+async fn sends_nothing_for_a_gap_an_invalid_entry_or_a_wrong_key() {
+    let chain = create_chain(60_000);
+    let (client, payouts) = (connect_client(&chain, &[Fault::Honest]).await, build_payouts([1]));
+    let append_entry = |builder| vec![payouts[0].clone(), builder];
+    let wrong_signer = Wallet::from_seed([2; 32], Some(TREASURY)).create_signer().unwrap();
+    for (signer, first_number, builders, expected_message) in [
+        (create_signer(1), 1, payouts.clone(), "below first_number 1"),
+        (
+            create_signer(1),
+            0,
+            append_entry(payouts[0].clone().with_memo("m".repeat(257))),
+            "transaction 1 of the list: memo",
+        ),
+        (
+            create_signer(1),
+            0,
+            append_entry(payouts[0].clone().with_sponsor(AccountId(4))),
+            "signature of account 4",
+        ),
+        (wrong_signer, 0, payouts.clone(), "nodes would refuse"),
+    ] {
+        let position = ChannelPosition { first_number, ..POSITION };
+        let result = client
+            .send_in_order(&signer, position, &builders, |index, _| panic!("index {index} applied"))
+            .await;
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(expected_message), "{message}");
+    }
+    assert!(chain.lock().pending.is_empty());
 }

@@ -70,7 +70,7 @@ async fn predicts_the_receipts_of_random_groups() {
     let client = connect_client(&chain, &[Honest]).await;
     let (chain_id, mut rng) = (client.get_chain_id(), StdRng::seed_from_u64(1));
     let mut failures = HashSet::new();
-    for _ in 0..1000 {
+    for index in 0..1000 {
         let ledger = chain.lock().ledger.get_summary();
         let (operation_count, has_key) = (rng.random_range(1..=3), rng.random_bool(0.5));
         let mut steps = (0..operation_count).map(|_| {
@@ -84,7 +84,20 @@ async fn predicts_the_receipts_of_random_groups() {
         if has_key {
             builder = builder.add_cosigning_key(create_key_wallet().get_public_key());
         }
-        let Ok(mut transaction) = client.prepare_transaction(builder).await else { continue };
+        if index % 16 == 0 {
+            builder = builder.with_channel_number(ChannelId(0), index / 16 % 4);
+        }
+        let Ok(mut transaction) = client.prepare_transaction(add_initial_versions(builder)).await
+        else {
+            continue;
+        };
+        if index % 16 != 1 {
+            let ledger = &chain.lock().ledger;
+            let keys = transaction.body.list_versioned_records().into_iter();
+            transaction.body = transaction
+                .body
+                .with_preconditions(keys.map(|key| ledger.create_precondition(key)));
+        }
         for signer in list_missing_signers(&transaction) {
             match signer {
                 Cosigner::Account(id) => {
@@ -106,13 +119,16 @@ async fn predicts_the_receipts_of_random_groups() {
             (Outcome::Failed(failure), Some(&GroupOutcome::Failed { operation_index })) => {
                 Some((failure, Some(operation_index)))
             }
-            (Outcome::Failed(failure), _) => Some((failure, Some(0))),
+            (Outcome::Failed(failure), _) => {
+                let is_unmet = chain.ledger.check_preconditions(&transaction.body).is_err();
+                Some((failure, (!is_unmet).then_some(0)))
+            }
         };
         let actual = prediction.map(|prediction| (prediction.failure, prediction.operation_index));
         assert_eq!(actual, expected, "{:?}", transaction.body);
         failures.extend(expected.map(|(failure, _)| failure));
     }
-    assert_eq!(failures.len(), 18, "{failures:?}");
+    assert_eq!(failures.len(), 21, "{failures:?}");
 }
 
 #[tokio::test]
@@ -223,44 +239,39 @@ async fn sends_a_plain_transfer_whose_precheck_cannot_read() {
 }
 
 #[tokio::test]
-async fn predicts_a_disguised_sale_only_under_version_3() {
+async fn predicts_a_disguised_sale() {
     use Operation::*;
 
-    for (version, expected_failure) in [(2, None), (3, Some(Failure::RoyaltyBypassed))] {
-        let chain = create_chain(600_000);
-        chain.lock().version = version;
-        let client = connect_client(&chain, &[Honest]).await;
-        let (seller, buyer, price) = (AccountId(1), AccountId(2), Amount(9));
-        let item_count = chain.lock().ledger.get_summary().item_count;
-        let [edition, item] = [item_count, item_count + 1].map(ItemId);
-        let (name, metadata) = (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
-        for (sender, operation) in [
-            (
-                0,
-                CreateCollection(
-                    CollectionTerms { name, supply_cap: 1, metadata, royalty_ppm: 1 }.into(),
-                ),
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Honest]).await;
+    let (seller, buyer, price) = (AccountId(1), AccountId(2), Amount(9));
+    let item_count = chain.lock().ledger.get_summary().item_count;
+    let [edition, item] = [item_count, item_count + 1].map(ItemId);
+    let (name, metadata) = (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
+    for (sender, operation) in [
+        (
+            0,
+            CreateCollection(
+                CollectionTerms { name, supply_cap: 1, metadata, royalty_ppm: 1 }.into(),
             ),
-            (0, MintEditions { collection: CollectionId(0), count: 1, recipient: seller }),
-            (1, MintItem { name: String::new() }),
-        ] {
-            let transaction = client.sign_operation(&create_signer(sender), operation).await;
-            chain.lock().produce_block(&[transaction.unwrap()]);
-        }
-        let builder = TransactionBuilder::new(seller, ListItem { item, price })
-            .add_operation(buyer, BuyItem { item, price })
-            .add_operation(seller, TransferItem { item: edition, recipient: buyer });
-        let body = client.prepare_transaction(builder).await.unwrap().body;
-        let prediction = client.predict_failure(&body).await.unwrap();
-        assert_eq!(prediction.map(|prediction| prediction.failure), expected_failure);
+        ),
+        (0, MintEditions { collection: CollectionId(0), count: 1, recipient: seller }),
+        (1, MintItem { name: String::new() }),
+    ] {
+        let transaction = client.sign_operation(&create_signer(sender), operation).await;
+        chain.lock().produce_block(&[transaction.unwrap()]);
     }
+    let builder = TransactionBuilder::new(seller, ListItem { item, price })
+        .add_operation(buyer, BuyItem { item, price })
+        .add_operation(seller, TransferItem { item: edition, recipient: buyer });
+    let body = client.prepare_transaction(add_initial_versions(builder)).await.unwrap().body;
+    let prediction = client.predict_failure(&body).await.unwrap();
+    assert_eq!(prediction.map(|prediction| prediction.failure), Some(Failure::RoyaltyBypassed));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: no node serves an account's key history")]
-async fn known_issue_precheck_misses_a_return_to_a_replaced_key() {
+async fn predicts_the_failure_of_a_return_to_a_replaced_key() {
     let chain = create_chain(600_000);
-    chain.lock().version = 3;
     let client = connect_client(&chain, &[Honest]).await;
     let (account, chain_id) = (AccountId(1), client.get_chain_id());
     let wallets = [1, 100].map(|byte| Wallet::from_seed([byte; 32], Some(account)));
@@ -281,10 +292,6 @@ async fn known_issue_precheck_misses_a_return_to_a_replaced_key() {
             Outcome::Failed(failure) => Some(failure),
         };
         assert_eq!(failure, expected);
-        assert_eq!(
-            prediction.map(|prediction| prediction.failure),
-            expected,
-            "known issue: no node serves an account's key history"
-        );
+        assert_eq!(prediction.map(|prediction| prediction.failure), expected);
     }
 }

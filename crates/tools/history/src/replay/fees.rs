@@ -5,6 +5,7 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use super::model::Model;
+use super::preconditions::measure_new_channels;
 use super::sizes::{measure_operation, measure_purchase, measure_reservation};
 
 impl Model {
@@ -15,11 +16,14 @@ impl Model {
         body: &TransactionBody,
         registry: &mut dyn ValidatorRegistry,
     ) -> Option<Receipt> {
-        body.check_form().ok()?;
+        body.check_form()
+            .ok()
+            .filter(|()| self.version >= 4 || body.get_preconditions().is_empty())?;
         let payer = body.get_payer();
         let balance = u128::from(self.accounts.get_record(payer.to_index())?.balance.0);
         let replay_bytes = self.measure_replay_entry(body)?;
         let new_bytes: u64 = body.iter_operations().map(measure_operation).sum();
+        let new_bytes = new_bytes + measure_new_channels(body);
         let operation_count = body.get_group_operations().len() as u64;
         let group_bytes = 128 * (operation_count + body.get_cosigners().len() as u64);
         let size_bytes = 1 + get_encoded_size(body) as u64 + 64 + group_bytes;
@@ -51,6 +55,8 @@ impl Model {
             Err(StateFull)
         } else if self.totals.created_bytes + new_bytes > max_block_bytes.into() {
             Err(BlockLimitExceeded)
+        } else if let Err(failure) = self.check_preconditions(body) {
+            Err(failure)
         } else {
             self.debit_account(payer, full_fee).expect("the balance covers full_fee");
             let result = self.apply_operations(body, &mut created, registry);
@@ -66,6 +72,7 @@ impl Model {
         self.debit_account(payer, fee).expect("the balance covers fee");
         if result.is_ok() {
             self.totals.created_bytes += new_bytes;
+            self.advance_channels(body);
         }
         self.burned += fee as u64;
         if fee >= inclusion_fee {
@@ -109,7 +116,10 @@ impl Model {
         let default_distance = 60_000_u64.div_ceil(interval_ms).clamp(12, 120);
         let max_count = if distance <= default_distance { 5_000_000 } else { 500_000 };
         let is_free = distance <= 60 || 4 * distance <= 5 * default_distance;
-        let lacks_sequence = body.iter_operations().any(Operation::is_listing_change)
+        let lacks_sequence = self.version < 4
+            && body.iter_operations().any(|operation| {
+                matches!(operation, Operation::ListItem { .. } | Operation::CancelListing { .. })
+            })
             && !matches!(body.extensions[..], [TransactionExtension::ListingSequence(_), ..]);
         let is_admitted = self.counts_by_expiry.get(&body.expiry) < Some(&max_count)
             && (is_free

@@ -50,13 +50,21 @@ impl Model {
         self.apply_in_recovery_order(body, id, |model| model.set_key(id, public_key))
     }
 
-    /// Runs `apply` unless `body` was signed before the recovery height of the account `id`.
+    /// Runs `apply` and replaces the recovery version of the account `id`. In version 3, it fails if
+    /// `body` was signed before the recovery height.
     fn apply_in_recovery_order(
         &mut self,
         body: &TransactionBody,
         id: AccountId,
         apply: impl FnOnce(&mut Self) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
+        if self.version >= 4 {
+            apply(self)?;
+            let old_version = self.key_histories.entry(id).or_default().recovery_version;
+            self.key_histories.entry(id).or_default().recovery_version =
+                self.derive_version("dervanta/recovery-version", id.0.into(), old_version);
+            return Ok(());
+        }
         if self.version < 3 || self.ordered_records.contains(&RecordId::Account(id)) {
             return apply(self);
         }
@@ -73,11 +81,11 @@ impl Model {
                 body.expiry.0.saturating_sub(distance)
             }
         };
-        let recovery_height = self.key_histories.entry(id).or_default().recovery_height;
+        let recovery_height = self.key_histories.entry(id).or_default().recovery_version;
         require(signing_height >= recovery_height, RecoveryKeyRequired)?;
         apply(self)?;
         self.ordered_records.push(RecordId::Account(id));
-        self.key_histories.entry(id).or_default().recovery_height = next_height;
+        self.key_histories.entry(id).or_default().recovery_version = next_height;
         Ok(())
     }
 

@@ -10,6 +10,7 @@ mod groups;
 mod keys;
 mod model;
 mod operations;
+mod preconditions;
 mod royalties;
 mod sizes;
 mod table;

@@ -51,6 +51,10 @@ pub struct Model {
     finished_draw_bytes: u64,
     /// The histories that protocol version 3 keeps of the accounts' keys.
     pub(super) key_histories: HashMap<AccountId, KeyHistory>,
+    /// The next number of each channel that has applied a transaction.
+    pub(super) channels: HashMap<(AccountId, ChannelId), u64>,
+    /// Randomness of the current block.
+    pub(super) randomness: Hash,
     /// The items and accounts whose order the current transaction has already checked.
     pub(super) ordered_records: Vec<RecordId>,
     /// From version 3, the number with which an item last left an account in the current transaction.
@@ -68,13 +72,14 @@ pub struct Model {
     /// Number of included, unexpired transactions with each expiry.
     pub(super) counts_by_expiry: HashMap<Height, u64>,
     pub(super) timeline: Timeline,
-    chain_id: ChainId,
+    pub(super) chain_id: ChainId,
     pub(super) parameters: Parameters,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct KeyHistory {
-    pub recovery_height: u64,
+    /// Before protocol version 4, the recovery height.
+    pub recovery_version: u64,
     /// Every replaced key, with the height of its replacement.
     pub replaced_keys: Vec<(Ed25519PublicKey, u64)>,
 }
@@ -105,6 +110,8 @@ impl Model {
             finished_draws: BTreeSet::new(),
             finished_draw_bytes: 0,
             key_histories: HashMap::new(),
+            channels: HashMap::new(),
+            randomness: Hash::ZERO,
             ordered_records: Vec::new(),
             previous_sequences: BTreeMap::new(),
             version: header.version,
@@ -189,6 +196,7 @@ impl Model {
             self.return_deposits();
         }
         (self.version, self.totals) = (input.version, BlockTotals::default());
+        self.randomness = input.randomness;
         self.remove_finished_draws();
         self.settle_closed_draws(&input.randomness);
         if self.version < 4 {
@@ -311,14 +319,15 @@ impl Model {
         self.finished_draw_bytes += measure_draw(&terms, &rules);
     }
 
-    /// Gives `item`, which `holder` held last, to `recipient` and cancels its listing.
-    pub(super) fn move_item(&mut self, item: ItemId, holder: AccountId, recipient: AccountId) {
-        let item = self.items.edit_record(item.to_index());
+    /// Gives the item `id`, which `holder` held last, to `recipient` and cancels its listing.
+    pub(super) fn move_item(&mut self, id: ItemId, holder: AccountId, recipient: AccountId) {
+        let item = self.items.edit_record(id.to_index());
         item.owner = Owner::Account(recipient);
         item.price = None;
-        if recipient != holder {
+        if self.version < 4 && recipient != holder {
             item.version.0 = 0;
         }
+        self.replace_item_version(id);
     }
 
     /// Cannot overflow, because genesis limits the total supply to `u64::MAX`.

@@ -9,6 +9,7 @@ use dervanta_types::*;
 
 use super::closing::{compute_cost, is_sold_out};
 use super::model::{Model, sum_coin_prizes};
+use super::preconditions::read_version;
 use super::sizes::{
     measure_draw, measure_item, measure_operation, measure_purchase, measure_reservation,
 };
@@ -184,7 +185,7 @@ impl Model {
     fn trade_item(&mut self, id: ItemId, owner: AccountId, recipient: AccountId) {
         let sequence = self.items.get_records()[id.to_index()].version.0;
         self.move_item(id, owner, recipient);
-        if self.version >= 3 && recipient != owner {
+        if self.version == 3 && recipient != owner {
             self.previous_sequences.insert((id, owner), sequence);
             self.items.edit_record(id.to_index()).version.0 =
                 self.previous_sequences.get(&(id, recipient)).copied().unwrap_or(0);
@@ -197,6 +198,15 @@ impl Model {
         id: ItemId,
         price: Option<Amount>,
     ) -> Result<(), Failure> {
+        if self.version >= 4 {
+            self.replace_item_version(id);
+            let item = self.items.edit_record(id.to_index());
+            item.price = price;
+            if price.is_some() {
+                item.version.0 = read_version(&body.compute_id(&self.chain_id).0);
+            }
+            return Ok(());
+        }
         let (mut sequence, is_explicit) = match body.extensions[..] {
             [TransactionExtension::ListingSequence(sequence), ..] => (sequence, true),
             _ => (body.expiry.0 << 20, false),
@@ -215,7 +225,14 @@ impl Model {
             if item.price.is_some() && sequence >= 1 << 52 {
                 require(sequence - (1 << 52) >= item.version.0, StaleListing)?;
             }
-            let is_shared = body.iter_operations().any(Operation::needs_signing_height);
+            let is_shared = body.iter_operations().any(|operation| {
+                matches!(
+                    operation,
+                    Operation::ListItem { .. }
+                        | Operation::RecoverAccount { .. }
+                        | Operation::SetRecoveryKey { .. }
+                )
+            });
             sequence = if is_shared { max_sequence } else { sequence + 1 };
         }
         self.ordered_records.push(RecordId::Item(id));
@@ -266,6 +283,7 @@ impl Model {
         }));
         self.ticket_lists.insert(id, Vec::new());
         for item in prize_items {
+            self.replace_item_version(item);
             let item = self.items.edit_record(item.to_index());
             (item.owner, item.price) = (Owner::Draw(id), None);
         }

@@ -49,6 +49,18 @@ pub fn sample_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Ope
     }
 }
 
+/// Adds the current versions to most bodies of format 2, and a channel number to some. The ID selects
+/// them, which leaves the generator's sequence to the operations.
+pub fn add_preconditions(chain: &TestChain, body: TransactionBody) -> TransactionBody {
+    let [version_byte, channel_byte, number_byte, ..] = body.compute_id(&ChainId([0; 32])).0;
+    if body.max_fee.is_none() || version_byte < 16 {
+        return body;
+    }
+    let key = PreconditionKey::Channel(body.get_payer(), ChannelId(channel_byte.into()));
+    let number = (channel_byte < 16).then(|| Precondition::new(key, u64::from(number_byte % 2)));
+    chain.ledger.add_current_versions(body).with_preconditions(number)
+}
+
 #[test]
 fn agrees_with_ledger_on_every_reachable_failure() {
     let mut failures = HashSet::new();
@@ -77,14 +89,15 @@ fn agrees_with_ledger_on_every_reachable_failure() {
                 let max_fees = [None, Some(5), Some(u64::MAX), Some(u64::MAX)];
                 let sequence =
                     TransactionExtension::ListingSequence(rng.random_range(0..200 << 20));
-                TransactionBody {
+                let body = TransactionBody {
                     sender: AccountId(rng.random_range(0..5)),
                     expiry: Height(height - 1 + rng.random_range(0..63)),
                     salt: 0,
                     max_fee: max_fees[rng.random_range(0..4)].map(Amount),
                     operation: sample_operation(&mut rng, &chain.model, now_ms),
                     extensions: Vec::from_iter(rng.random_bool(0.2).then_some(sequence)),
-                }
+                };
+                add_preconditions(&chain, body)
             }));
             for (_, receipt) in chain.execute_block(now_ms, &bodies).executions {
                 if let Outcome::Failed(failure) = receipt.outcome {
@@ -93,7 +106,7 @@ fn agrees_with_ledger_on_every_reachable_failure() {
             }
         }
     }
-    assert_eq!(failures.len(), 18, "expected all but CapacityExceeded: {failures:?}");
+    assert_eq!(failures.len(), 21, "expected all but CapacityExceeded: {failures:?}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::differential::{sample_amount, sample_operation};
+use crate::differential::{add_preconditions, sample_amount, sample_operation};
 
 const ACCOUNT_COUNT: u32 = 3;
 
@@ -198,9 +198,9 @@ fn sample_ordered_body(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Tran
     let expiry = Height(height + rng.random_range(9..16));
     let mut body = TransactionBody::new(sender, expiry, 0, Amount(u64::MAX), operation);
     let signing_height = Height((height + 1).saturating_sub(rng.random_range(0..4)));
-    let mut sequence = get_first_listing_sequence(signing_height) + rng.random_range(0..2);
+    let mut sequence = ((signing_height.0 + 61) << 20) + rng.random_range(0..2);
     if matches!(body.operation, Operation::CancelListing { .. }) && expiry.0.is_multiple_of(2) {
-        sequence += CANCELLATION_SEQUENCE_BASE;
+        sequence += 1 << 52;
     }
     body.extensions
         .extend(rng.random_bool(0.7).then_some(TransactionExtension::ListingSequence(sequence)));
@@ -215,7 +215,7 @@ fn sample_ordered_body(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Tran
 }
 
 #[test]
-fn agrees_with_ledger_on_order_and_royalties_across_the_upgrade_to_version_3() {
+fn agrees_with_ledger_on_order_and_royalties_across_the_upgrades_to_versions_3_and_4() {
     let (mut rng, mut failures) = (ChaCha8Rng::seed_from_u64(0), HashSet::new());
     // A day has 100 rounds, so replaced keys expire.
     let parameters =
@@ -232,10 +232,13 @@ fn agrees_with_ledger_on_order_and_royalties_across_the_upgrade_to_version_3() {
     });
     chain.version = 2;
     chain.execute_block(GENESIS_TIME_MS + 1, setup.as_flattened());
-    for height in 2..3_000 {
-        chain.version = if height < 500 { 2 } else { 3 };
+    for height in 2..4_500 {
+        chain.version = 2 + u32::from(height >= 500) + u32::from(height >= 3_000);
         let now_ms = GENESIS_TIME_MS + height;
-        let bodies = [(); 4].map(|()| sample_ordered_body(&mut rng, &chain.model, now_ms));
+        let mut bodies = [(); 4].map(|()| sample_ordered_body(&mut rng, &chain.model, now_ms));
+        if height >= 2_990 {
+            bodies = bodies.map(|body| add_preconditions(&chain, body));
+        }
         for (_, receipt) in chain.execute_block(now_ms, &bodies).executions {
             if let Outcome::Failed(failure) = receipt.outcome {
                 failures.insert((chain.version, failure));
@@ -244,6 +247,9 @@ fn agrees_with_ledger_on_order_and_royalties_across_the_upgrade_to_version_3() {
     }
     for failure in [Failure::WeakPublicKey, Failure::RoyaltyBypassed] {
         assert!(failures.contains(&(3, failure)) && !failures.contains(&(2, failure)), "{failure}");
+    }
+    for failure in [Failure::VersionConflict, Failure::ChannelNumberUsed, Failure::WeakPublicKey] {
+        assert!(failures.contains(&(4, failure)), "{failure}");
     }
 }
 
@@ -288,6 +294,7 @@ fn agrees_with_ledger_on_payments_by_a_coin_prize_or_another_royalty() {
         let body =
             create_body(0, Operation::TransferItem { item: ItemId(0), recipient: AccountId(1) })
                 .with_group(AtomicGroup { cosigners, payer_index: 0, operations });
+        let body = chain.ledger.add_current_versions(body);
         let outcome = chain.execute_block(GENESIS_TIME_MS + 2, &[body]).executions[0].1.outcome;
         bypass_count += usize::from(outcome == Outcome::Failed(Failure::RoyaltyBypassed));
     }
@@ -345,7 +352,9 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
         let (mut balances, mut item_count) = (vec![1 << 40; ACCOUNT_COUNT as usize], 2);
         for now_ms in GENESIS_TIME_MS + 1..GENESIS_TIME_MS + 60 {
             let bodies =
-                Vec::from_iter((0..40).map(|_| sample_body(&mut rng, &chain.model, now_ms)));
+                Vec::from_iter((0..40).map(|_| {
+                    add_preconditions(&chain, sample_body(&mut rng, &chain.model, now_ms))
+                }));
             chain.ledger.start_trace();
             for (body, receipt) in chain.execute_block(now_ms, &bodies).executions {
                 if let Outcome::Failed(failure) = receipt.outcome {
@@ -401,7 +410,7 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
     assert_eq!(applied_kinds.len(), 17, "expected all but CreateDraw and the registry's");
     let specific_failures =
         failures.iter().filter(|&&failure| failure as u8 >= Failure::RecoveryKeyRequired as u8);
-    assert_eq!(specific_failures.count(), 7, "{failures:?}");
+    assert_eq!(specific_failures.count(), 11, "{failures:?}");
 }
 
 #[test]
@@ -409,6 +418,7 @@ fn agrees_with_ledger_on_an_item_that_returns_within_a_group() {
     let (item, price) = (ItemId(0), Amount(1));
     for (sequence, is_stale) in [(5, true), (10, false)] {
         let mut chain = TestChain::new(ACCOUNT_COUNT, 0, 1 << 40);
+        chain.version = 3;
         let create_body = |sequence, operation| {
             let mut body =
                 TransactionBody::new(AccountId(0), Height(9), 0, Amount(u64::MAX), operation);

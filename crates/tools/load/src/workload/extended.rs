@@ -49,13 +49,14 @@ impl Workload {
         let total = Amount(self.draws.get_ticket_price(draw)?.0 * u64::from(ticket_count));
         let operation = Operation::BuyTicketsWithTotal { draw, ticket_count, total };
         Some(match self.players.take_player(&mut self.rng) {
-            Some((player, _)) => self.add_sponsor(Request::new(player, operation), None),
+            Some((player, ..)) => self.add_sponsor(Request::new(player, operation), None),
             None => self.create_player(Some(operation)),
         })
     }
 
     fn change_key(&mut self) -> Request {
-        let Some((account, record)) = self.players.take_player(&mut self.rng) else {
+        let Some((account, record, recovery_version)) = self.players.take_player(&mut self.rng)
+        else {
             return self.create_player(None);
         };
         let public_key = self.players.get_next_key(record.public_key);
@@ -63,6 +64,7 @@ impl Workload {
         match recovery_key.filter(|&key| key != public_key && self.rng.random_bool(0.3)) {
             Some(recovery_key) => (self
                 .add_sender(Operation::RecoverAccount { account, public_key }))
+            .with_precondition(PreconditionKey::Recovery(account), recovery_version)
             .with_group([public_key, recovery_key].map(Cosigner::Key), 0, []),
             None => {
                 let request = Request::new(account, Operation::ChangeKey { public_key });
@@ -100,17 +102,17 @@ impl Workload {
         let second = self.items.take_unlisted(&mut self.rng)?;
         let [first_request, second_request] =
             [(first, second), (second, first)].map(|(item, other)| {
-                Request::new(
-                    item.owner,
-                    Operation::TransferItem { item: item.id, recipient: other.owner },
-                )
+                item.create_request(Operation::TransferItem {
+                    item: item.id,
+                    recipient: other.owner,
+                })
             });
         Some(join_requests(first_request, second_request))
     }
 
     fn sell_item_privately(&mut self) -> Option<Request> {
         let (item, price) = (self.items.take_unlisted(&mut self.rng)?, self.sample_amount());
-        let listing = Request::new(item.owner, Operation::ListItem { item: item.id, price });
+        let listing = item.create_request(Operation::ListItem { item: item.id, price });
         Some(join_requests(listing, self.add_sender(Operation::BuyItem { item: item.id, price })))
     }
 
@@ -162,7 +164,9 @@ impl Workload {
 }
 
 /// Returns the group of two requests that have none.
-fn join_requests(first: Request, Request { sender, operation, .. }: Request) -> Request {
+fn join_requests(mut first: Request, second: Request) -> Request {
+    let Request { sender, operation, preconditions, .. } = second;
+    first.preconditions.extend(preconditions);
     let cosigner = (sender != first.sender).then_some(Cosigner::Account(sender));
     let entry =
         GroupOperation { signer_index: cosigner.is_some().into(), operation, reference_mask: 0 };

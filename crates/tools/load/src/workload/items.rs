@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 
 use dervanta_history::replay::Model;
-use dervanta_types::{AccountId, Amount, ItemId, Owner};
+use dervanta_types::{AccountId, Amount, ItemId, Operation, Owner, PreconditionKey, RecordVersion};
 use rand_chacha::ChaCha8Rng;
 
 use super::zipf::sample_zipf_rank;
-use crate::Keyring;
+use crate::{Keyring, Request};
 
 /// Maximum number of items that enter the pools at the start.
 const MAX_INITIAL_ITEM_COUNT: usize = 200_000;
@@ -18,6 +18,15 @@ pub(super) struct ReservedItem {
     pub id: ItemId,
     pub owner: AccountId,
     pub price: Option<Amount>,
+    version: RecordVersion,
+}
+
+impl ReservedItem {
+    /// Returns the owner's request of `operation`, which states the item's version.
+    pub fn create_request(self, operation: Operation) -> Request {
+        Request::new(self.owner, operation)
+            .with_precondition(PreconditionKey::Item(self.id), self.version.0)
+    }
 }
 
 /// Each pool has its most recently traded items last, and those are the likeliest to be taken.
@@ -80,5 +89,5 @@ fn take_item(
 fn read_item(model: &Model, id: ItemId) -> Option<ReservedItem> {
     let item = model.items.get_record(id.to_index())?;
     let Owner::Account(owner) = item.owner else { return None };
-    Some(ReservedItem { id, owner, price: item.price })
+    Some(ReservedItem { id, owner, price: item.price, version: item.version })
 }

@@ -217,13 +217,13 @@ impl Workload {
 
     fn cancel_listing(&mut self) -> Option<Request> {
         let item = self.items.take_listed(&mut self.rng)?;
-        Some(Request::new(item.owner, Operation::CancelListing { item: item.id }))
+        Some(item.create_request(Operation::CancelListing { item: item.id }))
     }
 
     fn list_item(&mut self) -> Option<Request> {
         let item = self.items.take_unlisted(&mut self.rng)?;
         let operation = Operation::ListItem { item: item.id, price: self.sample_amount() };
-        Some(Request::new(item.owner, operation))
+        Some(item.create_request(operation))
     }
 
     fn transfer_item(&mut self) -> Option<Request> {

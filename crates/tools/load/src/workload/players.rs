@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_history::replay::{Model, ReplayedBlock};
-use dervanta_types::{Account, AccountId, Created, Operation, Outcome};
+use dervanta_types::{Account, AccountId, Created, Operation, Outcome, PreconditionKey};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -22,7 +22,8 @@ const MIN_BALANCE: u64 = 40;
 pub(super) struct PlayerPool {
     keys: Vec<Ed25519PublicKey>,
     seeds: HashMap<Ed25519PublicKey, [u8; 32]>,
-    records: HashMap<AccountId, Account>,
+    /// Each with its recovery version.
+    records: HashMap<AccountId, (Account, u64)>,
     idle_ids: Vec<AccountId>,
 }
 
@@ -50,14 +51,15 @@ impl PlayerPool {
     }
 
     pub fn find_account_seed(&self, account: AccountId) -> Option<[u8; 32]> {
-        Some(self.get_seed(&self.records.get(&account)?.public_key))
+        Some(self.get_seed(&self.records.get(&account)?.0.public_key))
     }
 
     /// Reserves a player until a block includes its request.
-    pub fn take_player(&mut self, rng: &mut ChaCha8Rng) -> Option<(AccountId, Account)> {
+    pub fn take_player(&mut self, rng: &mut ChaCha8Rng) -> Option<(AccountId, Account, u64)> {
         let last_index = self.idle_ids.len().checked_sub(1)?;
         let id = self.idle_ids.swap_remove(rng.random_range(0..=last_index));
-        Some((id, self.records[&id]))
+        let (record, recovery_version) = self.records[&id];
+        Some((id, record, recovery_version))
     }
 
     /// Adds the players that `block` creates, and releases those whose requests it includes.
@@ -70,7 +72,8 @@ impl PlayerPool {
             };
             let record = model.accounts.get_records()[id.to_index()];
             if self.seeds.contains_key(&record.public_key) && record.balance.0 >= MIN_BALANCE {
-                self.records.insert(id, record);
+                let version = model.read_precondition_value(PreconditionKey::Recovery(id));
+                self.records.insert(id, (record, version.expect("the account exists")));
                 self.idle_ids.push(id);
             }
         }

@@ -45,7 +45,7 @@ impl Simulation {
     fn create_body(
         &mut self,
         shard_index: usize,
-        Request { sender, operation, group }: Request,
+        Request { sender, operation, group, preconditions }: Request,
     ) -> TransactionBody {
         self.next_salt += 1;
         let expiry = Height(self.chain.model.get_height().0 + 50);
@@ -58,7 +58,7 @@ impl Simulation {
                 index == shard_index
             );
         }
-        body
+        body.with_preconditions(preconditions)
     }
 
     /// Executes the block that becomes visible now.

@@ -60,6 +60,8 @@ impl Marketplace {
             (self.client.get_chain_id(), self.client.get_quote().await.unwrap());
         let mut body = quote.create_body(AccountId(sender), quote.get_default_expiry(), operation);
         body.extensions.extend(extensions);
+        let keys = body.list_required_preconditions().into_iter();
+        let mut body = body.with_preconditions(keys.map(|key| Precondition::new(key, 0)));
         body.max_fee = Some(quote.compute_max_fee(&body));
         let cosigners = body.get_group().map(|group| group.cosigners.clone()).unwrap_or_default();
         let mut transaction = body.sign(&chain_id, &self.derive_key(AccountId(sender)));

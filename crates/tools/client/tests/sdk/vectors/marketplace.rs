@@ -159,18 +159,22 @@ fn list_transaction_files(chain_id: &ChainId) -> Vec<String> {
 pub fn list_vectors() -> Value {
     let mut chain = create_chain_from_genesis(Parameters::default(), TIME_MS);
     let (chain_id, cases) = (chain.chain_id, list_transactions());
-    let transactions =
-        Vec::from_iter(cases.iter().cloned().map(|(operation, extensions, seeds)| {
+    let mut transactions = Vec::new();
+    // The last transaction states the recovery version that the one before it leaves.
+    let (first_cases, last_case) = cases.split_at(cases.len() - 1);
+    for (delay_ms, cases) in [(0, first_cases), (50_000, last_case), (51_000, &[])] {
+        let block = Vec::from_iter(cases.iter().cloned().map(|(operation, extensions, seeds)| {
             let keys = Vec::from_iter(seeds.iter().map(|&byte| SigningKey::from_seed(&[byte; 32])));
-            let mut transaction = build_body(operation, extensions).sign(&chain_id, &keys[0]);
+            let body = chain.ledger.add_current_versions(build_body(operation, extensions));
+            let mut transaction = body.sign(&chain_id, &keys[0]);
             (1..)
                 .zip(&keys[1..])
                 .for_each(|(index, key)| transaction.sign_as(&chain_id, index, key));
             transaction
         }));
-    for (delay_ms, transactions) in [(0, &transactions[..]), (50_000, &[]), (51_000, &[])] {
         chain.fixed_timestamp_ms = Some(TIME_MS + delay_ms);
-        chain.produce_block(transactions);
+        chain.produce_block(&block);
+        transactions.extend(block);
     }
     let transactions = transactions.iter().zip(&cases).map(|(transaction, (_, _, seed_bytes))| {
         let (body, id) = (&transaction.body, transaction.body.compute_id(&chain_id));

@@ -76,9 +76,19 @@ pub fn list_transactions() -> Value {
         let salt = ((1 << SALT_BIT_COUNT) - 1) >> (2 * index);
         let mut body =
             TransactionBody::new(sender, expiry, salt, Amount(u64::MAX >> (3 * index)), operation);
-        let sequence = TransactionExtension::ListingSequence(get_first_listing_sequence(expiry));
-        body.extensions.extend(body.operation.is_listing_change().then_some(sequence));
+        body.extensions
+            .extend((index == 7).then_some(TransactionExtension::ListingSequence(1 << 52)));
         body.extensions.extend((index % 5 == 1).then(|| TransactionExtension::Memo("№ 7".into())));
+        let versions = [0, 300, 1 << 53, u64::MAX].map(RecordVersion).into();
+        let preconditions = [
+            Precondition::Channel { account: sender, channel: MAX_CHANNEL, number: salt },
+            Precondition::Item { item: ItemId(16_383), versions },
+            Precondition::Recovery {
+                account: AccountId(u32::MAX),
+                version: RecordVersion(u64::MAX),
+            },
+        ];
+        let body = body.with_preconditions(preconditions.into_iter().filter(|_| index % 5 == 1));
         body.check_form().unwrap();
         let format_1_body = TransactionBody {
             salt: salt >> 21,

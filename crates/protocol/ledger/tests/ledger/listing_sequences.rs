@@ -1,4 +1,4 @@
-//! The order of listings that reach blocks in another order than they were signed.
+//! The sequence numbers that order listings in blocks of versions 2 and 3.
 
 use dervanta_types::*;
 
@@ -6,6 +6,18 @@ use crate::fixture::*;
 
 const STALE: Outcome = Outcome::Failed(Failure::StaleListing);
 const CANCELLATION: Operation = Operation::CancelListing { item: ItemId(0) };
+
+fn create_fixture() -> Fixture {
+    Fixture { version: 3, ..Fixture::new() }
+}
+
+pub fn get_first_listing_sequence(height: Height) -> u64 {
+    (height.0 + 61) << 20
+}
+
+fn compute_cancellation_sequence(max_height: Height) -> u64 {
+    (1 << 52) + get_first_listing_sequence(max_height.get_next()) - 1
+}
 
 fn add_sequence(sender: u32, sequence: u64, operation: Operation) -> Transaction {
     let mut transaction = build_transaction(sender, 12, 0, operation);
@@ -19,7 +31,7 @@ fn delayed_listing_replaces_neither_a_later_price_nor_a_later_cancellation() {
     for (operation, expected_price) in
         [(build_listing(0, 1_000), Some(1_000)), (CANCELLATION, None)]
     {
-        let mut fixture = Fixture::new();
+        let mut fixture = create_fixture();
         assert_eq!(
             fixture.execute_transactions(&[add_sequence(0, first + 1, operation)]),
             [APPLIED]
@@ -50,7 +62,7 @@ fn listings_of_format_1_are_ordered_by_expiry() {
     .map(|(expiry, operation)| set_max_fee(build_transaction(0, expiry, 0, operation), None));
     let not_listed = Outcome::Failed(Failure::ItemNotListed);
     assert_eq!(
-        Fixture::new().execute_transactions(&block),
+        create_fixture().execute_transactions(&block),
         [APPLIED, STALE, APPLIED, not_listed, STALE]
     );
 }
@@ -58,7 +70,7 @@ fn listings_of_format_1_are_ordered_by_expiry() {
 /// The item would store less than the sequence number of either, so the earlier one would apply too.
 #[test]
 fn listing_without_a_sequence_is_limited_to_the_validity_of_format_1() {
-    let mut fixture = Fixture::new();
+    let mut fixture = create_fixture();
     let block = [(61, 500), (125, 1_000), (120, 1), (62, 2)]
         .map(|(expiry, price)| build_transaction(0, expiry, 0, build_listing(0, price)));
     let outcomes = fixture.execute_transactions(&block);
@@ -80,7 +92,7 @@ fn largest_sequence_blocks_neither_its_owner_nor_the_next_one() {
 
 #[test]
 fn sequence_survives_an_escrow_that_returns_the_item() {
-    let outcomes = Fixture::new().execute_transactions(&[
+    let outcomes = create_fixture().execute_transactions(&[
         add_sequence(0, 2, build_listing(0, 1_000)),
         build_transaction(0, 12, 0, build_draw(1, 1, 9, &[Prize::Item(ItemId(0))])),
         build_transaction(0, 12, 0, Operation::CancelDraw { draw: DrawId(0) }),
@@ -98,7 +110,7 @@ fn listing_from_the_future_fails_and_a_cancellation_may_have_the_largest_sequenc
         add_sequence(0, limit - 1, build_listing(0, 2)),
         add_sequence(0, max_sequence, CANCELLATION),
     ];
-    let mut fixture = Fixture::new();
+    let mut fixture = create_fixture();
     assert_eq!(fixture.execute_transactions(&block), [STALE, STALE, APPLIED, APPLIED]);
     assert_eq!(
         fixture.execute_transactions(&[add_sequence(0, limit, build_listing(0, 3))]),
@@ -116,7 +128,7 @@ fn cancellation_wins_a_tie_and_a_delayed_listing_loses_it() {
         (build_listing(0, 1), CANCELLATION, APPLIED),
     ] {
         let block = [first, second].map(|operation| add_sequence(0, 5, operation));
-        assert_eq!(Fixture::new().execute_transactions(&block), [APPLIED, expected_outcome]);
+        assert_eq!(create_fixture().execute_transactions(&block), [APPLIED, expected_outcome]);
         let mut fixture = Fixture { version: 2, ..Fixture::new() };
         assert_eq!(fixture.execute_transactions(&block), [APPLIED; 2]);
     }
@@ -127,7 +139,7 @@ fn operations_of_one_group_do_not_revoke_each_other() {
     let group = GroupBuilder::new(0, CANCELLATION)
         .add_operation(0, build_listing(0, 1))
         .add_operation(0, build_listing(0, 2));
-    let (mut fixture, mut transaction) = (Fixture::new(), group.build());
+    let (mut fixture, mut transaction) = (create_fixture(), group.build());
     transaction.body.extensions.insert(0, TransactionExtension::ListingSequence(5));
     let block = [transaction, add_sequence(0, 5, build_listing(0, 3))];
     assert_eq!(fixture.execute_transactions(&block), [APPLIED, STALE]);
@@ -181,7 +193,7 @@ fn cancellation_that_shares_its_number_revokes_every_listing_before_its_block() 
         [(1, build_listing(1, 70)), (0, Operation::SetRecoveryKey { recovery_key: None })]
     {
         let group = GroupBuilder::new(0, CANCELLATION).add_operation(signer, operation);
-        let mut fixture = Fixture::new();
+        let mut fixture = create_fixture();
         let block =
             [build_ordered_group(5, group), add_sequence(0, limit - 1, build_listing(0, 5))];
         assert_eq!(fixture.execute_transactions(&block), [APPLIED, STALE]);
@@ -204,7 +216,7 @@ fn group_that_cancels_and_lists_an_item_is_ordered_as_its_listing() {
         (add_sequence(0, 4, build_listing(0, 900)), STALE, Some(70)),
         (build_group(4, 900), STALE, Some(70)),
     ] {
-        let mut fixture = Fixture::new();
+        let mut fixture = create_fixture();
         let outcomes = fixture.execute_transactions(&[build_group(5, 70), transaction]);
         assert_eq!(outcomes, [APPLIED, expected_outcome]);
         assert_eq!(fixture.get_item(0).price, expected_price.map(Amount));

@@ -1,0 +1,61 @@
+"""A model of docs/spec/ordering.md."""
+
+from audit.encoding import Json, split_variant
+from audit.groups import KEY_OPERATIONS
+from audit.items import get_item
+from audit.state import State, fail_unless
+from audit.transactions import EMPTY_GROUP, Body
+
+
+def list_required_records(body: Body) -> set[tuple[str, int]]:
+    """Returns the kind and the record's ID of each precondition that `body` needs."""
+    records: set[tuple[str, int | None]] = set()
+    key_holders: dict[str, int | None] = {}  # None stands for an account that `body` creates.
+    for entry in body.operations:
+        name, fields = split_variant(entry["operation"])
+        signer, mask = body.signers[entry["signer_index"]], entry["reference_mask"]
+        account = signer["account"] if "account" in signer else key_holders.get(signer["key"])
+        if name in ("recover_account", "create_account"):
+            account = None if mask else fields.get("account")
+        if name in KEY_OPERATIONS:
+            key_holders[fields["public_key"]] = account
+        if name in ("recover_account", "set_recovery_key"):
+            records.add(("recovery", account))
+        is_listing_change = name in ("list_item", "cancel_listing")
+        if is_listing_change or (body.group is not EMPTY_GROUP and name != "buy_item"):
+            holders = [fields, *fields.get("terms", fields).get("prizes", [])]
+            item_ids = [each["item"] for each in holders if "item" in each]
+            records |= {("item", each) for bit, each in enumerate(item_ids) if not mask >> bit & 1}
+    return {(kind, record_id) for kind, record_id in records if record_id is not None}
+
+
+def list_channel_numbers(body: Body) -> list[Json]:
+    return [each["channel"] for each in body.preconditions if "channel" in each]
+
+
+def count_channel_bytes(body: Body) -> int:
+    return sum(128 for each in list_channel_numbers(body) if each["number"] == 0)
+
+
+def check_preconditions(state: State, body: Body) -> None:
+    stated_records = set()
+    for kind, fields in map(split_variant, body.preconditions):
+        if kind == "channel":
+            next_number = state.channel_numbers[fields["account"], fields["channel"]]
+            fail_unless(fields["number"] >= next_number, "channel_number_used")
+            fail_unless(fields["number"] <= next_number, "channel_number_early")
+        elif kind == "item":
+            version = get_item(state, fields["item"])["version"]
+            fail_unless(version in fields["versions"], "version_conflict")
+            stated_records.add((kind, fields["item"]))
+        else:
+            state.get_account(fields["account"])
+            version = state.get_recovery_version(fields["account"])
+            fail_unless(version == fields["version"], "version_conflict")
+            stated_records.add((kind, fields["account"]))
+    fail_unless(list_required_records(body) <= stated_records, "precondition_required")
+
+
+def advance_channels(state: State, body: Body) -> None:
+    for fields in list_channel_numbers(body):
+        state.channel_numbers[fields["account"], fields["channel"]] += 1

@@ -1,0 +1,94 @@
+//! The listings that a client has signed or sent, which its later transactions replace.
+
+use std::collections::HashMap;
+
+use dervanta_types::*;
+
+use crate::builder::iter_steps;
+use crate::{Client, ClientError};
+
+/// A precondition accepts these listings, and the version that the caller read.
+const MAX_LISTING_COUNT: usize = MAX_ACCEPTED_VERSION_COUNT - 1;
+
+/// Returns the existing items that `body` lists.
+pub fn iter_listed_items(body: &TransactionBody) -> impl Iterator<Item = ItemId> {
+    let has_listing =
+        body.iter_operations().any(|operation| matches!(operation, Operation::ListItem { .. }));
+    let steps = has_listing.then(|| iter_steps(body)).into_iter().flatten();
+    steps.filter_map(|step| {
+        let Operation::ListItem { item, .. } = step.operation else { return None };
+        (step.reference_mask == 0).then_some(item)
+    })
+}
+
+/// An item has a listing's version only while nothing has followed that listing, so it is safe to
+/// accept one whatever its outcome.
+#[derive(Debug, Default)]
+pub(crate) struct OwnListings {
+    /// The version and the expiry of each item's listings, newest first.
+    listings: HashMap<ItemId, Vec<(RecordVersion, Height)>>,
+    /// The number of items at which the expired ones are next removed.
+    pruning_length: usize,
+}
+
+impl OwnListings {
+    /// Returns the versions of the listings of `item`, newest first.
+    pub(crate) fn list_versions(&self, item: ItemId, height: Height) -> Vec<RecordVersion> {
+        let listings = self.listings.get(&item).into_iter().flatten();
+        listings.filter_map(|&(version, expiry)| (expiry >= height).then_some(version)).collect()
+    }
+
+    fn add_listing(&mut self, item: ItemId, listing: (RecordVersion, Height), height: Height) {
+        if self.listings.len() >= self.pruning_length {
+            self.listings
+                .retain(|_, listings| listings.iter().any(|&(_, expiry)| expiry >= height));
+            self.pruning_length = 2 * self.listings.len() + 1;
+        }
+        let listings = self.listings.entry(item).or_default();
+        if !listings.contains(&listing) {
+            listings.insert(0, listing);
+            listings.retain(|&(_, expiry)| expiry >= height);
+            listings.truncate(MAX_LISTING_COUNT);
+        }
+    }
+}
+
+impl Client {
+    /// Makes the client's later transactions accept the listings of the signed `body`, and so replace
+    /// them in either order of arrival. [`Self::sign_builder`] and every send call it.
+    pub fn record_listings(&self, body: &TransactionBody) {
+        for item in iter_listed_items(body) {
+            let version = body.compute_id(&self.config.chain_id).get_listing_version();
+            let height = self.get_highest_height();
+            self.own_listings.lock().add_listing(item, (version, body.expiry), height);
+        }
+    }
+
+    /// Fails if `body` accepts a version of an item of `owner` that is neither current nor one of
+    /// [`Self::record_listings`]. Call it before `owner` signs another party's transaction, which
+    /// could otherwise replace a listing that this party has prepared and `owner` signs later.
+    pub async fn check_accepted_versions(
+        &self,
+        body: &TransactionBody,
+        owner: AccountId,
+    ) -> Result<(), ClientError> {
+        for precondition in body.get_preconditions() {
+            let Precondition::Item { item, ref versions } = *precondition else { continue };
+            self.retry_lagging_read(|| async {
+                let record = self.get_item(item).await?.value;
+                let own_versions = self.own_listings.lock().list_versions(item, Height(0));
+                let is_foreign = |version: &&RecordVersion| {
+                    **version != record.version && !own_versions.contains(version)
+                };
+                match versions.iter().find(is_foreign) {
+                    Some(&version) if record.owner == Owner::Account(owner) => {
+                        Err(ClientError::ForeignVersion { item, version })
+                    }
+                    _ => Ok(()),
+                }
+            })
+            .await?;
+        }
+        Ok(())
+    }
+}
