@@ -41,6 +41,8 @@ struct HeldEntry {
     attempts: Attempts,
     /// Whether a verified batch has held it.
     is_seen: bool,
+    /// Position among all submitted entries, which retries keep.
+    arrival_index: u64,
     /// Its key in [`Router::timers`], or `None` while it is in a queue.
     deadline: Option<Duration>,
 }
@@ -49,7 +51,9 @@ struct HeldEntry {
 pub(super) struct Router {
     pub backlog: Backlog,
     entries: HashMap<TransactionId, HeldEntry>,
-    timers: BTreeSet<(Duration, TransactionId)>,
+    /// The deadline and the arrival index of each entry that is in no queue.
+    timers: BTreeSet<(Duration, u64, TransactionId)>,
+    arrival_count: u64,
     /// Entries that wait for their first attempt, and for a retry. Senders take turns.
     new_ids: FairQueue<u32, TransactionId>,
     retry_ids: FairQueue<u32, TransactionId>,
@@ -82,11 +86,13 @@ impl Router {
                 let (index, weight) = (get_sender_index(&entry), entry.get_weight());
                 self.backlog.add_entry(env.get_time(), id, index, weight);
             }
+            self.arrival_count += 1;
             HeldEntry {
                 entry,
                 period,
                 attempts: Attempts::default(),
                 is_seen: false,
+                arrival_index: self.arrival_count,
                 deadline: None,
             }
         });
@@ -97,7 +103,7 @@ impl Router {
             let Some(held) = self.entries.remove(id) else { continue };
             self.backlog.remove_entry(env.get_time(), id);
             if let Some(deadline) = held.deadline {
-                self.timers.remove(&(deadline, *id));
+                self.timers.remove(&(deadline, held.arrival_index, *id));
             }
         }
     }
@@ -144,7 +150,7 @@ impl Router {
 
     /// Makes every entry due, because a new destination exists.
     pub fn restart_attempts(&mut self) {
-        for (_, id) in std::mem::take(&mut self.timers) {
+        for (.., id) in std::mem::take(&mut self.timers) {
             self.queue_retry(id).attempts.restart_backoff();
         }
     }
@@ -163,7 +169,7 @@ impl Router {
         let due_times = [
             (self.new_ids.get_weight() > 0).then_some(Duration::ZERO),
             (self.retry_ids.get_weight() > 0).then(|| self.budget.get_ready_time()),
-            self.timers.first().map(|&(deadline, _)| deadline),
+            self.timers.first().map(|&(deadline, ..)| deadline),
         ];
         let due_time = due_times.into_iter().flatten().min();
         if !due_time.is_some_and(|time| env.clock.has_reached(time.max(self.next_send_time))) {
@@ -172,9 +178,9 @@ impl Router {
         // While entries wait at the producers anyway, fewer and larger messages save their CPU.
         let interval = env.limits.delay / if self.backlog.is_limited() { 4 } else { 25 };
         let now = env.get_time();
-        while let Some(&timer) = self.timers.first().filter(|&&(deadline, _)| deadline <= now) {
+        while let Some(&timer) = self.timers.first().filter(|&&(deadline, ..)| deadline <= now) {
             self.timers.remove(&timer);
-            self.queue_retry(timer.1);
+            self.queue_retry(timer.2);
         }
         let destinations = Destinations::new(env, coverage, proposers);
         let (mut sent_bytes, max_bytes) =
@@ -212,7 +218,7 @@ impl Router {
                 timeout = if is_cheap { timeout } else { timeout.max(env.limits.round_interval) };
             }
             held.deadline = Some(now + timeout);
-            self.timers.insert((now + timeout, id));
+            self.timers.insert((now + timeout, held.arrival_index, id));
         }
         let pause = interval.max(env.limits.compute_lane_time(sent_bytes) / RATE_FACTOR);
         self.next_send_time = env.clock.schedule_after(pause);
@@ -226,11 +232,11 @@ impl Router {
         let mut entries = Vec::from_iter(
             self.entries.iter_mut().filter(|(_, held)| held.attempts.has_started_without_lane()),
         );
-        entries.sort_unstable_by_key(|(id, held)| (held.entry.get_expiry(), **id));
+        entries.sort_unstable_by_key(|(_, held)| (held.entry.get_expiry(), held.arrival_index));
         for (&id, held) in entries {
             held.attempts = Attempts::default();
             if let Some(deadline) = held.deadline.take() {
-                self.timers.remove(&(deadline, id));
+                self.timers.remove(&(deadline, held.arrival_index, id));
             }
             queue_entry(&mut self.new_ids, id, &held.entry);
         }

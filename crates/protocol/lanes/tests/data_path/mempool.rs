@@ -44,6 +44,43 @@ fn routes_around_silent_relays_and_producers() {
 }
 
 #[test]
+fn retries_keep_the_order_of_each_sender() {
+    let mut network = Network::start(20);
+    let node = network.list_non_producers()[0];
+    for term in &network.schedule.get_terms()[..4] {
+        network.nodes.get_mut(&term.producer).unwrap().is_silent = true;
+    }
+    let mut submit_entries =
+        |sender| Vec::from_iter((0..20).map(|_| network.submit_entry(node, sender, 80)));
+    let sender_ids = Vec::from_iter((0..16).map(&mut submit_entries));
+    network.run_for(3 * ROUND_INTERVAL);
+    assert_eq!(network.latencies.len(), 16 * 20);
+    for batch in &network.final_batches {
+        for ids in &sender_ids {
+            assert!(
+                batch.iter().filter_map(|id| ids.iter().position(|other| other == id)).is_sorted()
+            );
+        }
+    }
+}
+
+#[test]
+fn producer_sorts_a_channel_within_the_positions_of_its_entries() {
+    let create_numbered_entry = |(sender, number): (u32, u64)| {
+        let transaction = create_entry(sender, 0, 200).into_transaction().unwrap();
+        let key = PreconditionKey::Channel(AccountId(sender), ChannelId(0));
+        let body = transaction.body.with_preconditions([Precondition::new(key, number)]);
+        Entry::Account(Transaction { body, ..transaction })
+    };
+    let mut network = Network::start(20);
+    let entries = [(2, 7), (1, 1), (2, 5), (1, 0), (2, 6)].map(create_numbered_entry);
+    forward_to_producer(&mut network, entries.to_vec());
+    network.run_for(2 * ROUND_INTERVAL);
+    let expected = [2, 3, 4, 1, 0].map(|index| entries[index].compute_id(&CHAIN_ID));
+    assert_eq!(network.final_batches.concat(), expected);
+}
+
+#[test]
 fn includes_the_heartbeats_of_a_validator_that_stays_four_heights_behind() {
     let mut network = Network::start(20);
     let node = network.list_non_producers()[0];

@@ -63,6 +63,8 @@ pub struct Network {
     /// Number of bytes and of entries in final blocks, duplicates included.
     pub final_bytes: usize,
     pub final_entry_count: usize,
+    /// The IDs in each final batch.
+    pub final_batches: Vec<Vec<TransactionId>>,
     /// For each final entry, the time from its submission to the block's seal.
     pub latencies: HashMap<TransactionId, Duration>,
     submit_times: HashMap<TransactionId, Duration>,
@@ -97,6 +99,7 @@ impl Network {
             batch_delay: Duration::ZERO,
             final_bytes: 0,
             final_entry_count: 0,
+            final_batches: Vec::new(),
             latencies: HashMap::new(),
             submit_times: HashMap::new(),
             parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
@@ -304,6 +307,9 @@ impl Network {
         let entries = batches.iter().flatten().flat_map(|batch| batch.payload.iter_entries());
         let included_ids: Vec<_> = entries.map(|entry| entry.compute_id(&CHAIN_ID)).collect();
         self.final_bytes += segments.iter().map(|segment| segment.weight as usize).sum::<usize>();
+        let payloads = batches.iter().flatten().map(|batch| &batch.payload);
+        self.final_batches
+            .extend(payloads.map(|payload| payload.get_entry_ids(&CHAIN_ID).to_vec()));
         self.final_entry_count += included_ids.len();
         for (id, submit_time) in
             included_ids.iter().filter_map(|id| self.submit_times.get_key_value(id))
