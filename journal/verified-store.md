@@ -21,6 +21,7 @@ The last option needs peers to prove any old height under any root, which [their
 ## Decisions
 
 - **A pruning node keeps its blocks across a snapshot sync, and backfills the gap.** It used to delete them. With hours of retention, a rolling restart during an outage of the archives would then have erased every copy. It does not recompute the gap's results, because that takes a second state on a validator, so its `oldest_height` stays above the snapshot.
+- **Backfill writes batches of up to 16 blocks, beside the executor.** A descending repair copied its segment for each block, under the executor's lock. That is about 16 times the bytes, which only archives used to pay. A batch cuts it to about 1.5 times, and no append waits for the copy. Both factors are computed.
 - **A checkpoint below the tip is only a cross-check.** The store is verified without it, so the node runs until the leaf arrives instead of suspending itself. That removed `verified-checkpoints` and the local key path proof. A pinned block at a pruned height still refuses the start, because a leaf hash does not reveal a block ID.
 - **Expiry is checked when a message arrives, and not again in the executor.** A certificate that arrived while the tip was unexpired was signed under locked bonds. A refusal in the executor would leave the replica waiting for a block that it has handed over.
 - **The index does not move to `import/`.** It serves only its last run of partitions, and only while its last block is the chain's. It quarantines a run that differs.

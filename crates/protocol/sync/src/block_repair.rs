@@ -1,5 +1,6 @@
 //! Fetches individual final blocks from any validator or seed: damaged ones, and the pinned one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dervanta_transfer::{
@@ -17,12 +18,24 @@ pub(crate) const NETWORK_DELAY: Duration = Duration::from_secs(1);
 /// Without a repair for this long, the next lower heights get their turn.
 const TURN_TIMEOUT: Duration = Duration::from_secs(30);
 
-struct RepairVerifier<'a, V>(&'a mut V);
+/// The host copies a file for each batch of blocks, so a batch grows until one of these limits.
+const MAX_BATCH_BYTES: u64 = 32 << 20;
+const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
+
+struct RepairVerifier<'a, V> {
+    verifier: &'a mut V,
+    batch: &'a BTreeMap<Height, FinalBlock>,
+}
 
 impl<V: FinalityVerifier> OutlineVerifier for RepairVerifier<'_, V> {
     fn verify_outline(&mut self, outline: &mut BlockOutline) -> FinalityVerdict {
-        let Some(certificate) = self.0.find_stored_certificate(&outline.header) else {
-            return self.0.verify_finality(&outline.header, &outline.certificate);
+        let child =
+            self.batch.get(&outline.header.height.get_next()).map(|child| &child.block.header);
+        let certificate = (child.filter(|child| child.parent_id == outline.header.compute_id()))
+            .and_then(|child| child.parent_certificate.clone())
+            .or_else(|| self.verifier.find_stored_certificate(&outline.header));
+        let Some(certificate) = certificate else {
+            return self.verifier.verify_finality(&outline.header, &outline.certificate);
         };
         outline.certificate = certificate;
         FinalityVerdict::Proven
@@ -35,12 +48,21 @@ pub(crate) struct BlockRepair {
     /// prevent the repair of lower ones.
     end_height: Option<Height>,
     turn_end: Duration,
+    /// The verified blocks that the host has not received yet.
+    batch: BTreeMap<Height, FinalBlock>,
+    batch_deadline: Duration,
 }
 
 impl BlockRepair {
     pub fn new(env: &mut Environment) -> Self {
         let fetcher = BlockFetcher::new(NETWORK_DELAY, env.sample_seed());
-        Self { fetcher, end_height: None, turn_end: TURN_TIMEOUT }
+        Self {
+            fetcher,
+            end_height: None,
+            turn_end: TURN_TIMEOUT,
+            batch: BTreeMap::new(),
+            batch_deadline: Duration::ZERO,
+        }
     }
 
     pub fn handle_response(
@@ -54,7 +76,7 @@ impl BlockRepair {
         }
     }
 
-    /// Keeps the ascending `heights` requested, and returns the blocks that are complete. The highest
+    /// Keeps the ascending `heights` requested, and returns complete blocks in batches. The highest
     /// come first, because an old block is verified against its child.
     pub fn poll_blocks(
         &mut self,
@@ -62,26 +84,50 @@ impl BlockRepair {
         verifier: &mut impl FinalityVerifier,
         heights: &[Height],
     ) -> Vec<FinalBlock> {
-        let heights = self.select_heights(env.now, heights);
-        // A change of the heights has the waiting outlines checked against the stored blocks.
-        self.fetcher.set_heights(heights.iter().copied().rev());
-        for (peer, cause) in self.fetcher.verify_outlines(&mut RepairVerifier(verifier)) {
-            env.ban_peer(peer, cause);
+        let mut heights = self.select_heights(env.now, heights).to_vec();
+        heights.retain(|height| !self.batch.contains_key(height));
+        if self.batch.is_empty() {
+            self.batch_deadline = env.now + MAX_BATCH_DELAY;
         }
-        let blocks = heights.iter().filter_map(|&height| Some(self.fetcher.take_block(height)?.1));
-        let blocks = Vec::from_iter(blocks);
-        // The next poll finds these blocks stored, and can then verify their parents.
-        if blocks.is_empty() {
-            let iter_sources =
-                |_| env.iter_peers().map(|peer| SourcePeer { peer, is_solicited: true });
-            for (peer, request) in self.fetcher.poll_requests(env.now, iter_sources) {
-                env.effects.push(Effect::RequestBlock(peer, request));
-            }
+        while self.collect_blocks(env, verifier, &mut heights) {}
+        let iter_sources = |_| env.iter_peers().map(|peer| SourcePeer { peer, is_solicited: true });
+        for (peer, request) in self.fetcher.poll_requests(env.now, iter_sources) {
+            env.effects.push(Effect::RequestBlock(peer, request));
         }
-        if !blocks.is_empty() || heights.is_empty() {
+        if heights.is_empty() {
             self.turn_end = env.now + TURN_TIMEOUT;
         }
-        blocks
+        let size_bytes: u64 =
+            self.batch.values().map(|block| block.block.header.sum_body_bytes()).sum();
+        if heights.is_empty() || size_bytes >= MAX_BATCH_BYTES || env.now >= self.batch_deadline {
+            return std::mem::take(&mut self.batch).into_values().collect();
+        }
+        Vec::new()
+    }
+
+    /// Moves the complete blocks from `heights` to the batch, where they verify their parents. Returns
+    /// whether there are any.
+    fn collect_blocks(
+        &mut self,
+        env: &mut Environment,
+        verifier: &mut impl FinalityVerifier,
+        heights: &mut Vec<Height>,
+    ) -> bool {
+        // A change of the heights has the waiting outlines checked again.
+        self.fetcher.set_heights(heights.iter().copied().rev());
+        let mut verifier = RepairVerifier { verifier, batch: &self.batch };
+        for (peer, cause) in self.fetcher.verify_outlines(&mut verifier) {
+            env.ban_peer(peer, cause);
+        }
+        let height_count = heights.len();
+        self.batch.extend(
+            heights.iter().filter_map(|&height| Some((height, self.fetcher.take_block(height)?.1))),
+        );
+        heights.retain(|height| !self.batch.contains_key(height));
+        if heights.len() < height_count {
+            self.turn_end = env.now + TURN_TIMEOUT;
+        }
+        heights.len() < height_count
     }
 
     /// Returns the consecutive ones among the ascending `heights` whose turn it is.

@@ -150,7 +150,6 @@ impl ChainWriter {
     /// The caller has verified the certificate and the body, as for [`Self::apply_block`].
     pub fn repair_block(&mut self, block: &FinalBlock) -> Result<(), ChainError> {
         let (chain, height) = (&*self.chain, block.get_height());
-        let _guard = chain.stored.store.pruning_lock.lock();
         if !chain.stored.get_missing_heights(&chain.stored.store.logs.blocks).contains(&height.0) {
             return Ok(());
         }
@@ -159,9 +158,7 @@ impl ChainWriter {
             check_field(height, "block_id", block.block.header.compute_id(), tip.block_id)?;
             chain.head.restore_tip_certificate(&block.certificate);
         }
-        chain.stored.store.write_block(block)?;
-        tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
-        Ok(())
+        chain.stored.repair_blocks(vec![block.clone()])
     }
 
     fn write_results(&mut self) -> Result<(), ChainError> {

@@ -128,10 +128,19 @@ impl Store {
         self.results_digests.is_some()
     }
 
-    /// Stores `block` at its height, without the signatures of its lane batches.
+    /// Stores `block` at its height.
     pub fn write_block(&self, block: &FinalBlock) -> Result<(), ChainError> {
-        let record = erase_lane_signatures(encode_versioned(block));
-        Ok(self.logs.blocks.write(block.get_height().0, &record)?)
+        Ok(self.logs.blocks.write(block.get_height().0, &encode_block(block))?)
+    }
+
+    /// Stores `blocks`, which are below the tip and ascend by height.
+    pub fn write_old_blocks(&self, blocks: &[FinalBlock]) -> Result<(), ChainError> {
+        let records = Vec::from_iter(blocks.iter().map(encode_block));
+        let heights = blocks.iter().map(|block| block.get_height().0);
+        Ok(self
+            .logs
+            .blocks
+            .write_batch(&Vec::from_iter(heights.zip(records.iter().map(Vec::as_slice))))?)
     }
 
     /// Returns the checksummed record of a block, and remembers `height` if it is damaged.
@@ -261,4 +270,9 @@ impl Store {
         let provable_height = min_provable_height.map_or(u64::MAX, |height| height.0);
         Ok(self.logs.history.prune_before(height.saturating_sub(1).min(provable_height))?)
     }
+}
+
+/// Omits the signatures of the lane batches, which no block ID covers.
+fn encode_block(block: &FinalBlock) -> Vec<u8> {
+    erase_lane_signatures(encode_versioned(block))
 }

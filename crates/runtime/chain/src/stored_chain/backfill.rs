@@ -1,4 +1,4 @@
-//! Fills the gaps from archives other than peers, from the highest missing height down.
+//! Fills the gaps, from the highest missing height down.
 
 use dervanta_storage::{HeightLog, HeightSet};
 use dervanta_sync::PinnedBlock;
@@ -8,6 +8,19 @@ use crate::store::{BlockLogs, HeightRecords, IMPORT_DIRECTORY_NAME, Link};
 use crate::{BlockArchive, ChainError, StoredChain};
 
 impl StoredChain {
+    /// Stores those of the verified `blocks` that are missing.
+    pub fn repair_blocks(&self, mut blocks: Vec<FinalBlock>) -> Result<(), ChainError> {
+        let _guard = self.store.pruning_lock.lock();
+        let missing_heights = self.get_missing_block_heights();
+        blocks.retain(|block| missing_heights.contains(&block.get_height().0));
+        blocks.sort_by_key(FinalBlock::get_height);
+        self.store.write_old_blocks(&blocks)?;
+        for height in blocks.iter().map(FinalBlock::get_height) {
+            tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
+        }
+        Ok(())
+    }
+
     /// Stores the history record and the block of `height` from an untrusted `archive`, each if it is
     /// missing and the verified chain above names it. Returns whether it stores any.
     ///
@@ -31,7 +44,7 @@ impl StoredChain {
             && block.header.compute_id() == child.parent_id
             && block.is_body_consistent()
         {
-            let write_block = || self.store.write_block(&FinalBlock { block, certificate });
+            let write_block = || self.store.write_old_blocks(&[FinalBlock { block, certificate }]);
             has_stored |= self.write_if_missing(&logs.blocks, height, write_block)?;
         }
         Ok(has_stored)

@@ -158,7 +158,19 @@ impl SyncService {
             )
         });
         self.next_poll_time = if has_stored { now } else { now + POLL_INTERVAL };
-        effects.into_iter().try_for_each(|effect| self.perform_effect(effect))?;
+        let (tip_height, mut old_blocks) = (self.chain.head.get_height(), Vec::new());
+        for effect in effects {
+            match effect {
+                // Their write needs no executor, and so delays no new block.
+                Effect::RepairBlock(block) if block.get_height() < tip_height => {
+                    old_blocks.push(block)
+                }
+                effect => self.perform_effect(effect)?,
+            }
+        }
+        if !old_blocks.is_empty() {
+            self.chain.stored.repair_blocks(old_blocks)?;
+        }
         self.requests.defer_slow_peers(now, get_unsent_bytes);
         self.serve_request(now);
         Ok(std::mem::take(&mut self.outputs))

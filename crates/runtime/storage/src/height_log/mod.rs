@@ -32,7 +32,9 @@ const ESTIMATE_SAMPLE_COUNT: u64 = 16;
 #[derive(Debug)]
 pub struct HeightLog {
     directory: HeightDirectory,
-    /// Held for the whole of each write operation.
+    /// Held while a segment is rewritten or pruned. It is taken before `write_guard`.
+    rewrite_lock: Mutex<()>,
+    /// Held for the whole of each write operation, except the copies of [`Self::write_batch`].
     write_guard: Mutex<WriteGuard>,
     /// Never held during a write or an fsync. A segment leaves the index before its file is removed.
     index: RwLock<SegmentIndex>,
@@ -86,6 +88,7 @@ impl HeightLog {
         tail: Option<Segment>,
     ) -> Self {
         let log = Self {
+            rewrite_lock: Mutex::default(),
             write_guard: Mutex::new(WriteGuard::new(directory.get_path())),
             index: RwLock::new(SegmentIndex { first_heights, tail }),
             damaged_heights: Mutex::default(),
@@ -201,6 +204,7 @@ impl HeightLog {
 
     /// Durably removes the records above `height`. A crash leaves a prefix of the old range.
     pub fn truncate_after(&self, height: u64) -> Result<()> {
+        let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| {
             if self.get_range().is_none_or(|range| *range.end() <= height) {
                 return Ok(());
@@ -216,7 +220,7 @@ impl HeightLog {
                 _ => self.create_segment::<[u8]>(height, None)?,
             };
             for segment in self.iter_overlapping_segments(segment.get_first_height(), height + 1) {
-                segment.rewrite(height, None)?;
+                segment.rewrite(height, &[])?;
             }
             let removed_heights = {
                 let mut index = self.index.write();
@@ -225,7 +229,7 @@ impl HeightLog {
                 index.first_heights.split_off(&(height + 1))
             };
             self.remove_files(removed_heights.into_iter().rev())?;
-            self.insert_segment(segment.rewrite(height, None)?);
+            self.insert_segment(segment.rewrite(height, &[])?);
             Ok(())
         })
     }
@@ -235,6 +239,7 @@ impl HeightLog {
     ///
     /// An append waits for at most one removal.
     pub fn prune_before(&self, height: u64) -> Result<()> {
+        let _rewrite_guard = self.rewrite_lock.lock();
         let mut write_guard = self.write_guard.lock();
         while write_guard.run_write(|| self.remove_first_segment(height))? {
             MutexGuard::bump(&mut write_guard);
@@ -285,6 +290,7 @@ impl HeightLog {
 
     /// Durably removes every record. A crash leaves a prefix of the old range.
     pub fn clear(&self) -> Result<()> {
+        let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| self.remove_all_segments())
     }
 
@@ -358,5 +364,5 @@ impl HeightLog {
 fn recover_tail(directory: &HeightDirectory, first_height: u64) -> Result<Segment> {
     let file = DataFile::open_writable(&directory.get_file_path(first_height))?;
     let tail = Segment::load(file, first_height)?;
-    if tail.check_is_complete()? { Ok(tail) } else { tail.rewrite(tail.get_last_height(), None) }
+    if tail.check_is_complete()? { Ok(tail) } else { tail.rewrite(tail.get_last_height(), &[]) }
 }

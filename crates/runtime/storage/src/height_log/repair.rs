@@ -39,6 +39,7 @@ impl HeightLog {
 
     /// Durably turns the records of `heights` into lost ones, one segment after another.
     pub fn erase_records(&self, heights: RangeInclusive<u64>) -> Result<()> {
+        let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| {
             // This includes the overlapping segments, which would otherwise supply the records.
             let min_height = heights.start().saturating_sub(MAX_SEGMENT_HEIGHTS as u64 - 1);
@@ -88,6 +89,50 @@ impl HeightLog {
     ///
     /// A record above the range is durable after the next [`sync`](Self::sync), and any other at once.
     pub fn write(&self, height: u64, record: &[u8]) -> Result<()> {
+        let is_append = self.get_range().is_none_or(|range| height > *range.end());
+        let _rewrite_guard = (!is_append).then(|| self.rewrite_lock.lock());
+        self.write_record(height, record)
+    }
+
+    /// Performs [`write`](Self::write) for `records`, which ascend by height. Below the last segment,
+    /// it copies each segment once, and no append waits for that copy.
+    pub fn write_batch(&self, mut records: &[(u64, &[u8])]) -> Result<()> {
+        let _rewrite_guard = self.rewrite_lock.lock();
+        // This fails after a failed write.
+        self.write_guard.lock().run_write(|| {
+            records.iter().try_for_each(|&(_, record)| {
+                validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)
+            })
+        })?;
+        while let Some((&(height, record), lower_records)) = records.split_last() {
+            let Some(segment) = self.find_sealed_segment(height) else {
+                self.write_record(height, record)?;
+                records = lower_records;
+                continue;
+            };
+            let index = records.partition_point(|(height, _)| *height < segment.get_first_height());
+            let result = segment.rewrite(segment.get_last_height(), &records[index..]);
+            self.write_guard.lock().run_write(|| {
+                self.insert_repaired_segment(result?);
+                records[index..].iter().for_each(|&(height, _)| self.mark_intact(height));
+                Ok(())
+            })?;
+            records = &records[..index];
+        }
+        Ok(())
+    }
+
+    /// Returns the readable segment that has an entry for `height`, unless it is the last one.
+    fn find_sealed_segment(&self, height: u64) -> Option<Segment> {
+        let index = self.index.read();
+        let first_height =
+            index.find_segment(height).filter(|first| Some(first) < index.first_heights.last())?;
+        self.load_segment(index, first_height)
+            .ok()
+            .filter(|segment| height <= segment.get_last_height())
+    }
+
+    fn write_record(&self, height: u64, record: &[u8]) -> Result<()> {
         self.write_guard.lock().run_write(|| {
             validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)?;
             match self.get_range() {
@@ -110,6 +155,7 @@ impl HeightLog {
 
     /// Atomically and durably replaces the record of `height`, which must be inside the range.
     pub fn repair(&self, height: u64, record: &[u8]) -> Result<()> {
+        let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| {
             validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)?;
             self.replace_record(height, record)
@@ -177,7 +223,7 @@ impl HeightLog {
                 if height <= segment.get_last_height() || segment.has_capacity(height, record) =>
             {
                 let last_height = segment.get_last_height().max(height);
-                self.insert_repaired_segment(segment.rewrite(last_height, Some((height, record)))?);
+                self.insert_repaired_segment(segment.rewrite(last_height, &[(height, record)])?);
                 self.mark_intact(height);
                 Ok(())
             }

@@ -179,18 +179,16 @@ impl Segment {
         Ok(())
     }
 
-    /// Atomically replaces the file with a copy that ends at `last_height`, with the record of one
-    /// height optionally replaced. Damaged records are recorded as lost.
+    /// Atomically replaces the file with a copy that ends at `last_height`, with the records of
+    /// `replacements`. Damaged records are recorded as lost.
     ///
     /// A replacement also proceeds past unreadable records, and then keeps the old file.
-    pub fn rewrite(&self, last_height: u64, replacement: Option<(u64, &[u8])>) -> Result<Self> {
+    pub fn rewrite(&self, last_height: u64, replacements: &[(u64, &[u8])]) -> Result<Self> {
         let mut is_file_kept = false;
-        let read_payload = |height| match replacement {
-            Some((replaced_height, payload)) if replaced_height == height => {
-                Ok(Some(payload.to_vec()))
-            }
+        let read_payload = |height| match replacements.iter().find(|(other, _)| *other == height) {
+            Some((_, payload)) => Ok(Some(payload.to_vec())),
             _ => match self.read(height) {
-                Err(error) if error.is_unreadable() && replacement.is_some() => {
+                Err(error) if error.is_unreadable() && !replacements.is_empty() => {
                     if !std::mem::replace(&mut is_file_kept, true) {
                         keep_unreadable_file(self.file.get_storage_path())?;
                     }

@@ -2,6 +2,7 @@
 
 mod file_system;
 mod height_log;
+mod height_log_batch;
 mod height_log_recovery;
 mod safety_log;
 mod snapshot;
