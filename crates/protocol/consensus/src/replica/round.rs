@@ -108,7 +108,8 @@ impl Round {
         Self {
             height,
             start_time: env.clock.get_time(),
-            is_live: previous.is_some_and(|round| !round.is_final_block_fetched),
+            is_live: previous
+                .is_some_and(|round| round.final_block.is_some() && !round.is_final_block_fetched),
             neighbours_at_height: BTreeSet::new(),
             parent_roles: GroupRoles::new(
                 context.parent_group.clone(),
