@@ -56,6 +56,8 @@ const NODE_COUNT: usize = 6;
 const ROUND_INTERVAL_MS: u64 = 1000;
 /// Bound on the snapshot intervals within which the last added validators leave their groups.
 const DRAIN_INTERVAL_COUNT: u64 = 8;
+/// A node's default minimum. Stating it disables retention by bytes, which no run would fill.
+const RETAINED_BLOCK_COUNT: u64 = 640;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The options of `dervanta-soak run`.
@@ -165,6 +167,7 @@ async fn create_network(options: &SoakOptions) -> Result<Devnet> {
     let mut devnet = Devnet::open(&DevnetOptions {
         directory,
         snapshot_interval: Some(interval),
+        retained_blocks: Some(RETAINED_BLOCK_COUNT),
         node_executable: options.node_executable.clone(),
         spare_node_count: NODE_COUNT - GENESIS_VALIDATOR_COUNT,
         ..DevnetOptions::default()
