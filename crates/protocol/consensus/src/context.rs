@@ -9,7 +9,7 @@ use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
     BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height, LaneSchedule,
-    Parameters, StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
+    Parameters, ProtocolVersion, StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
 };
 
 /// The local validator's secret keys.
@@ -210,7 +210,7 @@ impl HeightContext {
     /// Returns whether a prepare vote in `view` may precede the notarization. After a block of
     /// version 1, a log of that version may hold a prepare certificate without one.
     pub(crate) fn permits_early_prepare(&self, view: View) -> bool {
-        view == View(0) && self.parent.version > 1
+        view == View(0) && ProtocolVersion::from_number(self.parent.version).permits_early_prepare()
     }
 
     /// Returns the block whose notarization must accompany a certificate of `vote`, if any.

@@ -12,9 +12,9 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_ledger::Ledger;
 use dervanta_membership::{Membership, MembershipSummary};
 use dervanta_types::encoding::{
-    DecodeError, Versioned, decode, decode_prefix, decode_versioned, encode, encode_versioned,
+    DecodeError, Versioned, decode, decode_versioned, encode, encode_versioned,
 };
-use dervanta_types::{ChainId, ChainTime, Header, History, StateSummary, version1};
+use dervanta_types::{ChainId, ChainTime, Header, History, StateSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::{State, Tip, compute_summary};
@@ -23,8 +23,6 @@ use crate::{State, Tip, compute_summary};
 const MAX_PREAMBLE_BYTES: u64 = 16 << 20;
 /// The preamble of version 1 holds the whole membership state.
 const MAX_STORED_PREAMBLE_BYTES: u64 = 1 << 30;
-/// Covers the fields of a preamble of version 1 up to the end of its header.
-const MAX_VERSION1_PREFIX_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Preamble {
@@ -71,6 +69,11 @@ impl SnapshotError {
 }
 
 impl State {
+    /// Returns whether [`Self::write_snapshot`] can write this state.
+    pub fn has_snapshot_format(&self) -> bool {
+        self.tip.header.is_some() && self.summary.is_some()
+    }
+
     /// Writes the state to `writer`.
     ///
     /// # Panics
@@ -111,15 +114,6 @@ impl State {
         anchor: &Header,
         mut reader: impl Read,
     ) -> Result<Self, SnapshotError> {
-        let mut size_field = [0; 8];
-        reader.read_exact(&mut size_field)?;
-        let prefix_bytes = u64::from_le_bytes(size_field).min(MAX_VERSION1_PREFIX_BYTES);
-        let prefix = read_bytes(&mut reader, prefix_bytes)?;
-        let mut reader = size_field.chain(&prefix[..]).chain(reader);
-        if anchor.version == 1 || has_version1_parent(anchor, &prefix) {
-            let preamble = read_preamble(&mut reader, MAX_STORED_PREAMBLE_BYTES)?;
-            return Self::read_version1_peer_snapshot(chain_id, anchor, &preamble, reader);
-        }
         let preamble: Preamble =
             decode_versioned(&read_preamble(&mut reader, MAX_PREAMBLE_BYTES)?)?;
         check_match(preamble.summary.compute_root() == anchor.parent_state_root, "state_root")?;
@@ -154,21 +148,8 @@ impl State {
     }
 }
 
-pub(crate) fn check_match(is_equal: bool, field: &'static str) -> Result<(), SnapshotError> {
+fn check_match(is_equal: bool, field: &'static str) -> Result<(), SnapshotError> {
     is_equal.then_some(()).ok_or(SnapshotError::Mismatch(field))
-}
-
-/// Returns whether `prefix` starts a preamble of version 1 whose header is the parent of `anchor`.
-/// That format is verified only once it is loaded, so a peer must not be able to select it.
-fn has_version1_parent(anchor: &Header, prefix: &[u8]) -> bool {
-    decode_prefix::<(u8, ChainId, version1::Header)>(prefix).is_ok_and(
-        |(format_version, _, header)| {
-            let header = Header::from(header);
-            format_version == dervanta_version1::FORMAT_VERSION
-                && header.version == 1
-                && header.compute_id() == anchor.parent_id
-        },
-    )
 }
 
 fn read_preamble(reader: &mut impl Read, max_bytes: u64) -> Result<Vec<u8>, SnapshotError> {

@@ -26,7 +26,7 @@ pub struct BlockOutput {
     pub executed_block: ExecutedBlock,
     /// The changes of validators and groups, in order.
     pub events: Vec<Event>,
-    /// The block's history record. The first block of version 2 also yields all earlier ones.
+    /// The block's history record. The first block after version 1 also yields all earlier ones.
     pub history_records: Vec<Arc<HistoryRecord>>,
 }
 

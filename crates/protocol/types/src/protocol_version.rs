@@ -65,6 +65,11 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
+    /// Returns whether a prepare vote of view 0 for the next block may precede the notarization.
+    pub fn permits_early_prepare(self) -> bool {
+        self >= Self::V2
+    }
+
     /// Returns whether a restarted producer gets a new term.
     pub fn renews_terms(self) -> bool {
         self >= Self::V3

@@ -53,6 +53,11 @@ pub enum ChainError {
 #[allow(missing_docs, reason = "each message describes the fields of its variant")]
 pub enum UpgradeError {
     #[error(
+        "an earlier release wrote {directory}; run `dervanta upgrade` with its node's options. If \
+         safety.log was restored from a backup, delete it first"
+    )]
+    Required { directory: PathBuf },
+    #[error(
         "the chain is older than evidence_period, so former validators may have forged the stored \
          blocks, and nothing verifies the last one, of height {height}; pass --checkpoint \
          {height}:BLOCK_ID with its ID from a trusted source, or an unexpired checkpoint of a \
@@ -61,7 +66,7 @@ pub enum UpgradeError {
     UnverifiedTip { height: Height },
     #[error(
         "the stored chain differs from the trusted checkpoint of height {height}; if that checkpoint \
-         is true, the stored blocks are forged, so allow their rollback"
+         is true, the stored blocks are forged, so pass --allow-rollback"
     )]
     Contradicted { height: Height },
 }

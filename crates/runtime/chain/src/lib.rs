@@ -55,7 +55,7 @@ use self::store::Store;
 pub use self::store::{BlockArchive, Manifest, ManifestFile};
 pub use self::stored_chain::{HistoryReader, SnapshotLeases, StoredChain, VerifiedSnapshot};
 pub use self::upgrade::{
-    PreparedUpgrade, UpgradeReport, UpgradeTrust, needs_upgrade, prepare_upgrade,
+    PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, needs_upgrade, prepare_upgrade,
 };
 pub use self::verification::EntryVerifier;
 pub use self::writer::ChainWriter;
@@ -114,6 +114,7 @@ pub fn open_chain_with(
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
     let directory = StoragePath::new(runtime.file_system.clone(), &options.data_directory);
+    check_upgrade(&genesis, &directory)?;
     let store = Store::open(&directory, &genesis.chain_id, options.is_archive)?;
     // The genesis ledger is released before recovery loads another one.
     let dropped_draws = match store.is_archive() {
@@ -146,6 +147,7 @@ pub fn load_final_state(
     genesis: &Genesis,
     data_directory: &Path,
 ) -> Result<ChainState, ChainError> {
+    check_upgrade(genesis, data_directory)?;
     let store = Store::open_read_only(data_directory, &genesis.chain_id)?;
     recovery::read_final_state(genesis, &Rules::default(), &store)
 }

@@ -122,7 +122,7 @@ impl ChainWriter {
         // The snapshot after a migration spares a restart from repeating it.
         let is_due = state.tip.version != parent_state.tip.version
             || state.tip.height.0.is_multiple_of(self.chain.stored.options.snapshot_interval);
-        if is_due && state.tip.version > 1 { self.start_snapshot(state) } else { Ok(()) }
+        if is_due && state.has_snapshot_format() { self.start_snapshot(state) } else { Ok(()) }
     }
 
     /// Waits until the snapshot in progress, if any, is durable and the logs are pruned.

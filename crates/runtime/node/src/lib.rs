@@ -22,6 +22,7 @@ mod run;
 mod safety_log;
 mod stages;
 mod sync_threads;
+mod upgrade;
 
 pub use dervanta_network::parse_address;
 pub use dervanta_node_core::{
@@ -34,4 +35,5 @@ pub use configuration::{ConfigurationError, NodeArguments};
 pub use logging::{LogFormat, LogQueue, log_node_failure, start_logging, start_node_logging};
 pub use options::NodeOptions;
 pub use run::{run_node, run_node_with};
-pub use safety_log::{bind_safety_log, is_safety_log_copy, recover_safety_log};
+pub use safety_log::{is_safety_log_copy, recover_safety_log};
+pub use upgrade::{UpgradeOptions, upgrade_node, upgrade_test_node};

@@ -149,7 +149,8 @@ impl NodeOptions {
         Ok(())
     }
 
-    pub(crate) fn get_pinned_block(&self) -> Option<PinnedBlock> {
+    /// Returns the block of `--checkpoint HEIGHT:BLOCK_ID`.
+    pub fn get_pinned_block(&self) -> Option<PinnedBlock> {
         match self.checkpoint? {
             CheckpointOption::Block(block) => Some(block),
             CheckpointOption::Root(_) => None,

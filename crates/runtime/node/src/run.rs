@@ -12,7 +12,7 @@ use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, build_pool, lower_thread_priority};
-use dervanta_chain::{ChainOptions, open_chain};
+use dervanta_chain::{ChainOptions, check_upgrade, open_chain};
 use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
@@ -58,6 +58,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     }
     let pool_sizes = options.get_pool_sizes();
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
+    // Opening the safety log already rewrites it.
+    check_upgrade(&genesis, &options.data_directory)?;
     let keys = KeyDirectory::open(&options.key_directory)?;
     let identity = Arc::new(keys.get_identity().clone());
     let (key_directory_lock, safety_log, safety) = lock_safety_log(&options.key_directory)?;

@@ -12,13 +12,14 @@ use crate::keys::KeyDirectory;
 
 /// Binds an intact log that stores no file identity to its file, because its operator has confirmed
 /// that it is current. Any other log stays unchanged.
-pub fn bind_safety_log(path: &StoragePath) -> Result<()> {
+pub(crate) fn bind_safety_log(path: &StoragePath) -> Result<()> {
     if SafetyLog::read_origin(path.clone())? == Some(LogOrigin::Unknown)
         && let OpenedSafetyLog::Intact { mut log, records } = SafetyLog::open(path.clone())?
     {
         log.rewrite(&records)?;
     }
-    Ok(())
+    // An interrupted call may have replaced the file without making that durable.
+    Ok(path.get_parent().sync_directory()?)
 }
 
 /// Locks `key_directory`, since two processes on one log would sign conflicting votes, and opens its

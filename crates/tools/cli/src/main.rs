@@ -45,6 +45,7 @@ mod transaction;
 mod transaction_description;
 mod transaction_effects;
 mod transaction_review;
+mod upgrade;
 mod wallet;
 mod wallet_state;
 
@@ -129,6 +130,11 @@ enum Command {
     Init(init::InitOptions),
     /// Run a node: a validator if its identity is bonded, and otherwise an observer
     Node(node::NodeCommand),
+    /// Verify and convert a stopped node's files from any earlier release
+    ///
+    /// It takes the options of the node, and can be repeated after an interruption. Running it
+    /// confirms that safety.log is the file which the node last used, so delete a restored one first.
+    Upgrade(upgrade::UpgradeCommand),
     /// Let a stopped validator whose safety log is lost vote without a restart fence
     Recover(recover::RecoverOptions),
     /// Create the genesis of a new chain together with other operators
@@ -224,6 +230,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Resend(resend) => run_async(resend.run_command(options)),
         Command::Init(init) => init.run_command(options),
         Command::Node(node) => node.run_command(options),
+        Command::Upgrade(command) => command.run_command(options),
         Command::Recover(recover) => recover.run_command(options),
         Command::Genesis(command) => command.run_command(options),
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use dervanta_chain::Rules;
 use dervanta_chain::genesis::Genesis;
+use dervanta_chain::{Rules, check_upgrade};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{
     LogFormat, NodeArguments, NodeOptions, log_node_failure, run_node, start_node_logging,
@@ -57,6 +57,7 @@ fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
     node.check_checkpoint_urls()?;
     let genesis = Genesis::open(&node.genesis)?;
     genesis.check_files()?;
+    check_upgrade(&genesis, &node.data_directory)?;
     let keys = KeyDirectory::open(&node.key_directory)?;
     keys.check_chain(genesis.chain_id)?;
     node.load_checkpoint(genesis.chain_id)?;

@@ -3,7 +3,8 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_node::{bind_safety_log, is_safety_log_copy, recover_safety_log};
+use dervanta_chain::genesis::Genesis;
+use dervanta_node::{is_safety_log_copy, recover_safety_log, upgrade_test_node};
 use dervanta_storage::DirectoryLock;
 
 use super::command::{
@@ -68,6 +69,14 @@ impl DevnetDirectory {
         }
         if is_resumed {
             eprintln!("Resuming the devnet in {}", layout.0.display());
+            let genesis = Genesis::open(layout.get_genesis_directory())?;
+            for index in 0..total_count {
+                upgrade_test_node(
+                    &genesis,
+                    &layout.get_key_directory(index),
+                    &layout.get_data_directory(index),
+                )?;
+            }
             recover_copied_logs(&layout, configuration.get_node_count())?;
         } else {
             create_devnet(&layout, &configuration)?;
@@ -119,9 +128,6 @@ impl DevnetDirectory {
 /// on this chain that its log lacks.
 fn recover_copied_logs(layout: &Layout, node_count: usize) -> Result<()> {
     let mut key_directories = (0..node_count).map(|index| layout.get_key_directory(index));
-    key_directories
-        .clone()
-        .try_for_each(|directory| bind_safety_log(&directory.join("safety.log").into()))?;
     for key_directory in key_directories.clone() {
         if !is_safety_log_copy(&key_directory)? {
             return Ok(());

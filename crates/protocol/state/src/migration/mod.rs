@@ -2,12 +2,14 @@
 //!
 //! While the tip has version 1, the frozen crate executes each block and computes the state root.
 //! The [`State`]'s ledger and membership are then conversions of its state, for readers only. They
-//! become the state in the first block of version 2. The final chain names that block, so nodes
+//! become the state in the first later block. The final chain names that block, so nodes
 //! migrate at the same height even if they stopped at different ones.
 
 mod history;
+mod lazy_ledger;
+mod ledger;
 mod membership;
-mod peer_snapshot;
+mod reencoding;
 mod results;
 
 use std::io::Read;
@@ -17,8 +19,8 @@ use dervanta_membership::Membership;
 use dervanta_types::{Block, GenesisHeader, Height, History, HistoryRecord};
 use dervanta_version1 as version1;
 
+pub use self::lazy_ledger::LazyLedger;
 pub use self::results::decode_results;
-use crate::lazy_ledger::LazyLedger;
 use crate::{BlockOutput, SnapshotError, State, Tip};
 
 /// Converts the membership file of a `genesis` of version 1.
@@ -77,7 +79,7 @@ impl State {
     }
 
     /// Ends version 1, if the tip has it, and returns the history records of all its heights. The
-    /// first block of version 2 starts with this.
+    /// first block of a later version starts with this.
     pub(crate) fn finish_version1(&mut self) -> Vec<Arc<HistoryRecord>> {
         self.append_version1_history(self.tip.height)
     }

@@ -89,11 +89,6 @@ impl Ledger {
         self.accounts.get_store().get_record(id.to_index())
     }
 
-    /// Returns the highest ID that has a ticket list.
-    pub fn get_last_ticket_list_id(&self) -> Option<DrawId> {
-        self.draws.get_ticket_lists().keys().max().copied()
-    }
-
     /// Returns the ticket list of the draw `id`, if it is open or closed.
     pub fn get_purchases(&self, id: DrawId) -> Option<&[Purchase]> {
         self.draws.get_ticket_lists().get(&id).map(Vec::as_slice)

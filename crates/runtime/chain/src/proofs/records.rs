@@ -158,8 +158,7 @@ impl ProofService {
         access: Access,
     ) -> ReadResult<RecordResponse<R>> {
         let state = self.head.read_visible_state()?;
-        // The first access to a ledger of version 1 converts all of it.
-        if access == Access::NonBlocking && state.tip.version == 1 {
+        if access == Access::NonBlocking && !state.ledger.is_loaded() {
             return Err(ReadError::WouldBlock);
         }
         let record = get_record(&state.ledger, id);

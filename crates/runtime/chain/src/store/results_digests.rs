@@ -43,7 +43,7 @@ impl DigestFile {
         let Some(size_bytes) = directory.join(FILE_NAME).read_size_bytes()? else { return Ok(()) };
         let file = Self::open(directory)?;
         (heights.gaps(&(0..=size_bytes / ENTRY_BYTES as u64)).flatten().map(Height))
-            .filter(|&height| file.read_digest(height).is_some())
+            .filter(|&height| get_entry_offset(height) < size_bytes)
             .try_for_each(|height| file.0.write_at(get_entry_offset(height), &[0; ENTRY_BYTES]))?;
         file.0.sync_data()
     }

@@ -12,9 +12,9 @@ use dervanta_sync::PinnedBlock;
 use dervanta_types::{ChainId, Checkpoint, Height};
 
 use self::verification::{UnverifiedRecords, find_unverified_records};
-use crate::ChainError;
 use crate::genesis::Genesis;
 use crate::store::*;
+use crate::{ChainError, UpgradeError};
 
 /// The files in which earlier releases kept trust and progress.
 const OBSOLETE_FILE_NAMES: [&str; 10] = [
@@ -70,6 +70,18 @@ pub fn needs_upgrade(
     })
 }
 
+/// Fails if [`needs_upgrade`] holds.
+pub fn check_upgrade(
+    genesis: &Genesis,
+    data_directory: impl Into<StoragePath>,
+) -> Result<(), ChainError> {
+    let directory = data_directory.into();
+    match needs_upgrade(genesis, &directory)? {
+        true => Err(UpgradeError::Required { directory: directory.get_path().into() }.into()),
+        false => Ok(()),
+    }
+}
+
 /// Locks the stopped node's `data_directory`, and verifies its records with `trust`. It changes no
 /// file, and is the only step that can refuse.
 pub fn prepare_upgrade(
@@ -83,10 +95,9 @@ pub fn prepare_upgrade(
     let is_needed = needs_upgrade(genesis, &directory)?;
     let may_be_forged = !trust.trusts_stored_chain
         && Checkpoint::from_genesis(&genesis.header).is_expired(&genesis.header, now_ms);
-    let unverified = match is_needed && may_be_forged {
-        true => find_unverified_records(genesis, &directory, trust, now_ms)?,
-        false => UnverifiedRecords::default(),
-    };
+    let unverified = (is_needed && may_be_forged)
+        .then(|| find_unverified_records(genesis, &directory, trust, now_ms))
+        .transpose()?;
     Ok(PreparedUpgrade {
         directory,
         chain_id: genesis.chain_id,
@@ -101,7 +112,8 @@ pub struct PreparedUpgrade {
     directory: StoragePath,
     chain_id: ChainId,
     is_needed: bool,
-    unverified: UnverifiedRecords,
+    /// `None` if no record needs a verification.
+    unverified: Option<UnverifiedRecords>,
     _lock: DirectoryLock,
 }
 
@@ -110,7 +122,9 @@ impl PreparedUpgrade {
     pub fn apply_changes(self) -> Result<UpgradeReport, ChainError> {
         let directory = &self.directory;
         if self.is_needed {
-            move_to_import(directory, &self.unverified)?;
+            if let Some(records) = &self.unverified {
+                move_to_import(directory, records)?;
+            }
             convert_marker_files(directory)?;
             match read_directory_version(directory, &self.chain_id)? {
                 Some(_) => write_marker(directory, &self.chain_id)?,
@@ -119,7 +133,9 @@ impl PreparedUpgrade {
             }
         }
         let blocks = BlockLogs::open(directory, HeightLog::open_read_only)?.blocks;
-        let heights = HeightSet::from_iter(self.unverified.log_heights.into_iter().flatten());
+        let heights = HeightSet::from_iter(
+            self.unverified.unwrap_or_default().log_heights.into_iter().flatten(),
+        );
         Ok(UpgradeReport {
             height: Height(blocks.get_range().map_or(0, |range| *range.end())),
             unverified_heights: heights.into_iter().collect(),
@@ -129,16 +145,19 @@ impl PreparedUpgrade {
 
 /// The index stays, because it serves no history until its last block matches the chain's.
 fn move_to_import(directory: &StoragePath, records: &UnverifiedRecords) -> Result<(), ChainError> {
-    if records.snapshot_heights.is_empty() && records.log_heights.iter().all(HeightSet::is_empty) {
+    let import_directory = directory.join(IMPORT_DIRECTORY_NAME);
+    // An interrupted call may have moved everything without making that durable.
+    if records.snapshot_heights.is_empty()
+        && records.log_heights.iter().all(HeightSet::is_empty)
+        && !import_directory.exists()
+    {
         return Ok(());
     }
-    let import_directory = directory.join(IMPORT_DIRECTORY_NAME);
+    create_directory(import_directory.join("snapshots"))?;
     let move_file = |name: &str| -> Result<(), ChainError> {
         let (path, new_path) = (directory.join(name), import_directory.join(name));
         if path.read_entry_kind()?.is_some() {
-            create_directory(new_path.get_parent())?;
             path.rename_to(&new_path)?;
-            [new_path, path].iter().try_for_each(|path| path.get_parent().sync_directory())?;
         }
         Ok(())
     };
@@ -147,6 +166,11 @@ fn move_to_import(directory: &StoragePath, records: &UnverifiedRecords) -> Resul
     }
     for height in &records.snapshot_heights {
         move_file(&format!("snapshots/{:020}.snapshot", height.0))?;
+    }
+    for parent in [&import_directory, directory] {
+        create_directory(parent.join("snapshots"))?;
+        parent.join("snapshots").sync_directory()?;
+        parent.sync_directory()?;
     }
     // A digest would accept a peer's copy of forged results.
     DigestFile::erase_digests_outside(directory, &records.verified_heights)?;

@@ -94,9 +94,11 @@ async fn refuses_a_low_maximum_fee_and_quotes_the_price() {
     node.commit_empty_blocks(1);
     let quote: PricesResponse = send_request(node.api.build_get("/v1/prices")).await.unwrap();
     assert_eq!(quote.prices, fixture.genesis.header.parameters.get_base_prices());
-    for (max_fee, expected) in
-        [(Some(0), Err((400, FeeTooLow))), (Some(1), Ok(vec![Pending])), (None, Ok(vec![Pending]))]
-    {
+    for (max_fee, expected) in [
+        (Some(0), Err((400, FeeTooLow))),
+        (Some(1), Ok(vec![Pending])),
+        (None, Err((400, MalformedTransaction))),
+    ] {
         let body =
             TransactionBody { max_fee: max_fee.map(Amount), ..fixture.sign_transfer(0, 5, 1).body };
         let transaction = body.sign(&fixture.genesis.chain_id, &get_account_key(0));

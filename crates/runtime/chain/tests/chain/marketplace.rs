@@ -1,20 +1,16 @@
 //! The marketplace routes over the chain's logs and their pruning.
 
 use std::os::unix::fs::symlink;
-use std::process::Command;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 
 use dervanta_api::{IndexBackend, serve_api};
-use dervanta_chain::genesis::Genesis;
 use dervanta_chain::open_chain;
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::{ApiError, BlockResponse, HistoryResponse, StatusResponse, TicketProof};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
-use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use crate::support::*;
@@ -297,14 +293,9 @@ async fn replay_starts_above_its_height_only_after_damage() {
 /// The node's own state can have dropped those draws since.
 #[test]
 fn replay_reports_the_settled_draws_of_version_1() {
-    let (directory, mut options) = (TempDir::new().unwrap(), Fixture::new().options);
-    let archive_path =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1/devnet.tar.gz");
-    let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
-    assert!(status.unwrap().success());
-    let genesis = Genesis::open(directory.path().join("devnet/genesis")).unwrap();
-    options.data_directory = directory.path().join("devnet/nodes/0/data");
-    let (chain, _writer) = open_chain(Arc::new(genesis), options, Box::new(drop)).unwrap();
+    let (fixture, _directory) = crate::stored_chains::unpack_devnet(1);
+    let (chain, _writer) =
+        open_chain(fixture.genesis.clone(), fixture.options.clone(), Box::new(drop)).unwrap();
 
     let mut replay = chain.clone().start_replay(Height(0)).unwrap();
     let blocks = (0..chain.head.get_height().0).map(|_| replay.execute_block().unwrap());

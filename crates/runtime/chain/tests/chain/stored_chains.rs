@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use dervanta_chain::genesis::Genesis;
-use dervanta_crypto::Hash;
+use dervanta_chain::{UpgradeTrust, prepare_upgrade};
 use dervanta_state::{SnapshotError, State};
 use dervanta_types::api::{BeaconResponse, ErrorCode};
 use dervanta_types::*;
@@ -21,6 +21,9 @@ pub fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
     assert!(status.unwrap().success());
     fixture.genesis = Arc::new(Genesis::open(directory.path().join("devnet/genesis")).unwrap());
     fixture.options.data_directory = directory.path().join("devnet/nodes/0/data");
+    let trust = UpgradeTrust { trusts_stored_chain: true, ..UpgradeTrust::default() };
+    let upgrade = prepare_upgrade(&fixture.genesis, &fixture.options.data_directory, &trust, 0);
+    upgrade.unwrap().apply_changes().unwrap();
     (fixture, directory)
 }
 
@@ -93,42 +96,13 @@ pub fn copy_blocks(server: &Node, node: &mut Node, last_height: Height) {
     }
 }
 
+/// That format can be verified only once it is loaded.
 #[tokio::test]
-async fn rejects_an_altered_snapshot_of_version_1() {
+async fn rejects_even_a_true_snapshot_of_version_1_from_a_peer() {
     let (fixture, _directory) = unpack_devnet(1);
     let chain = &fixture.start_node().await.chain;
     let payload = chain.stored.read_snapshot_chunk(Height(48), 0).unwrap();
     let anchor = chain.stored.load_final_block(Height(49)).unwrap().block.header;
-    let find_error = |payload: &[u8], anchor: &Header| {
-        State::read_peer_snapshot(fixture.genesis.chain_id, anchor, payload).err()
-    };
-    assert!(find_error(&payload, &anchor).is_none());
-    assert!(find_error(&[&payload[..], &[0]].concat(), &anchor).is_some());
-    assert!(
-        find_error(&payload, &Header { parent_state_root: Hash::ZERO, ..Header::clone(&anchor) })
-            .is_some()
-    );
-    let ledger_offset = 8 + u64::from_le_bytes(*payload.first_chunk().unwrap()) as usize;
-    let mut has_altered_ticket_list = false;
-    for offset in (0..ledger_offset).step_by(37).chain(ledger_offset..payload.len()) {
-        let mut altered_payload = payload.clone();
-        altered_payload[offset] ^= 1;
-        let error = find_error(&altered_payload, &anchor);
-        assert!(error.is_some(), "offset {offset}");
-        has_altered_ticket_list |=
-            matches!(error, Some(SnapshotError::Mismatch("ticket_list_hash")));
-    }
-    assert!(has_altered_ticket_list);
-
-    // The ticket lists follow the version byte and three sections, which each end with an empty frame.
-    let (mut offset, mut section_count) = (ledger_offset + 1, 0);
-    while section_count < 3 {
-        let frame_bytes = u32::from_le_bytes(*payload[offset..].first_chunk().unwrap()) as usize;
-        (offset, section_count) =
-            (offset + 4 + frame_bytes, section_count + u8::from(frame_bytes == 0));
-    }
-    let unknown_draw_frame = [3, 0, 0, 0, 100, 0, 1];
-    let padded_payload = [&payload[..offset], &unknown_draw_frame, &payload[offset..]].concat();
-    let error = find_error(&padded_payload, &anchor);
-    assert!(matches!(error, Some(SnapshotError::Mismatch("ticket_list_hash"))), "{error:?}");
+    let error = State::read_peer_snapshot(fixture.genesis.chain_id, &anchor, &payload[..]).err();
+    assert!(matches!(error, Some(SnapshotError::Decode(_))), "{error:?}");
 }

@@ -30,7 +30,7 @@ impl RawClient {
         socket.set_recv_buffer_size(4096).unwrap();
         let mut socket = socket.connect(cluster.peers[0].address.parse().unwrap()).await.unwrap();
         let (mut request, mut response, mut confirmation) = ([0; 106], [0; 58], [0; 16]);
-        noise.write_message(&[2; 10], &mut request).unwrap();
+        noise.write_message(&[4; 10], &mut request).unwrap();
         socket.write_all(&request).await.unwrap();
         socket.read_exact(&mut response).await.unwrap();
         noise.read_message(&response, &mut [0; 10]).unwrap();

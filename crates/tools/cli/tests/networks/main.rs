@@ -11,10 +11,12 @@ mod load;
 #[cfg(target_os = "linux")]
 mod plan;
 mod relaunch;
+mod stored_answers;
 mod stored_devnet;
 mod support;
 mod testnet;
 mod transactions;
+mod upgrade;
 mod version1;
 mod version2;
 mod version3;

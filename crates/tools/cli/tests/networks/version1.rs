@@ -9,6 +9,7 @@ use dervanta_types::marketplace::{ListOptions, TicketResult};
 use dervanta_types::{AccountId, Height};
 use serde_json::Value;
 
+use crate::stored_answers::compare_answers;
 use crate::stored_devnet::{DEVNET, StoredDevnet};
 
 const PORTS: Range<u16> = 13_000..13_012;
@@ -16,20 +17,6 @@ const PORTS: Range<u16> = 13_000..13_012;
 const LAST_VERSION1_HEIGHT: Height = Height(55);
 
 impl StoredDevnet {
-    /// Checks that every node holds the same last block of version 1 and first block of version 4.
-    async fn assert_common_upgrade(&self) {
-        let mut block_ids = Vec::new();
-        for node in &self.devnet.get_manifest().nodes {
-            let client = NodeClient::new(&node.api_url);
-            let parent = client.get_block(LAST_VERSION1_HEIGHT).await.unwrap();
-            let block = client.get_block(LAST_VERSION1_HEIGHT.get_next()).await.unwrap();
-            assert_eq!(block.parent_id, parent.block_id);
-            block_ids.push(block.block_id);
-            assert_eq!([parent, block].map(|block| block.header.unwrap().version), [1, 4]);
-        }
-        assert_eq!(block_ids, [block_ids[0]; 4]);
-    }
-
     /// A current root proves the receipts, the beacons and the exported draw of version 1.
     fn verify_stored_history(&self) {
         let read_file = |name| fs::read_to_string(self.workspace.get_path(name)).unwrap();
@@ -115,7 +102,8 @@ impl StoredDevnet {
 async fn continues_from_different_tips_with_the_stored_history() {
     let mut chain = StoredDevnet::open_fixture(1, PORTS).await;
     chain.start_nodes(0..4).await;
-    chain.assert_common_upgrade().await;
+    chain.assert_upgrade_after(LAST_VERSION1_HEIGHT, 1).await;
+    compare_answers(&chain, "earlier-answers.tar.xz", "answers-1.jsonl").await;
     chain.settle_open_draw();
     chain.verify_stored_history();
     chain.ignore_unproven_group_id();
@@ -132,9 +120,9 @@ async fn continues_from_different_tips_with_the_stored_history() {
     let wallet_file = WalletFile::read(&chain.workspace.get_path("encrypted-wallet.json")).unwrap();
     let wallet = wallet_file.unlock(Some(read_file("password.txt").trim_end())).unwrap();
     assert_eq!(wallet.get_public_key(), wallet_file.get_public_key());
-    // The release of version 1 refuses a directory with this marker, instead of deleting its blocks.
+    // Earlier releases refuse a directory with this marker, instead of deleting its blocks.
     let marker = fs::read(chain.workspace.get_path("devnet/nodes/0/data/chain-id")).unwrap();
-    assert_eq!(marker[0], 2);
+    assert_eq!(marker[0], 3);
 }
 
 #[tokio::test]
@@ -143,7 +131,7 @@ async fn finishes_the_prepared_block_without_the_node_that_executed_it() {
     fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/index")).unwrap();
     chain.start_nodes(1..4).await;
     chain.start_nodes(0..1).await;
-    chain.assert_common_upgrade().await;
+    chain.assert_upgrade_after(LAST_VERSION1_HEIGHT, 1).await;
     chain.settle_open_draw();
     chain.compare_indexes().await;
 }

@@ -7,6 +7,7 @@ use dervanta_client::NodeClient;
 use dervanta_types::Height;
 use serde_json::Value;
 
+use crate::stored_answers::compare_answers;
 use crate::stored_devnet::{DEVNET, StoredDevnet};
 
 const PORTS: Range<u16> = 13_021..13_033;
@@ -29,7 +30,7 @@ async fn check_blocks(chain: &StoredDevnet) {
     }
 }
 
-fn check_receipts(chain: &StoredDevnet) {
+pub fn check_receipts(chain: &StoredDevnet) {
     let archive_url = &chain.devnet.get_manifest().nodes[0].api_url;
     let history = ["0", "1", "2", "3"].map(|account| {
         chain.run_command(&format!("account history {account} --endpoint {archive_url}"))
@@ -44,7 +45,7 @@ fn check_receipts(chain: &StoredDevnet) {
     }
 }
 
-fn check_proofs_and_checkpoints(chain: &StoredDevnet) {
+pub fn check_proofs_and_checkpoints(chain: &StoredDevnet, stored_checkpoint_path: &str) {
     let offline = format!("--chain-id {}", chain.devnet.get_manifest().chain_id);
     let stored =
         chain.workspace.run_command(&format!("draw verify --file draw-proof.json {offline}"));
@@ -52,13 +53,13 @@ fn check_proofs_and_checkpoints(chain: &StoredDevnet) {
     let tickets =
         chain.workspace.run_command(&format!("draw tickets --file player-proof.json {offline}"));
     assert_eq!(tickets["result"], "won", "{tickets}");
-    for name in ["checkpoint.json", "stored-checkpoint.txt"] {
+    for name in ["checkpoint.json", stored_checkpoint_path] {
         chain.run_command(&format!("account show 0 --checkpoint-file {name}"));
     }
 }
 
-fn check_wallets_and_transaction_files(chain: &StoredDevnet) {
-    assert_eq!(chain.run_command("transaction send applied-swap.json")["height"], 17);
+pub fn check_wallets_and_transaction_files(chain: &StoredDevnet, swap_height: u64) {
+    assert_eq!(chain.run_command("transaction send applied-swap.json")["height"], swap_height);
     chain.run_command(
         "transaction sign incomplete-payment.json --wallet devnet/wallets/account-0.json",
     );
@@ -78,7 +79,8 @@ async fn continues_with_every_stored_format() {
     fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/snapshots")).unwrap();
     chain.start_nodes(0..4).await;
     check_blocks(&chain).await;
+    compare_answers(&chain, "earlier-answers.tar.xz", "answers-2.jsonl").await;
     check_receipts(&chain);
-    check_proofs_and_checkpoints(&chain);
-    check_wallets_and_transaction_files(&chain);
+    check_proofs_and_checkpoints(&chain, "stored-checkpoint.txt");
+    check_wallets_and_transaction_files(&chain, 17);
 }

@@ -1,17 +1,24 @@
-//! Protocol version 3 on a new chain, and by signal on one that the release of version 2 started.
+//! Upgrades what the release of protocol version 3 stored in `fixtures/version-3`.
 
 use std::ops::Range;
 
 use dervanta_client::NodeClient;
-use dervanta_devnet::testing::{create_test_options, find_events, poll_until_some};
-use dervanta_devnet::{ChainFlags, Devnet};
+use dervanta_devnet::Devnet;
+use dervanta_devnet::testing::{find_events, poll_until_some};
 use dervanta_types::Height;
 use serde_json::Value;
 
+use crate::stored_answers::compare_answers;
 use crate::stored_devnet::{DEVNET, StoredDevnet};
 use crate::support::Workspace;
+use crate::version2::{
+    check_proofs_and_checkpoints, check_receipts, check_wallets_and_transaction_files,
+};
 
-const PORTS: Range<u16> = 28_981..28_993;
+const PORTS: Range<u16> = 18_701..18_713;
+const SCHEDULED_PORTS: Range<u16> = 28_981..28_993;
+/// Node 1 has executed this block, nodes 0 and 2 have prepared it, and node 3 lacks its ancestors.
+const LAST_VERSION3_HEIGHT: Height = Height(84);
 /// The node that misses the activation.
 const LAGGING_INDEX: usize = 3;
 
@@ -44,40 +51,44 @@ fn connect_node(devnet: &Devnet, index: usize) -> NodeClient {
     NodeClient::new(&devnet.get_manifest().nodes[index].api_url)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn new_chain_has_version_3_from_its_first_block() {
-    let workspace = Workspace::new();
-    let executable = env!("CARGO_BIN_EXE_dervanta");
-    let options = create_test_options(&workspace.get_path(""), executable, ChainFlags::default());
-    let devnet = Devnet::start(&options).await.unwrap();
-    let node = connect_node(&devnet, 0);
-    assert_eq!(node.get_block(Height(1)).await.unwrap().header.unwrap().version, 3);
-    // Clients of version 2 refuse a genesis with a higher number.
-    assert_eq!(node.get_genesis().await.unwrap().version, 2);
-    assert_eq!(find_events(&devnet, 0, "signal_missing"), []);
+#[tokio::test]
+async fn continues_from_different_tips_with_every_stored_format() {
+    let mut chain = StoredDevnet::open_archive(3, "devnet.tar.xz", PORTS).await;
+    chain.start_nodes(0..4).await;
+    chain.assert_upgrade_after(LAST_VERSION3_HEIGHT, 3).await;
+    compare_answers(&chain, "devnet.tar.xz", "answers.jsonl").await;
+    check_receipts(&chain);
+    check_proofs_and_checkpoints(
+        &chain,
+        &format!("checkpoints/{}", chain.devnet.get_manifest().chain_id),
+    );
+    chain.run_command("account show 0 --checkpoint-directory checkpoints");
+    check_wallets_and_transaction_files(&chain, 22);
+
+    let listing = chain.run_command("transaction inspect revoked-listing.json");
+    assert_eq!(listing["steps"][0]["operation"]["list_item"]["price"], "1", "{listing}");
+    chain.run_command("item list 1 --price 40 --wallet devnet/wallets/account-1.json");
+    assert_eq!(chain.run_command("item show 1")["price"], "40");
+}
+
+#[tokio::test]
+async fn finishes_the_prepared_block_without_the_node_that_executed_it() {
+    let mut chain = StoredDevnet::open_archive(3, "devnet.tar.xz", PORTS).await;
+    chain.start_nodes([0, 2, 3]).await;
+    chain.start_nodes([1]).await;
+    chain.assert_upgrade_after(LAST_VERSION3_HEIGHT, 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn activates_version_3_by_signal_without_one_validator() {
-    let mut chain = StoredDevnet::open_archive(2, "signal-devnet.tar.gz", PORTS).await;
-    chain.start_nodes(0..4).await;
-    assert_eq!(find_events(&chain.devnet, 0, "signal_missing").len(), 1);
-    chain.workspace.run_command(&supersede_recovery_key(&chain.workspace, 1));
-    assert!(get_recovery_key(&chain.workspace, 1).is_string(), "version 2 applies the delayed key");
+async fn replaces_a_scheduled_version_3_without_one_validator() {
+    let mut chain = StoredDevnet::open_archive(3, "scheduled-devnet.tar.xz", SCHEDULED_PORTS).await;
+    chain.devnet.edit_node_command(0, |command| command.push("--signal-version=3".into()));
+    chain.start_nodes(0..LAGGING_INDEX).await;
+    assert_eq!(find_events(&chain.devnet, 1, "signal_missing"), []);
     let node = connect_node(&chain.devnet, 0);
     let protocol = node.get_status().await.unwrap().protocol;
-    assert_eq!((protocol.version, protocol.signal_count), (2, 0));
-
-    for index in 0..LAGGING_INDEX {
-        chain.devnet.edit_node_command(index, |command| command.push("--signal-version=3".into()));
-        chain.start_nodes(index..index + 1).await;
-    }
-    chain.devnet.kill_node(LAGGING_INDEX);
-    poll_until_some("version 3", async || {
-        (node.get_status().await.unwrap().protocol.version == 3).then_some(())
-    })
-    .await;
-    let send_command = supersede_recovery_key(&chain.workspace, 2);
+    assert_eq!((protocol.version, protocol.signal_count, protocol.activation_height), (4, 0, None));
+    let send_command = supersede_recovery_key(&chain.workspace, 1);
 
     // Node 1 restarts from a snapshot with a key history, and the quorum then needs the lagging node.
     let height = node.get_status().await.unwrap().height;
@@ -89,5 +100,5 @@ async fn activates_version_3_by_signal_without_one_validator() {
     chain.start_nodes(1..2).await;
     chain.devnet.kill_node(2);
     chain.workspace.assert_failure(&send_command, "recovery key");
-    assert_eq!(get_recovery_key(&chain.workspace, 2), Value::Null);
+    assert_eq!(get_recovery_key(&chain.workspace, 1), Value::Null);
 }

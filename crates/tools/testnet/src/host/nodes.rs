@@ -13,6 +13,7 @@ use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::{Process, ProcessSet};
 use dervanta_node::LogFormat;
 use dervanta_node::keys::{KeyDirectory, SigningHistory};
+use dervanta_node::upgrade_test_node;
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::ChainId;
 use rand::seq::IteratorRandom;
@@ -69,7 +70,7 @@ impl Host {
 
     pub async fn supervise_nodes(&self, processes: &mut ProcessSet) -> Result<()> {
         let mut child_exits = signal(SignalKind::child())?;
-        self.create_missing_keys().await?;
+        self.prepare_directories().await?;
         self.start_nodes(processes)?;
         loop {
             for (index, status) in processes.reap_processes() {
@@ -83,9 +84,22 @@ impl Host {
         }
     }
 
+    /// Creates the missing keys, and upgrades the files that an earlier release wrote.
+    pub async fn prepare_directories(&self) -> Result<()> {
+        self.create_missing_keys().await?;
+        let (genesis, layout) = (open_genesis(&self.genesis_directory)?, &self.layout);
+        self.indices.clone().try_for_each(|index| {
+            upgrade_test_node(
+                &genesis,
+                &layout.get_key_directory(index),
+                &layout.get_data_directory(index),
+            )
+        })
+    }
+
     /// The seed recreates a key, but not what it has signed. So a key gets a complete safety log
     /// only if nothing shows that its node may have run before.
-    pub async fn create_missing_keys(&self) -> Result<()> {
+    async fn create_missing_keys(&self) -> Result<()> {
         let mut has_chain_started = self.options.lost_state.then_some(true);
         for index in self.indices.clone() {
             self.check_chain_id(index)?;

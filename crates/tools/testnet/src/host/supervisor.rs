@@ -101,7 +101,7 @@ impl<'a> Supervisor<'a> {
     }
 
     async fn execute_events(&mut self) -> Result<()> {
-        self.host.create_missing_keys().await?;
+        self.host.prepare_directories().await?;
         for index in self.host.indices.clone() {
             ensure!(!self.host.is_running(index)?, "node {index} is already running");
             self.executor.start_node(&mut self.nodes, index)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use dervanta_block_fixture::create_block;
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
+use dervanta_chain::{Chain, ChainOptions, ChainWriter, UpgradeTrust, open_chain, prepare_upgrade};
 use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
 use dervanta_crypto::Hash;
@@ -391,8 +391,10 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
     let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
     assert!(status.unwrap().success());
     let genesis = Arc::new(Genesis::open(directory.path().join("devnet/genesis")).unwrap());
-    let (peer_chain, _) =
-        open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"), false);
+    let peer_directory = directory.path().join("devnet/nodes/0/data");
+    let trust = UpgradeTrust { trusts_stored_chain: true, ..UpgradeTrust::default() };
+    prepare_upgrade(&genesis, &peer_directory, &trust, 0).unwrap().apply_changes().unwrap();
+    let (peer_chain, _) = open_data_directory(&genesis, &peer_directory, false);
     let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"), false);
     let fixture = Fixture { identities: Vec::new(), genesis, chain, writer, directory };
     for (height, expected) in [

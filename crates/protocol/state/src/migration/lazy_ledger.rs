@@ -1,13 +1,13 @@
 //! The ledger of a state, whichever protocol version its tip has.
 
-mod conversion;
-
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, OnceLock};
 
 use dervanta_ledger::Ledger;
 use dervanta_types::{Draw, DrawId};
 use dervanta_version1 as version1;
+
+use super::ledger::{migrate_draw, migrate_ledger};
 
 /// Dereferences to the [`Ledger`].
 ///
@@ -16,7 +16,7 @@ use dervanta_version1 as version1;
 #[derive(Clone)]
 pub struct LazyLedger {
     ledger: OnceLock<Arc<Ledger>>,
-    pub(crate) source: Option<Arc<version1::State>>,
+    pub(super) source: Option<Arc<version1::State>>,
 }
 
 impl From<Ledger> for LazyLedger {
@@ -26,19 +26,24 @@ impl From<Ledger> for LazyLedger {
 }
 
 impl LazyLedger {
-    pub(crate) fn from_version1(source: Arc<version1::State>) -> Self {
+    pub(super) fn from_version1(source: Arc<version1::State>) -> Self {
         Self { ledger: OnceLock::new(), source: Some(source) }
     }
 
     /// Converts only the draw `id`. Returns `None` unless the tip has version 1 and the draw exists.
     pub fn load_version1_draw(&self, id: DrawId) -> Option<Draw> {
-        self.source.as_ref()?.ledger.get_draws().get(id.0 as usize).map(conversion::migrate_draw)
+        self.source.as_ref()?.ledger.get_draws().get(id.0 as usize).map(migrate_draw)
+    }
+
+    /// Returns whether an access takes constant time.
+    pub fn is_loaded(&self) -> bool {
+        self.ledger.get().is_some()
     }
 
     /// Returns the ledger as a pointer that can outlive the state.
     pub fn load_shared(&self) -> &Arc<Ledger> {
         let get_source = || self.source.as_ref().expect("ledger or source is set");
-        self.ledger.get_or_init(|| Arc::new(conversion::migrate_ledger(get_source())))
+        self.ledger.get_or_init(|| Arc::new(migrate_ledger(get_source())))
     }
 }
 

@@ -1,0 +1,63 @@
+//! Compares an upgraded chain with the answers that the release of version 3 gave for it.
+
+use std::fs;
+use std::process::Command;
+
+use dervanta_devnet::testing::poll_until_some;
+use serde_json::Value;
+
+use crate::stored_devnet::{FIXTURE_DIRECTORY, StoredDevnet};
+
+/// The fields that depend on the node's current state root.
+const PROOF_FIELDS: [&str; 2] = ["state", "path"];
+
+/// Checks every recorded balance, item, draw, block, beacon, receipt and index row at both archives.
+pub async fn compare_answers(chain: &StoredDevnet, archive_name: &str, file_name: &str) {
+    let archive_path = format!("{FIXTURE_DIRECTORY}/version-3/{archive_name}");
+    let mut command = Command::new("tar");
+    command.args(["-xf", &archive_path, file_name]).current_dir(chain.workspace.get_path(""));
+    assert!(command.status().unwrap().success());
+    let (client, mut differences) = (reqwest::Client::new(), Vec::new());
+    for line in fs::read_to_string(chain.workspace.get_path(file_name)).unwrap().lines() {
+        let mut answer: Value = line.parse().unwrap();
+        let (mut expected, path) = (answer["body"].take(), answer["path"].as_str().unwrap());
+        expected.as_object_mut().unwrap().remove("height");
+        for node in &chain.devnet.get_manifest().nodes[..2] {
+            let actual: Value = poll_until_some(path, async || {
+                let response = client.get(format!("{}{path}", node.api_url)).send().await.unwrap();
+                let is_temporary = matches!(response.status().as_u16(), 429 | 503);
+                response.json().await.ok().filter(|_| !is_temporary)
+            })
+            .await;
+            find_differences(path, &expected, &actual, &mut differences);
+        }
+    }
+    assert!(differences.is_empty(), "{differences:#?}");
+}
+
+/// `actual` may have further fields.
+fn find_differences(path: &str, expected: &Value, actual: &Value, differences: &mut Vec<String>) {
+    match (expected, actual) {
+        (Value::Object(fields), Value::Object(_)) => {
+            for (name, field) in
+                fields.iter().filter(|(name, _)| !PROOF_FIELDS.contains(&name.as_str()))
+            {
+                // An item's stored sequence number is its first version.
+                let (name, field) = match name.as_str() {
+                    "listing_sequence" if fields.contains_key("owner") => {
+                        ("version", &field.to_string().into())
+                    }
+                    name => (name, field),
+                };
+                find_differences(&format!("{path}.{name}"), field, &actual[name], differences);
+            }
+        }
+        (Value::Array(elements), Value::Array(others)) if elements.len() == others.len() => {
+            for (index, (element, other)) in elements.iter().zip(others).enumerate() {
+                find_differences(&format!("{path}.{index}"), element, other, differences);
+            }
+        }
+        _ if expected == actual => {}
+        _ => differences.push(format!("{path} is {actual}; expected {expected}")),
+    }
+}
