@@ -1,6 +1,7 @@
 """Creates a devnet, and runs its nodes as child processes into which faults are injected."""
 
 import json
+import os
 import random
 import re
 import shutil
@@ -15,7 +16,10 @@ from pathlib import Path
 from audit.encoding import Json
 from audit.record import DiskState, Process, Record, get_time_ms
 
-BASE_PORTS = range(20_000, 30_000, 100)
+FIRST_PORT, LAST_PORT = map(
+    int, (os.getenv("DERVANTA_TEST_BASE_PORTS") or "20000-30000").split("-")
+)
+BASE_PORTS = range(FIRST_PORT + 1, LAST_PORT - 50, 100)
 STARTUP_TIMEOUT = "120s"
 BEHAVIOUR_COUNTS_PATH = "keys/behaviour-counts.json"
 ARCHIVE_NODES = (0, 1)  # A devnet starts these with --archive and --index.

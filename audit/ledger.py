@@ -93,7 +93,7 @@ class Ledger(State):
             is_stale
             or transaction.expiry < self.height
             or transaction.id in self._replay_set[transaction.expiry]
-            or (transaction.max_fee is not None and transaction.max_fee < fee)
+            or transaction.max_fee < fee
             or int(self.accounts[payer]["balance"]) < fee
         ):
             self.results.no_op_count += 1

@@ -83,7 +83,7 @@ def print_coverage(record: Record, chain: Chain) -> None:
         "Transactions": {
             "signed": len(record.transactions),
             "executed": len(executed),
-            "of those in format 1": sum(each.max_fee is None for each in executed),
+            "of those with preconditions": sum(bool(each.preconditions) for each in executed),
             "no-ops in blocks": sum(block.results.no_op_count for block in chain.blocks),
         },
         "Outcomes": Counter(

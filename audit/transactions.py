@@ -1,4 +1,4 @@
-"""Signs transactions of formats 1 and 2, and locates them in a batch."""
+"""Signs transactions, and locates them in a batch."""
 
 import re
 from collections import defaultdict
@@ -13,6 +13,7 @@ from audit.encoding import EXTENSIONS, OPERATION, Json, encode_integer, encode_t
 # A salt is FIRST_SALT plus the transaction's index, so its last two encoded bytes are constant.
 FIRST_SALT = 0x0F << 28 | 0x55 << 21
 SALT_SUFFIX = re.compile(rb"\xd5\x0f")
+FORMAT_BYTE = b"\2"
 EMPTY_GROUP = {"cosigners": [], "payer_index": 0, "operations": []}
 
 
@@ -21,7 +22,7 @@ class Body:
     sender: int
     expiry: int
     salt: int
-    max_fee: int | None  # None selects format 1.
+    max_fee: int
     operation: Json
     extensions: list[Json]
 
@@ -56,20 +57,15 @@ class Transaction(Body):
 def sign_transaction(chain_id: bytes, keys: list[SigningKey], body: Body) -> Transaction:
     """`keys` has one key for each of `body.signers`."""
     encoded = b"".join(map(encode_integer, (body.sender, body.expiry, body.salt)))
-    if body.max_fee is None:
-        format_byte, domain = b"\1", "dervanta/transaction-id"
-        encoded += OPERATION(body.operation)
-    else:
-        format_byte, domain = b"\2", "dervanta/transaction-id/2"
-        encoded += encode_integer(body.max_fee) + OPERATION(body.operation)
-        encoded += EXTENSIONS(body.extensions)
-    transaction_id = hash_parts(domain, chain_id, encoded)
+    encoded += encode_integer(body.max_fee) + OPERATION(body.operation)
+    encoded += EXTENSIONS(body.extensions)
+    transaction_id = hash_parts("dervanta/transaction-id/2", chain_id, encoded)
     message = encode_text("dervanta/transaction") + transaction_id
     for index, key in enumerate(keys):
         encoded += key.sign(message + bytes([index]) if index else message).signature
     signed_fields = {
         "id": transaction_id.hex(),
-        "encoded": (format_byte + encoded).hex(),
+        "encoded": (FORMAT_BYTE + encoded).hex(),
         "signer_keys": [bytes(key.verify_key).hex() for key in keys],
     }
     return Transaction(**{**vars(body), **signed_fields})
@@ -95,8 +91,8 @@ def find_transactions(
         salt_offset = match.start() - 3
         index = sum((entries[salt_offset + digit] & 0x7F) << 7 * digit for digit in range(3))
         for transaction in transactions_by_salt.get(FIRST_SALT + index, ()):
-            tag = b"\0" if transaction.max_fee is None else b"\2"
-            prefix = tag + encode_integer(transaction.sender) + encode_integer(transaction.expiry)
-            entry = tag + bytes.fromhex(transaction.encoded)[1:]
+            prefix = FORMAT_BYTE + encode_integer(transaction.sender)
+            prefix += encode_integer(transaction.expiry)
+            entry = bytes.fromhex(transaction.encoded)
             if entries.startswith(entry, salt_offset - len(prefix)):
                 yield transaction

@@ -87,7 +87,7 @@ class Workload:
         expiry_distance: int | None = None,
     ) -> Transaction:
         """Without `expiry_distance`, the transaction may expire early or offer too low a fee."""
-        max_fees = [MAX_FEE] * 20 + ([] if extensions else [None] * 20)
+        max_fees = [MAX_FEE] * 40
         if expiry_distance is None:
             expiry_distance = self.random.randint(1, MAX_EXPIRY_DISTANCE)
             max_fees += [0, 1]
@@ -104,7 +104,7 @@ class Workload:
     def sign_group(
         self, steps: list[Step], payer: int | None = None, cosigners: list[Signer] | None = None
     ) -> Transaction:
-        """Signs in format 2, and omits a `group` extension that would add nothing."""
+        """Omits a `group` extension that would add nothing."""
         group = build_group(steps, payer, cosigners or [])
         extensions: list[Json] = [] if group == EMPTY_GROUP else [{"group": group}]
         body = Body(
@@ -118,7 +118,7 @@ class Workload:
         return self.sign_body(self._add_versions(body))
 
     def _add_versions(self, body: Body) -> Body:
-        """Adds the required preconditions to a body of format 2, with the last known versions."""
+        """Adds the required preconditions, with the last known versions."""
         preconditions: list[Json] = []
         for kind, record_id in sorted(list_required_records(body)):
             version = self.known_versions.get((kind, record_id), "0")
@@ -129,7 +129,7 @@ class Workload:
                 preconditions.append({kind: {"item": record_id, "versions": versions}})
             else:
                 preconditions.append({kind: {"account": record_id, "version": version}})
-        if body.max_fee is None or not preconditions:
+        if not preconditions:
             return body
         return replace(body, extensions=[*body.extensions, {"preconditions": preconditions}])
 
@@ -280,9 +280,10 @@ class Workload:
             fields["price"] = str(self.random.choice([0, 10, 900]))
         if name == "transfer_item":
             fields["recipient"] = self.choose_account()
-        # A memo selects format 2, which most listings need.
-        extensions = [{"memo": ""}] if self.random.random() < 0.8 else []
-        transaction = self.sign_operation(owner, {name: fields}, extensions)
+        transaction = self.sign_operation(owner, {name: fields})
+        if transaction.preconditions and self.random.random() < 0.15:
+            salt = FIRST_SALT + len(self.transactions)
+            return self.sign_body(replace(transaction, salt=salt, extensions=[]))
         if name == "list_item":
             self._listing_versions[item_id] = read_version(bytes.fromhex(transaction.id))
         return transaction
