@@ -22,17 +22,20 @@ import {
   convertField,
   defineEnum,
   defineList,
-  defineOptional,
-  defineRecord,
   parseJson,
   type Parser,
   U32,
   U53,
 } from './schema/codec.js';
-import { type DrawStatus, type Winner, WINNERS } from './schema/draw.js';
 import { TRANSACTION_ENTRY, type TransactionEntry } from './schema/marketplace.js';
-import { STATEMENT_ROW, type StatementRow } from './schema/statement.js';
-import { BLOCK, type Block } from './schema/views.js';
+import {
+  BLOCK,
+  type Block,
+  DRAW_CHANGE,
+  type DrawChange,
+  STATEMENT_ROW,
+  type StatementRow,
+} from './schema/api.js';
 import { Deadline } from './timing.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
 import { checkHeight } from './verify/proofs.js';
@@ -57,15 +60,6 @@ const ACCOUNTS = defineList(U32, 256, 1);
 /** A kind of event. */
 export type Topic = (typeof TOPICS)[number];
 
-/** A change of a draw's status in the block of `height`. */
-export interface DrawChange {
-  height: number;
-  draw: number;
-  status: DrawStatus['type'];
-  /** Present if the status is `settled`. */
-  winners: Winner[] | null;
-}
-
 /** An event. Pass its `id` as `lastEventId` to resume after it. Only beacons are verified. */
 export type ChainEvent = { id: string; height: number } & (
   | { type: 'beacon'; beacon: VerifiedBeacon }
@@ -87,13 +81,6 @@ export interface StreamOptions<T extends Topic = Topic> {
   lastEventId?: string;
   signal?: AbortSignal;
 }
-
-const DRAW_CHANGE = defineRecord<DrawChange>({
-  height: U53,
-  draw: U53,
-  status: defineEnum(['open', 'closed', 'settled', 'cancelled', 'refunded']),
-  winners: defineOptional(WINNERS),
-});
 
 /** The parts of an event ID. */
 interface Position {

@@ -34,7 +34,7 @@ export {
   VerificationError,
   WalletError,
 } from './errors.js';
-export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
+export type { ChainEvent, StreamOptions, Topic } from './events.js';
 export { parseBondRequest, parseEvidence } from './files.js';
 export type { HistoryOptions, ListOptions, Page, PagedList } from './paged-list.js';
 export type { Statement, StatementPeriod } from './reads/statements.js';
@@ -61,7 +61,6 @@ export {
   MAX_SHARE_PPM,
   MAX_URI_BYTES,
 } from './schema/collection.js';
-export type { Diagnosis, PauseReason, Shortfall, SyncProgress, Tally } from './schema/diagnosis.js';
 export type { ChainParameters, Genesis, PreviousChainEnd } from './schema/genesis.js';
 export { MAX_PRIZE_COUNT, MAX_WINNER_COUNT } from './schema/draw.js';
 export { MAX_NAME_BYTES } from './schema/ledger.js';
@@ -86,16 +85,9 @@ export type {
   Owner,
 } from './schema/ledger.js';
 export type { Created, Failure, GroupOutcome, Outcome } from './schema/outcome.js';
-export type {
-  HistoryEntry,
-  TicketEntry,
-  TradeEntry,
-  TransactionEntry,
-  WithId,
-} from './schema/marketplace.js';
+export type { HistoryEntry, TransactionEntry, WithId } from './schema/marketplace.js';
 export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
-export type { BalanceCause, StatementRow } from './schema/statement.js';
 export {
   listPreconditions,
   MAX_ACCEPTED_VERSION_COUNT,
@@ -109,7 +101,23 @@ export type {
   TransactionBody,
   TransactionExtension,
 } from './schema/transaction.js';
-export type { Block, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
+export type {
+  BalanceCause,
+  Block,
+  Diagnosis,
+  Dkg,
+  DrawChange,
+  Group,
+  NodeStatus,
+  PauseReason,
+  Shortfall,
+  StatementRow,
+  SyncProgress,
+  Tally,
+  TicketEntry,
+  TradeEntry,
+  Validator,
+} from './schema/api.js';
 export type { SendOutcome } from './send/entry.js';
 export type { SendOptions, SendResult } from './send/send.js';
 export type { CallOptions } from './timing.js';

@@ -27,50 +27,41 @@ import {
   U64,
 } from './schema/codec.js';
 import { COLLECTION, type Collection } from './schema/collection.js';
-import { DIAGNOSIS, type Diagnosis } from './schema/diagnosis.js';
-import {
-  DRAW,
-  type Draw,
-  type DrawStatus,
-  type Purchase,
-  type Winner,
-  WINNERS,
-} from './schema/draw.js';
+import { DRAW, type Draw, type DrawStatus, type Purchase } from './schema/draw.js';
 import { ACCOUNT, type Account, ITEM, type Item } from './schema/ledger.js';
 import {
   defineWithId,
   HISTORY_ENTRY,
   type HistoryEntry,
-  TICKET_ENTRY,
-  type TicketEntry,
-  TRADE_ENTRY,
-  type TradeEntry,
   TRANSACTION_ENTRY,
   type TransactionEntry,
   type WithId,
 } from './schema/marketplace.js';
 import { TICKET_PAGE } from './schema/responses.js';
-import type { StatementRow } from './schema/statement.js';
 import {
   BLOCK,
   type Block,
+  DIAGNOSIS,
+  type Diagnosis,
   DKG,
   type Dkg,
   GROUP,
   type Group,
   NODE_STATUS,
   type NodeStatus,
+  type StatementRow,
+  TICKET_ENTRY,
+  type TicketEntry,
+  TRADE_ENTRY,
+  type TradeEntry,
   VALIDATOR,
   type Validator,
-} from './schema/views.js';
+  WINNERS_RESPONSE,
+  type WinnersResponse,
+} from './schema/api.js';
 import type { CallOptions } from './timing.js';
 import { checkOptions, copyOptions } from './unknown-keys.js';
 
-const WINNERS_RESPONSE = defineRecord({
-  beaconHeight: U53,
-  previousChainId: defineOptional(HASH),
-  winners: WINNERS,
-});
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
 const LISTING_FILTER = defineRecord({
   collection: defineOptional(U53),
@@ -124,10 +115,7 @@ export class UnverifiedReader {
   }
 
   /** Returns the winners of a draw, as soon as the deciding beacon exists. */
-  async getWinners(
-    draw: number,
-    options: CallOptions = {},
-  ): Promise<{ beaconHeight: number; previousChainId: Hex | null; winners: Winner[] }> {
+  async getWinners(draw: number, options: CallOptions = {}): Promise<WinnersResponse> {
     checkOptions(options, {});
     const path = `draws/${checkArgument('draw', U53, draw)}/winners`;
     return this.#readCurrent(WINNERS_RESPONSE, { path }, options);

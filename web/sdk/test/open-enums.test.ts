@@ -1,6 +1,7 @@
 import { expect, test } from 'vitest';
 
-import { DIAGNOSIS } from '../src/schema/diagnosis.js';
+import { DIAGNOSIS } from '../src/schema/api.js';
+import { HISTORY_ENTRY } from '../src/schema/marketplace.js';
 
 test('reads the names that a later release has added to unverified fields', () => {
   const json = {
@@ -21,4 +22,18 @@ test('reads the names that a later release has added to unverified fields', () =
     participation: 'other',
   });
   expect(() => DIAGNOSIS.parse({ ...json, state: 5 })).toThrow('state');
+});
+
+test('a history lists an entry of a later release as other', () => {
+  const id = '07'.repeat(32);
+  const body = { sender: 0, expiry: 9, salt: 0, operation: { burn_item: { item: 0 } } };
+  const entry = { kind: 'transaction', id, height: 5, outcome: { applied: 'nothing' }, ...body };
+  expect(HISTORY_ENTRY.parse(entry).kind).toBe('transaction');
+  for (const change of [
+    { kind: 'added' },
+    { operation: { added: {} } },
+    { outcome: { failed: 'added' } },
+  ])
+    expect(HISTORY_ENTRY.parse({ ...entry, ...change })).toEqual({ kind: 'other', height: 5, id });
+  expect(() => HISTORY_ENTRY.parse({ ...entry, sender: -1 })).toThrow('sender');
 });

@@ -117,6 +117,7 @@ pub struct StatusResponse {
     pub executed_tip: StateStatement,
     /// The node's own time, by which it judges whether that block is recent.
     #[serde(default)]
+    #[schema(required = true)]
     pub clock_ms: u64,
     /// Whether the node has caught up and its newest block is recent.
     pub synced: bool,
@@ -136,6 +137,7 @@ pub struct StatusResponse {
     pub indexed_height: Option<Height>,
     /// The protocol versions of the chain and the node.
     #[serde(default)]
+    #[schema(required = true)]
     pub protocol: ProtocolStatus,
 }
 

@@ -34,6 +34,7 @@ pub struct DiagnosisResponse {
     /// Whether the node is a validator that sends neither votes nor shares until it has a current
     /// checkpoint, or its operator confirms the pause.
     #[serde(default)]
+    #[schema(required = true)]
     pub checkpoint_required: bool,
     /// Peers to which the node tries to stay connected.
     pub neighbour_count: u32,

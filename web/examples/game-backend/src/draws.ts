@@ -42,8 +42,12 @@ export async function runTieredDraw(
       },
     ],
   });
-  const { winProbability } = computeLowestOdds((await client.getDraw(draw)).value, 1);
-  console.log(`  A ticket wins with a probability of at least ${winProbability.toFixed(3)}`);
+  const { value: record } = await client.getDraw(draw);
+  // After a restart, the draw may have sold out.
+  if (record.ticketCount < players.length) {
+    const { winProbability } = computeLowestOdds(record, 1);
+    console.log(`  A ticket wins with a probability of at least ${winProbability.toFixed(3)}`);
+  }
 
   // The last ticket closes the draw.
   await buyTickets(game, draw, players, 0n, [admissionWallet]);

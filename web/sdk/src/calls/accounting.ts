@@ -10,7 +10,7 @@ import {
   type StatementPeriod,
 } from '../reads/statements.js';
 import { checkArgument, defineInteger, defineList, U32, U53 } from '../schema/codec.js';
-import { MAX_BALANCE_COUNT } from '../schema/statement.js';
+import { MAX_BALANCE_COUNT } from '../schema/balances.js';
 import { type CallOptions, Deadline } from '../timing.js';
 import type { Verified } from '../verify/proofs.js';
 import type { Reader } from './reader.js';

@@ -3,7 +3,7 @@
 import type { LedgerSummary } from '../schema/chain.js';
 import type { Operation } from '../schema/operation.js';
 import { type RecordKind, type Table, TABLES } from '../schema/proofs.js';
-import { NODE_STATUS } from '../schema/views.js';
+import { NODE_STATUS } from '../schema/api.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
 import { type AccountEffect, computeEffect } from '../transaction/effects.js';

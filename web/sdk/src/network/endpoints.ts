@@ -8,7 +8,7 @@ import {
   redactUrl,
   ResponseError,
 } from '../errors.js';
-import { NODE_STATUS } from '../schema/views.js';
+import { NODE_STATUS } from '../schema/api.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 import { ReadAttempts } from './read-attempts.js';

@@ -15,7 +15,7 @@ import {
 } from '../schema/history.js';
 import type { LeafProof } from '../schema/proofs.js';
 import { defineHistoryResponse } from '../schema/responses.js';
-import { BLOCK } from '../schema/views.js';
+import { BLOCK } from '../schema/api.js';
 import { verifyAccountPurchases } from '../verify/account-tickets.js';
 import {
   type VerifiedBeacon,

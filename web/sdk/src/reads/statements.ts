@@ -2,9 +2,10 @@
 
 import { requireField, VerificationError } from '../errors.js';
 import { definePage, MAX_PAGE_SIZE, type Page, PagedList } from '../paged-list.js';
+import { STATEMENT_ROW, type StatementRow } from '../schema/api.js';
+import { BALANCES_RESPONSE } from '../schema/balances.js';
 import { defineRecord, type Hex, U53 } from '../schema/codec.js';
 import { ACCOUNT_TABLE } from '../schema/proofs.js';
-import { BALANCES_RESPONSE, STATEMENT_ROW, type StatementRow } from '../schema/statement.js';
 import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
 import { checkStateRoot, computeStateRoot } from '../verify/state.js';
 import type { Attempt } from './attempt.js';

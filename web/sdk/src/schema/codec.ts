@@ -30,6 +30,7 @@ export interface Codec<T> extends Parser<T> {
 export type FieldCodecs<T> = { [Key in keyof T]-?: Codec<T[Key]> };
 
 export const MAX_U64 = 2n ** 64n - 1n;
+const NAME_LIST_PREFIX = 'one of';
 const UTF8_DECODER = new TextDecoder('utf-8', { ignoreBOM: true });
 
 /** Returns the postcard encoding of `value`. */
@@ -148,6 +149,21 @@ export const U64: Codec<bigint> = {
   read: (input) => input.readVarint(),
 };
 
+/** Defines a type that occurs only in unverified responses, which are never encoded. */
+function defineUnencoded<T>(parse: Parser<T>['parse']): Codec<T> {
+  const rejectEncoding = () => rejectValue('a type with a binary encoding');
+  return { parse, write: rejectEncoding, read: rejectEncoding };
+}
+
+export const I53 = defineUnencoded((json) =>
+  Number.isSafeInteger(json) ? (json as number) : rejectValue('an integer'),
+);
+export const SIGNED_AMOUNT = defineUnencoded((json) =>
+  typeof json === 'string' && /^-?\d{1,20}$/.test(json)
+    ? BigInt(json)
+    : rejectValue('a signed decimal string'),
+);
+
 export const BOOLEAN = defineScalar<boolean>(
   'a boolean',
   (value) => typeof value === 'boolean',
@@ -209,11 +225,16 @@ export const BLS_SIGNATURE = defineByteArray(48);
 /** Defines a variant type without fields, whose value is one of `names`. */
 export function defineEnum<const Name extends string>(names: readonly Name[]): Codec<Name> {
   return defineScalar<Name>(
-    `one of ${names.join(', ')}`,
+    `${NAME_LIST_PREFIX} ${names.join(', ')}`,
     (value) => names.includes(value as Name),
     (value, output) => writeVarint(names.indexOf(value), output),
     (input) => names[input.readNumber()],
   );
+}
+
+/** Returns whether `error` is that of an enum or a variant whose name this release lacks. */
+export function isUnknownName(error: unknown): error is FormatError {
+  return error instanceof FormatError && error.reason.startsWith(`expected ${NAME_LIST_PREFIX}`);
 }
 
 /** Defines an unverified enum. A name that a later release has added is parsed as `fallback`. */
