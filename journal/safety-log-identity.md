@@ -26,6 +26,8 @@ The fence and `recover` clear the proven height. Otherwise one mistaken checkpoi
 
 A proof costs up to two pairings on the consensus thread. With only a limit for each peer, 3,000 liars could occupy a validator that a restart needs. All registered peers therefore share eight checks in each network delay, and so do all observers. Liars can use up that allowance and hide a proof, which leaves the validator where it would be without a reachable witness.
 
+On real processes, three of four validators were rolled back from height 27 to 2 through hard links, without checkpoint URLs, and the fourth stayed down. Two of them ran for 12 s beside an observer. The observer then stopped, and all three restarted. `cd89f561` forked and reached height 41 within 20 s, and a development build with these rules stayed at height 2. That is one run each, on a busy machine.
+
 ## Options
 
 These were compared by reasoning.

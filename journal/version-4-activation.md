@@ -25,6 +25,16 @@ A node could convert its files at start, but verifying old blocks can need a che
 
 Its order is: verify, bind the safety log, convert the data, and mark the data directory. The first plan converted the data and then bound the log. A kill between the two would have left a node that starts, finds an unbound log, and marks it incomplete for good. For the same reason a node checks its data directory before it opens its log.
 
+The first interruption test cut the power at each write, and passed. A second one used the released fixtures, and also killed the process, repeated the command, and only then cut the power. It found a bug: the second run saw an unverified snapshot in `import/` already, so it synced no directory, and the power loss returned that snapshot to a directory that was marked as verified. A repeated step must sync even if it finds nothing to do.
+
+## A run under load
+
+Four nodes of `cd89f561` ran 1 s rounds with emulated wide-area delay and 400 transactions a second. All were killed once one had executed a block of 394 transactions in 8 lanes. The other three were upgraded to a development build, on a busy machine. They finished that block under version 3, and were voting under version 4 after 6 s. The fourth then joined, and the load checker replayed the chain from genesis without a violation. That is one run.
+
+## What remains of version 1
+
+No node proposes a block of version 1, accepts a new transaction of it, or exchanges its snapshots. Only the `state` crate depends on the frozen rules. Other code still names that version where its data outlives it: its groups and their keys, its vote tag in evidence, its history entries and index rows, and the proof formats that clients verify.
+
 ## Telling old programs to update
 
 An old client fails on the new state summary with a verification error, which suggests a lying node. It states no version, but it requests `/v1/genesis` first, and prints the message of an error.

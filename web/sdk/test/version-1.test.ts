@@ -75,18 +75,18 @@ test('verifies beacons and headers across the upgrade', async () => {
   );
   for (const height of [1, 2, LAST_VERSION_1_HEIGHT, LAST_VERSION_1_HEIGHT + 1]) {
     expect(await client.getHeader(height)).toMatchObject({
-      version: height <= LAST_VERSION_1_HEIGHT ? 1 : 2,
+      version: height <= LAST_VERSION_1_HEIGHT ? 1 : 4,
       beacon: events[height - 1]?.beacon.signature,
     });
   }
 });
 
-test('settles the open draw, and executes a stored transaction of format 1', async () => {
+test('settles the open draw, and lets a stored transaction of format 1 expire', async () => {
   await applyOperation(buyer, { type: 'buy_tickets', draw: 1, ticketCount: 2 });
-  const body = { sender: 0, expiry: client.highestHeight + 50, salt: 1, operation: TRANSFER };
+  const body = { sender: 0, expiry: client.highestHeight + 12, salt: 1, operation: TRANSFER };
   expect(await client.sendTransaction(seller.signBody(client.chainId, body))).toMatchObject({
-    status: 'applied',
-    fee: 1n,
+    status: 'expired',
+    cause: { code: 'malformed_transaction' },
   });
   expect((await client.verifyDraw(1)).tickets.purchaseCount).toBe(2);
 });

@@ -136,7 +136,7 @@ fn simulate_query(
             connection_count += usize::from(get_state(id.0) != SignerState::Stopped);
             for message in &messages {
                 let &DiagnosisMessage::Query(height) = message else {
-                    panic!("the previous release cannot decode {message:?}");
+                    panic!("expected a query, not {message:?}");
                 };
                 match simulate_answer(&validators, signed_count, &get_state, id, height) {
                     Some(DiagnosisMessage::Report(report)) => query.add_report(id, report),

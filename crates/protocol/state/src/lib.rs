@@ -6,14 +6,16 @@
 //! can execute, and [`migration`] continues a chain that started with version 1.
 
 mod history;
+mod lazy_ledger;
 pub mod migration;
+mod reencoding;
 mod rules;
 mod snapshot;
 mod state;
 mod transition;
 
 pub use history::build_history_entry;
-pub use migration::LazyLedger;
+pub use lazy_ledger::LazyLedger;
 pub use rules::{Migration, Rules, UnsupportedVersion};
 pub use snapshot::SnapshotError;
 pub use state::{State, Tip, compute_genesis_summary, compute_summary};

@@ -8,7 +8,7 @@ use dervanta_ledger::Ledger;
 use dervanta_membership::{Group, Membership};
 use dervanta_types::*;
 
-use crate::migration::LazyLedger;
+use crate::lazy_ledger::LazyLedger;
 
 /// The newest final block.
 #[derive(Debug, Clone)]

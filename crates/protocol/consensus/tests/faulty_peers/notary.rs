@@ -220,16 +220,20 @@ fn view_that_has_timed_out_gets_no_new_share() {
 }
 
 #[test]
-fn fresh_block_of_version_1_gets_no_share_and_no_prepare_vote() {
-    for version in [1, 2] {
+fn fresh_block_of_an_earlier_version_gets_no_share_and_no_prepare_vote() {
+    for (parent_version, version) in
+        (1..4).flat_map(|parent| (parent..=4).map(move |version| (parent, version)))
+    {
         let mut host = Host::start_with(MEMBER_ID, |context| {
-            (context.parent.version, context.version) = (1, 2)
+            (context.parent.version, context.version) = (parent_version, 4)
         });
         host.poll_after(ROUND_INTERVAL);
         let block_id = host.deliver_proposal(0, |header| header.version = version);
-        assert_eq!(list_shares(&mut host, 3000).len(), usize::from(version == 2));
+        assert_eq!(list_shares(&mut host, 3000).len(), usize::from(version == 4));
         host.deliver_notarization(block_id);
-        let votes = host.poll_messages(Duration::ZERO, |sent| matches!(sent, Message::Vote(..)));
-        assert_eq!(votes.is_empty(), version == 1);
+        host.poll_after(Duration::ZERO);
+        // The log also holds a vote that preceded the notarization.
+        let vote = SafetyRecord::Vote(create_vote(VoteKind::Prepare(block_id)));
+        assert_eq!(host.replica.get_safety_state().to_records().contains(&vote), version == 4);
     }
 }

@@ -5,8 +5,8 @@ use dervanta_types::encoding::encode;
 use dervanta_types::{BlockRecord, Height, History, HistoryBlock, HistoryEntry, StatePreimage};
 use dervanta_version1 as version1;
 
-use super::reencoding::reencode_value;
 use crate::Tip;
+use crate::reencoding::reencode_value;
 
 /// Returns the entries of all heights up to `tip`, on a chain whose version 1 ends at `last_height`.
 ///

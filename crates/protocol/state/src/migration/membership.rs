@@ -4,7 +4,7 @@ use dervanta_membership::{Membership, Upgrade};
 use dervanta_types::{Height, LaneSchedule, Parameters, Region};
 use dervanta_version1::membership as version1;
 
-use super::reencoding::reencode_value;
+use crate::reencoding::reencode_value;
 
 /// Converts the state after a block with `timestamp_ms`.
 ///

@@ -6,10 +6,7 @@
 //! migrate at the same height even if they stopped at different ones.
 
 mod history;
-mod lazy_ledger;
-mod ledger;
 mod membership;
-mod reencoding;
 mod results;
 
 use std::io::Read;
@@ -19,8 +16,8 @@ use dervanta_membership::Membership;
 use dervanta_types::{Block, GenesisHeader, Height, History, HistoryRecord};
 use dervanta_version1 as version1;
 
-pub use self::lazy_ledger::LazyLedger;
 pub use self::results::decode_results;
+use crate::lazy_ledger::LazyLedger;
 use crate::{BlockOutput, SnapshotError, State, Tip};
 
 /// Converts the membership file of a `genesis` of version 1.

@@ -5,7 +5,7 @@ use dervanta_types::encoding::{DecodeError, decode, decode_versioned};
 use dervanta_types::{BlockResults, Receipt};
 use dervanta_version1 as version1;
 
-use super::reencoding::reencode_value;
+use crate::reencoding::reencode_value;
 
 /// Decodes a `record` of the results log, whichever release wrote it.
 pub fn decode_results(record: &[u8]) -> Result<BlockResults, DecodeError> {

@@ -1,5 +1,7 @@
 //! The ledger of a state, whichever protocol version its tip has.
 
+mod conversion;
+
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, OnceLock};
 
@@ -7,7 +9,7 @@ use dervanta_ledger::Ledger;
 use dervanta_types::{Draw, DrawId};
 use dervanta_version1 as version1;
 
-use super::ledger::{migrate_draw, migrate_ledger};
+use self::conversion::{migrate_draw, migrate_ledger};
 
 /// Dereferences to the [`Ledger`].
 ///
@@ -16,7 +18,7 @@ use super::ledger::{migrate_draw, migrate_ledger};
 #[derive(Clone)]
 pub struct LazyLedger {
     ledger: OnceLock<Arc<Ledger>>,
-    pub(super) source: Option<Arc<version1::State>>,
+    pub(crate) source: Option<Arc<version1::State>>,
 }
 
 impl From<Ledger> for LazyLedger {
@@ -26,7 +28,7 @@ impl From<Ledger> for LazyLedger {
 }
 
 impl LazyLedger {
-    pub(super) fn from_version1(source: Arc<version1::State>) -> Self {
+    pub(crate) fn from_version1(source: Arc<version1::State>) -> Self {
         Self { ledger: OnceLock::new(), source: Some(source) }
     }
 

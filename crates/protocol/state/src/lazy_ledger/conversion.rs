@@ -7,7 +7,7 @@ use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::{Account, Amount, Draw, DrawId, Height, Item, Purchase, TicketListFormat};
 use dervanta_version1 as version1;
 
-use super::reencoding::reencode_value;
+use crate::reencoding::reencode_value;
 
 pub(super) fn migrate_ledger(source: &version1::State) -> Ledger {
     let ledger = &source.ledger;
