@@ -23,7 +23,7 @@ pub enum BeaconCommand {
         /// Height of the beacon
         height: Height,
         /// Maximum time to wait
-        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "10m", value_parser = dervanta_devnet::parse_duration)]
         timeout: Duration,
     },
     /// Check that the selected group signed a beacon

@@ -23,7 +23,7 @@ use crate::wallet::select_account;
 pub enum DrawCommand {
     /// Open a draw and escrow its prizes
     Create(Box<CreationArguments>),
-    /// Show the price of tickets, and their odds if the draw sells out
+    /// Show the price of tickets, and their lowest odds over all sales that are still possible
     Odds(TicketArguments),
     /// Buy tickets
     Buy(PurchaseArguments),

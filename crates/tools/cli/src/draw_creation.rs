@@ -10,6 +10,7 @@ use dervanta_types::{Amount, Document, DrawRule, DrawTerms, Operation, Prize, Pr
 
 use crate::options::GlobalOptions;
 use crate::signing::TransactionOptions;
+use crate::timestamps::format_time;
 
 #[derive(clap::Args)]
 pub struct CreationArguments {
@@ -22,7 +23,7 @@ pub struct CreationArguments {
     #[arg(long)]
     ticket_cap: u32,
     /// Sales end after this time at the latest, such as 10m or 2days
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = dervanta_devnet::parse_duration)]
     duration: Duration,
     /// A prize, as coins:AMOUNT or item:INDEX; repeat it in prize order
     #[arg(long = "prize", value_name = "PRIZE", value_parser = parse_prize)]
@@ -59,6 +60,9 @@ impl CreationArguments {
         let Self { name, ticket_price, ticket_cap, duration, prizes, transaction, .. } = self;
         let client = options.connect_client().await?;
         let close_time_ms = compute_future_time_ms(&client, duration).await?;
+        if !options.json {
+            eprintln!("Sales end at {}", format_time(close_time_ms));
+        }
         let terms = Box::new(DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes });
         let operation = if rules.is_empty() {
             Operation::CreateDraw(terms)

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    Client, ClientError, PredictedFailure, TransactionBuilder, compute_odds_at_cap,
+    Client, ClientError, PredictedFailure, TransactionBuilder, compute_lowest_odds,
+    compute_odds_at_cap,
 };
 use dervanta_types::{Amount, Draw, DrawId, Operation};
 use serde_json::json;
@@ -44,10 +45,15 @@ impl TicketArguments {
             "ticket_cap": draw.terms.ticket_cap,
             "total": total,
         });
-        options.print_result(&merge_objects(
-            offer,
-            json!(compute_odds_at_cap(&draw, self.ticket_count)),
-        ))
+        let odds = compute_lowest_odds(&draw, self.ticket_count).with_context(|| {
+            format!(
+                "--tickets is {}, which draw {} no longer has on sale",
+                self.ticket_count, self.draw
+            )
+        })?;
+        let mut fields = merge_objects(offer, json!(odds));
+        fields["at_cap"] = json!(compute_odds_at_cap(&draw, self.ticket_count));
+        options.print_result(&fields)
     }
 
     /// Returns the draw and the price of the tickets.
@@ -99,17 +105,18 @@ impl PurchaseArguments {
     ) -> Result<()> {
         let TicketArguments { draw: id, ticket_count } = self.tickets;
         let noun = if ticket_count == 1 { "ticket" } else { "tickets" };
+        let unit = if cost == Amount(1) { "coin" } else { "coins" };
         let offer =
-            format!("{cost} coins for {ticket_count} {noun} of draw {id} ({})", draw.terms.name);
+            format!("{cost} {unit} for {ticket_count} {noun} of draw {id} ({})", draw.terms.name);
         if !options.json {
-            let odds = compute_odds_at_cap(draw, ticket_count);
             eprintln!("Total: {}", escape_text(&offer));
-            eprintln!(
-                "Odds at the cap of {} tickets: 1 in {:.1} to win, and {:.2} coins on average",
-                draw.terms.ticket_cap,
-                odds.win_probability.recip(),
-                odds.expected_coins
-            );
+            if let Some(lowest) = compute_lowest_odds(draw, ticket_count) {
+                eprintln!(
+                    "Lowest odds, however many tickets sell: 1 in {:.1} to win, and {:.2} coins on average",
+                    lowest.odds.win_probability.recip(),
+                    lowest.odds.expected_coins
+                );
+            }
         }
         let max_amount = get_max_unconfirmed_amount(client);
         if self.total.is_some() || cost <= max_amount {

@@ -41,6 +41,7 @@ mod statement;
 mod status;
 mod testnet;
 mod thread_limit;
+mod timestamps;
 mod transaction;
 mod transaction_description;
 mod transaction_effects;

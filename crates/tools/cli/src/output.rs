@@ -8,6 +8,8 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use dervanta_client::Verified;
+use icu_properties::CodePointMapData;
+use icu_properties::props::GeneralCategory;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -73,11 +75,13 @@ pub fn merge_objects(mut first: Value, second: Value) -> Value {
     first
 }
 
-/// Returns `text` with backslashes and unprintable characters escaped.
+/// Returns `text` with backslashes, and the characters that could hide or reorder text, escaped.
 pub fn escape_text(text: &str) -> String {
     let mut escaped = String::new();
-    for character in text.chars() {
-        if is_printable(character) && character != '\\' {
+    let mut flag_end = 0;
+    for (index, character) in text.char_indices() {
+        flag_end = flag_end.max(index + measure_subdivision_flag(&text[index..]).unwrap_or(0));
+        if index < flag_end || (is_printable(character) && character != '\\') {
             escaped.push(character);
         } else {
             escaped.extend(character.escape_debug());
@@ -103,8 +107,26 @@ pub fn format_json(value: &impl Serialize) -> String {
 }
 
 fn is_printable(character: char) -> bool {
-    // After the first position, `str::escape_debug` preserves combining marks.
-    matches!(character, ' '..='~') || format!(" {character}").escape_debug().count() == 2
+    use GeneralCategory::{Control, Format, LineSeparator, ParagraphSeparator};
+
+    match CodePointMapData::<GeneralCategory>::new().get(character) {
+        Control | LineSeparator | ParagraphSeparator => false,
+        // Ordinary text requires the joiners, the Mongolian vowel separator and the number signs.
+        Format => matches!(
+            u32::from(character),
+            0x200c | 0x200d | 0x180e | 0x600..=0x605 | 0x6dd | 0x70f | 0x890 | 0x891 | 0x8e2
+        ),
+        _ => true,
+    }
+}
+
+/// Returns the length in bytes of the flag at the start of `text`. Elsewhere, its tags are invisible.
+fn measure_subdivision_flag(text: &str) -> Option<usize> {
+    let tags = text.strip_prefix('\u{1f3f4}')?;
+    let is_tag = |tag: &char| matches!(tag, '\u{e0030}'..='\u{e0039}' | '\u{e0061}'..='\u{e007a}');
+    let tag_count = tags.chars().take_while(is_tag).count();
+    let remainder = tags.trim_start_matches(|tag| is_tag(&tag)).strip_prefix('\u{e007f}')?;
+    (3..=7).contains(&tag_count).then_some(text.len() - remainder.len())
 }
 
 fn format_fields(value: &Value) -> String {
@@ -159,7 +181,14 @@ price       none"#;
 
     #[test]
     fn preserves_printable_text() {
-        let name = "Zoë's 剣 हिन्दी 🗡";
-        assert_eq!(escape_text(name), name);
+        for name in [
+            "Zoë's 剣 हिन्दी 🗡",
+            "می\u{200c}خواهم 🏴\u{200d}☠️",
+            "伝説\u{3000}の剣 lot\u{a0}4",
+            "🏴\u{e0067}\u{e0062}\u{e0073}\u{e0063}\u{e0074}\u{e007f}",
+        ] {
+            assert_eq!(escape_text(name), name);
+            assert_eq!(escape_text(&format!("{name}\u{e0067}")), format!(r"{name}\u{{e0067}}"));
+        }
     }
 }

@@ -16,11 +16,12 @@ use serde_json::{Value, json};
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
 use crate::output::{ClosedStdout, merge_objects};
+use crate::timestamps::describe_close_times;
 
 #[derive(clap::Args)]
 pub struct WaitOptions {
     /// Time to wait for finality
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = dervanta_devnet::parse_duration)]
     timeout: Duration,
 }
 
@@ -111,7 +112,10 @@ fn report_chain_outcome(
             (fields, Some(Failure::Timeout(prefix + &bytes)))
         }
     };
-    let key = json!({ "id": id, "expiry": expiry });
+    let key = merge_objects(
+        json!({ "id": id, "expiry": expiry }),
+        describe_close_times(&transaction.body),
+    );
     let Some(cause) = cause else { return print_outcome(options, key, (fields, failure)) };
     fields["cause"] = cause.fields;
     print_outcome(options, key, (fields, failure)).context(cause.message)

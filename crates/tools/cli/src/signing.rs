@@ -27,7 +27,7 @@ pub struct TransactionOptions {
     #[arg(long, value_name = "COINS")]
     max_fee: Option<Amount>,
     /// Time for which the transaction can be included, up to a day [default: about a minute]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = dervanta_devnet::parse_duration)]
     valid_for: Option<Duration>,
     /// Text for the recipient, of at most 256 bytes
     #[arg(long)]

@@ -1,7 +1,5 @@
 //! The `account statement` and `account balances` commands.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use anyhow::Result;
 use dervanta_types::{Height, StatementPeriod, StatementRow};
 use serde_json::json;
@@ -10,10 +8,8 @@ use crate::address::AccountArgument;
 use crate::chain::resolve_height;
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, print_bytes};
+use crate::timestamps::format_time;
 use crate::wallet::select_account;
-
-/// The last time that RFC 3339 can express.
-const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
 
 /// A column's name, and the function that formats its cells.
 type Column = (&'static str, fn(&StatementRow) -> String);
@@ -71,11 +67,6 @@ fn format_option(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
 
-fn format_time(timestamp_ms: u64) -> String {
-    let time = UNIX_EPOCH + Duration::from_millis(timestamp_ms.min(MAX_TIMESTAMP_MS));
-    humantime::format_rfc3339_millis(time).to_string()
-}
-
 /// A stranger chooses a memo, and a spreadsheet would evaluate one that starts like a formula.
 /// In many locales it also starts a cell at each semicolon.
 fn escape_cell(text: &str) -> String {
@@ -115,5 +106,6 @@ mod tests {
     fn escapes_a_formula_at_the_start_and_after_a_semicolon() {
         assert_eq!(super::escape_cell("=1+1"), "'=1+1");
         assert_eq!(super::escape_cell("a; b;=1+1"), "a; b;'=1+1");
+        assert_eq!(super::escape_cell("\u{3000}=1\u{200c}"), "'\u{3000}=1\u{200c}");
     }
 }

@@ -4,6 +4,9 @@ use dervanta_client::{iter_steps, list_missing_signers};
 use dervanta_types::*;
 use serde_json::{Map, Value, json};
 
+use crate::output::merge_objects;
+use crate::timestamps::describe_close_times;
+
 pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Value {
     let body = &transaction.body;
     let mut accounts: Vec<_> = body.iter_signers().filter_map(Cosigner::get_account).collect();
@@ -26,7 +29,7 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
     });
     let addresses: Map<_, _> =
         accounts.iter().map(|id| (id.to_string(), id.format_address(chain_id).into())).collect();
-    json!({
+    let fields = json!({
         "id": body.compute_id(chain_id),
         "chain_id": chain_id,
         "expiry": body.expiry,
@@ -38,7 +41,8 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
         "addresses": addresses,
         "signers": Vec::from_iter(body.iter_signers()),
         "missing_signers": list_missing_signers(transaction),
-    })
+    });
+    merge_objects(fields, describe_close_times(body))
 }
 
 /// Returns the IDs in `step` that are not references to earlier steps.

@@ -41,7 +41,7 @@ pub enum VerificationError {
     WrongTransaction { expected: TransactionId, actual: TransactionId },
     #[error("the proof does not exclude transaction {0} from the included IDs")]
     ExclusionNotProven(TransactionId),
-    #[error("the response has {actual} entries; expected {expected}")]
+    #[error("the number of entries in the response is {actual}; expected {expected}")]
     EntryCountMismatch { expected: usize, actual: usize },
     #[error("the summary does not hash to the state root of height {0}")]
     PastStateMismatch(Height),

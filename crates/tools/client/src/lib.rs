@@ -65,9 +65,9 @@ pub use checkpoint::{
 pub use client::{Client, Verified};
 pub use config::ClientConfig;
 pub use draw::{
-    ClosedDrawAnchor, DrawAnchor, DrawProgress, DrawProof, DrawStage, Odds, PlayerProof,
-    ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw, WonPrize,
-    compute_odds_at_cap,
+    ClosedDrawAnchor, DrawAnchor, DrawProgress, DrawProof, DrawStage, LowestOdds, Odds,
+    PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw,
+    WonPrize, compute_lowest_odds, compute_odds_at_cap,
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};

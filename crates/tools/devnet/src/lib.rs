@@ -13,6 +13,7 @@ pub mod configuration;
 pub mod creation;
 mod demo;
 mod directory;
+mod duration;
 pub mod exposition;
 mod faucet;
 pub mod files;
@@ -30,6 +31,7 @@ pub mod views;
 
 pub use self::account_keys::derive_account_seed;
 pub use self::command::ARCHIVE_NODE_COUNT;
+pub use self::duration::parse_duration;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};

@@ -8,7 +8,6 @@ use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use dervanta_node::LogFormat;
 use dervanta_types::Amount;
-use humantime::parse_duration;
 
 const DEFAULT_DIRECTORY: &str = "devnet";
 

@@ -64,7 +64,7 @@ pub struct FaultOptions {
     #[arg(long)]
     pub seed: Option<u64>,
     /// Fail a schedule whose p99 latency is above this
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = dervanta_devnet::parse_duration)]
     pub max_p99: Option<Duration>,
     /// Multiplies every time limit, for a machine that is short of cores
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=100))]

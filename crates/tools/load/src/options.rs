@@ -26,16 +26,16 @@ pub struct BenchOptions {
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..=MAX_RATE.into()))]
     pub rate: u32,
     /// Time for which to offer load; a trace runs to its end instead
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = dervanta_devnet::parse_duration)]
     pub duration: Duration,
     /// Offer RATE instead of --rate from START for LENGTH, such as 12000:30s:60s
     #[arg(long, value_name = "RATE:START:LENGTH", conflicts_with = "trace")]
     pub rush: Option<Rush>,
     /// The p99 latency at which the network has recovered from the rush [default: 7s]
-    #[arg(long, value_parser = humantime::parse_duration, requires = "rush")]
+    #[arg(long, value_parser = dervanta_devnet::parse_duration, requires = "rush")]
     pub latency_limit: Option<Duration>,
     /// Time to wait for outcomes after the last transaction
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = dervanta_devnet::parse_duration)]
     pub drain_timeout: Duration,
     /// The kinds of transactions to offer
     #[arg(long, value_enum, default_value_t, conflicts_with = "trace")]

@@ -35,7 +35,7 @@ impl FromStr for Rush {
             bail!("expected RATE:START:LENGTH, such as 12000:30s:60s");
         };
         let parse_time = |name, text| {
-            humantime::parse_duration(text)
+            dervanta_devnet::parse_duration(text)
                 .with_context(|| format!("{name} is `{text}`; expected a duration, such as 30s"))
         };
         Ok(Self {

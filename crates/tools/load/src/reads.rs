@@ -30,7 +30,7 @@ pub struct ReadBenchOptions {
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..=MAX_CONNECTION_COUNT))]
     pub connections: u32,
     /// Length of each phase: no reads, reads without proofs, and reads with proofs
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "15s", value_parser = dervanta_devnet::parse_duration)]
     pub duration: Duration,
 }
 

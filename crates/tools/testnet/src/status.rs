@@ -32,7 +32,7 @@ pub struct StatusOptions {
     pub wait: bool,
     /// Time for which --wait polls
     #[arg(long, value_name = "DURATION", default_value = "10m", requires = "wait")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = dervanta_devnet::parse_duration)]
     pub timeout: Duration,
     /// Number of synced and voting nodes that --wait requires [default: all]
     #[arg(long, value_name = "COUNT", requires = "wait")]

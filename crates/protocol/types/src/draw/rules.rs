@@ -158,6 +158,19 @@ impl Draw {
         self.terms.prizes.iter().copied().take(self.ticket_count as usize).chain(tier_prizes)
     }
 
+    /// Returns the coins among [`Self::iter_awarded_prizes`].
+    pub fn sum_awarded_coins(&self) -> Amount {
+        let listed_coins =
+            self.terms.prizes.iter().take(self.ticket_count as usize).map(|prize| match prize {
+                Prize::Coins(amount) => amount.0,
+                Prize::Item(_) => 0,
+            });
+        let tier_coins = self.iter_tier_awards().map(|(tier, winner_count, share)| {
+            tier.amount.0.saturating_add(share.0).saturating_mul(winner_count.into())
+        });
+        Amount(listed_coins.chain(tier_coins).fold(0, u64::saturating_add))
+    }
+
     /// Returns the part of [`Self::iter_awarded_prizes`] that the ticket revenue pays.
     pub fn sum_revenue_shares(&self) -> Amount {
         Amount(self.iter_tier_awards().map(|(_, count, share)| u64::from(count) * share.0).sum())

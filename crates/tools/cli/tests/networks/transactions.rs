@@ -152,7 +152,14 @@ fn check_draws(market: &Market) {
         "cd".repeat(32)
     );
     let terms = "--ticket-cap 3 --duration 1h --prize coins:7";
-    market.run_online("6", &format!("draw create Free --ticket-price 0 {terms} {rules}"));
+    let result =
+        market.run_online("6", &format!("draw create Free --ticket-price 0 {terms} {rules}"));
+    let close_time_ms =
+        market.run_online("6", "draw show 0")["terms"]["close_time_ms"].as_u64().unwrap();
+    assert_eq!(
+        humantime::parse_rfc3339(result["close_time"].as_str().unwrap()).unwrap(),
+        std::time::UNIX_EPOCH + std::time::Duration::from_millis(close_time_ms)
+    );
     market.run_online(
         "6",
         &format!("draw create Costly --ticket-price 4999 {terms} --tier 1:0:500000 --fixed-date"),
@@ -162,7 +169,8 @@ fn check_draws(market: &Market) {
     market.assert_refusal("7", "draw buy 1 --total 2", "cost 4999; total is 2");
     let odds = market.run_online("7", "draw odds 1");
     assert!((odds["win_probability"].as_f64().unwrap() - 2.0 / 3.0).abs() < 1e-9, "{odds}");
-    assert_eq!(odds["total_prize_coins"], (7 + 3 * 4999 / 2).to_string());
+    assert_eq!((&odds["sold_count"], &odds["expected_coins"]), (&1.into(), &7.0.into()));
+    assert_eq!(odds["at_cap"]["total_prize_coins"], (7 + 3 * 4999 / 2).to_string());
     market.run_online("7", "draw buy 1 --tickets 3 --total 14997");
 
     let purchase = "draw buy 0 --cosigner promoter.json";

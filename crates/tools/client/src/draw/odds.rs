@@ -1,12 +1,17 @@
-//! The odds of a purchase if the draw sells out, as its creator can always arrange.
+//! The odds of a purchase. The creator of a draw can choose its sales by buying tickets too.
 
-use dervanta_types::{Amount, Draw, Prize};
+use dervanta_types::{
+    Amount, Draw, DrawRule, DrawStatus, MAX_SHARE_PPM, MAX_WINNER_COUNT, Prize, PrizeTier,
+};
 use serde::Serialize;
 
-/// The prospects of some tickets at the draw's ticket cap.
+/// With more sold tickets than this, every prize of any draw has a winner.
+const MAX_EXACT_COUNT: u32 = MAX_WINNER_COUNT as u32;
+
+/// The prospects of some tickets.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct Odds {
-    /// Probability that at least one of the tickets wins.
+    /// Probability that the tickets win at least one item or coin.
     pub win_probability: f64,
     /// The coins of all prizes.
     pub total_prize_coins: Amount,
@@ -14,23 +19,193 @@ pub struct Odds {
     pub expected_coins: f64,
 }
 
-/// Returns the odds of `ticket_count` tickets of `draw`. Show them before a purchase.
+/// The lowest probability and the lowest mean, which can belong to different sales.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct LowestOdds {
+    /// Its `total_prize_coins` belongs to `sold_count`.
+    #[serde(flatten)]
+    pub odds: Odds,
+    /// The number of sold tickets with the lowest mean.
+    pub sold_count: u32,
+}
+
+/// Returns the odds of `ticket_count` tickets if `draw` sells out. Fewer sales can be worse.
 pub fn compute_odds_at_cap(draw: &Draw, ticket_count: u32) -> Odds {
-    let ticket_cap = draw.terms.ticket_cap;
-    let ticket_count = f64::from(ticket_count.min(ticket_cap));
-    let sold_out_draw = Draw { ticket_count: ticket_cap, ..draw.clone() };
-    let (mut log_loss_probability, mut total_coins) = (0.0, 0u64);
-    // Each prize goes to one of the tickets that have not won yet. Logarithms keep tiny odds precise.
-    for (prize, remaining_count) in sold_out_draw.iter_awarded_prizes().zip((1..=ticket_cap).rev())
+    let draw = Draw { ticket_count: draw.terms.ticket_cap, ..draw.clone() };
+    let ticket_count = ticket_count.min(draw.ticket_count);
+    let total_prize_coins = draw.sum_awarded_coins();
+    Odds {
+        win_probability: compute_win_probability(&draw, ticket_count),
+        total_prize_coins,
+        expected_coins: compute_mean(total_prize_coins, ticket_count, draw.ticket_count),
+    }
+}
+
+/// Returns the lowest odds of `ticket_count` further tickets, over all sales with which `draw` can
+/// still settle. Show them before a purchase. Returns `None` unless an open draw has that many left.
+pub fn compute_lowest_odds(draw: &Draw, ticket_count: u32) -> Option<LowestOdds> {
+    if draw.status != DrawStatus::Open
+        || !(1..=draw.count_remaining_tickets()).contains(&ticket_count)
     {
-        log_loss_probability += (-(ticket_count / f64::from(remaining_count)).min(1.0)).ln_1p();
-        if let Prize::Coins(amount) = prize {
-            total_coins = total_coins.saturating_add(amount.0);
+        return None;
+    }
+    let min_count =
+        draw.rules.iter().fold(draw.ticket_count + ticket_count, |count, rule| match *rule {
+            DrawRule::MinTicketCount(minimum) => count.max(minimum),
+            _ => count,
+        });
+    let possible_counts = min_count..=draw.terms.ticket_cap;
+    let bounds = [draw.terms.ticket_cap, min_count].into_iter();
+    let mut outcome = draw.clone();
+    // Beyond these counts, the mean of `compute_min_coins` is monotonic.
+    let (total_prize_coins, sold_count) = (bounds.clone().chain(1..=MAX_EXACT_COUNT + 1))
+        .filter(|count| possible_counts.contains(count))
+        .map(|count| {
+            outcome.ticket_count = count;
+            (compute_min_coins(&outcome), count)
+        })
+        .min_by(|&(left, left_count), &(right, right_count)| {
+            let scale_coins = |coins: Amount, count| u128::from(coins.0) * u128::from(count);
+            scale_coins(left, right_count).cmp(&scale_coins(right, left_count))
+        })?;
+    let win_probability = (bounds.chain(list_counts_before_wins(draw)))
+        .filter(|count| possible_counts.contains(count))
+        .map(|count| {
+            outcome.ticket_count = count;
+            compute_win_probability(&outcome, ticket_count)
+        })
+        .fold(1.0, f64::min);
+    let expected_coins = compute_mean(total_prize_coins, ticket_count, sold_count);
+    Some(LowestOdds {
+        odds: Odds { win_probability, total_prize_coins, expected_coins },
+        sold_count,
+    })
+}
+
+fn compute_mean(total_coins: Amount, ticket_count: u32, sold_count: u32) -> f64 {
+    total_coins.0 as f64 * f64::from(ticket_count) / f64::from(sold_count)
+}
+
+/// Returns each tier, with the millionths of a coin that one ticket adds to it.
+fn iter_tiers(draw: &Draw) -> impl Iterator<Item = (PrizeTier, u128)> {
+    draw.rules.iter().filter_map(|rule| match *rule {
+        DrawRule::PrizeTier(tier) => {
+            Some((tier, draw.terms.compute_ticket_cost(tier.revenue_share_ppm)))
+        }
+        _ => None,
+    })
+}
+
+/// Returns the coins that `draw` awards with its current tickets. Above [`MAX_EXACT_COUNT`] it is a
+/// lower bound, in which each winner of a share that needs rounding loses a whole coin.
+fn compute_min_coins(draw: &Draw) -> Amount {
+    if draw.ticket_count <= MAX_EXACT_COUNT {
+        return draw.sum_awarded_coins();
+    }
+    let scale = u128::from(MAX_SHARE_PPM);
+    let listed_coins = draw.terms.sum_coin_prizes(&[]);
+    let (mut scaled_coins, mut rounding_loss) = (0, 0);
+    for (tier, ticket_share) in iter_tiers(draw) {
+        let unit = scale * u128::from(tier.winner_count);
+        scaled_coins +=
+            u128::from(tier.amount.0) * unit + ticket_share * u128::from(draw.ticket_count);
+        rounding_loss += if ticket_share.is_multiple_of(unit) { 0 } else { unit };
+    }
+    let coins = listed_coins + u128::saturating_sub(scaled_coins, rounding_loss) / scale;
+    Amount(coins.try_into().unwrap_or(u64::MAX))
+}
+
+/// Returns the sales after which the next ticket can add a valuable prize. The odds are lowest there.
+fn list_counts_before_wins(draw: &Draw) -> Vec<u32> {
+    let mut prize_count = draw.terms.prizes.len() as u32;
+    let mut counts = Vec::from_iter(0..prize_count);
+    for (tier, ticket_share) in iter_tiers(draw) {
+        counts.push(prize_count);
+        prize_count += tier.winner_count;
+        let unit = u128::from(MAX_SHARE_PPM) * u128::from(tier.winner_count);
+        counts.extend(
+            (unit - 1).checked_div(ticket_share).and_then(|count| u32::try_from(count).ok()),
+        );
+    }
+    counts
+}
+
+fn compute_win_probability(draw: &Draw, ticket_count: u32) -> f64 {
+    let prizes = draw.iter_awarded_prizes().filter(|&prize| prize != Prize::Coins(Amount(0)));
+    // Each prize goes to one of the tickets that have not won yet. Logarithms keep tiny odds precise.
+    let log_loss_probability =
+        prizes.zip((1..=draw.ticket_count).rev()).fold(0.0, |sum, (_, remaining_count)| {
+            sum + (-(f64::from(ticket_count) / f64::from(remaining_count)).min(1.0)).ln_1p()
+        });
+    f64::exp_m1(log_loss_probability).abs()
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_types::DrawTerms;
+
+    use super::*;
+
+    fn create_draw(ticket_price: u64, ticket_cap: u32, tiers: &[(u32, u64, u32)]) -> Draw {
+        let (name, ticket_price, prizes) = (String::new(), Amount(ticket_price), Vec::new());
+        let rules = tiers.iter().map(|&(winner_count, amount, revenue_share_ppm)| {
+            DrawRule::PrizeTier(PrizeTier {
+                winner_count,
+                amount: Amount(amount),
+                revenue_share_ppm,
+            })
+        });
+        Draw {
+            creator: Default::default(),
+            terms: DrawTerms { name, ticket_price, ticket_cap, close_time_ms: 1, prizes },
+            ticket_count: 0,
+            purchase_count: 0,
+            ticket_list_hash: dervanta_crypto::Hash::ZERO,
+            status: DrawStatus::Open,
+            ticket_list_format: Default::default(),
+            status_height: Default::default(),
+            open_time_ms: 0,
+            deposit: Amount(0),
+            rules: rules.collect(),
         }
     }
-    Odds {
-        win_probability: f64::exp_m1(log_loss_probability).abs(),
-        total_prize_coins: Amount(total_coins),
-        expected_coins: total_coins as f64 * ticket_count / f64::from(ticket_cap),
+
+    #[test]
+    fn counts_no_tier_that_the_sales_may_not_reach() {
+        let draw = create_draw(100, 10, &[(5, 1, 0), (1, 0, 900_000)]);
+        assert_eq!(compute_odds_at_cap(&draw, 5).expected_coins, 452.5);
+        assert_eq!(compute_lowest_odds(&draw, 5).unwrap().odds.expected_coins, 5.0);
+        assert_eq!(compute_lowest_odds(&draw, 11), None);
+    }
+
+    #[test]
+    fn allows_for_the_rounding_of_a_large_draw() {
+        let draw = Draw { ticket_count: 39_000, ..create_draw(1, 40_000, &[(10_000, 0, 500_000)]) };
+        let coins = compute_lowest_odds(&draw, 1).unwrap().odds.expected_coins;
+        assert!((0.24..=10_000.0 / 39_999.0).contains(&coins), "{coins}");
+    }
+
+    #[test]
+    fn equals_the_worst_sales_that_are_still_possible() {
+        let tiers = [(2, 0, 0), (7, 0, 250_000), (1, 90, 0), (3, 1, 33_333), (2, 0, 33_333)];
+        for (rotation, ticket_price) in
+            (0..tiers.len()).flat_map(|index| [0, 1, 3, 100].map(|price| (index, price)))
+        {
+            let mut tiers = tiers;
+            tiers.rotate_left(rotation);
+            for (sold_count, ticket_count) in [(0, 1), (0, 9), (1, 2), (20, 2)] {
+                let draw =
+                    Draw { ticket_count: sold_count, ..create_draw(ticket_price, 64, &tiers) };
+                let expected = (sold_count + ticket_count..=64)
+                    .map(|cap| {
+                        compute_odds_at_cap(&create_draw(ticket_price, cap, &tiers), ticket_count)
+                    })
+                    .fold((1.0, f64::MAX), |(probability, coins), odds| {
+                        (odds.win_probability.min(probability), odds.expected_coins.min(coins))
+                    });
+                let odds = compute_lowest_odds(&draw, ticket_count).unwrap().odds;
+                assert_eq!((odds.win_probability, odds.expected_coins), expected, "{draw:?}");
+            }
+        }
     }
 }

@@ -50,11 +50,11 @@ pub struct EmulateOptions {
     #[arg(long, value_name = "COUNT")]
     pub batch_length: Option<NonZeroUsize>,
     /// Time from the start of the nodes to the first phase [default: 10s, plus 6 rounds]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = dervanta_devnet::parse_duration)]
     pub start_delay: Option<Duration>,
     /// Time to wait for outcomes after the last phase
     #[arg(long, value_name = "DURATION", default_value = "30s")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = dervanta_devnet::parse_duration)]
     pub drain_timeout: Duration,
     /// Worker threads of each node [default: twice the cores divided by the nodes, 1 to 6]
     #[arg(long, value_name = "COUNT")]

@@ -50,7 +50,7 @@ pub struct StartOptions {
     pub byzantine_executable: Option<PathBuf>,
     /// Time from the end of the last phase until the nodes stop, in which the load drains
     #[arg(long, value_name = "DURATION", default_value = "3m", requires = "plan")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = dervanta_devnet::parse_duration)]
     pub stop_delay: Duration,
     /// Leave the plan's partitions, packet loss and uplink limits to another tool, which acts on packets
     #[arg(long, requires = "plan")]

@@ -61,10 +61,10 @@ pub struct LoadOptions {
     #[arg(long, value_name = "FILE")]
     pub output: PathBuf,
     /// Time to wait for outcomes after the last phase
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = dervanta_devnet::parse_duration)]
     pub drain_timeout: Duration,
     /// Time for the final check, which follows the drain
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = dervanta_devnet::parse_duration)]
     pub check_timeout: Duration,
     /// How the transactions are divided among clients.
     #[command(flatten)]
