@@ -35,6 +35,15 @@ impl AccountLayout {
         }
     }
 
+    /// Provides keys for `account_count` accounts. The new chunks share their memory until a write.
+    pub fn reserve_keys(&mut self, account_count: usize) {
+        let chunk_count = account_count.div_ceil(KEYS_PER_CHUNK);
+        if self.key_chunks.len() < chunk_count {
+            self.key_chunks
+                .resize(chunk_count, vec![Ed25519PublicKey([0; 32]); KEYS_PER_CHUNK].into());
+        }
+    }
+
     fn get_initial_key(&self, index: usize) -> Ed25519PublicKey {
         self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK]
     }
@@ -49,9 +58,7 @@ impl Layout for AccountLayout {
     fn create_row(&mut self, index: u64, account: Account) -> Amount {
         let (chunk_index, offset) =
             (index as usize / KEYS_PER_CHUNK, index as usize % KEYS_PER_CHUNK);
-        while self.key_chunks.len() <= chunk_index {
-            self.key_chunks.push(vec![account.public_key; KEYS_PER_CHUNK].into());
-        }
+        self.reserve_keys(index as usize + 1);
         Arc::make_mut(&mut self.key_chunks[chunk_index])[offset] = account.public_key;
         if let Account { public_key, key_change: Some(change), .. } = account {
             self.key_records.set_record(AccountId(index as u32), KeyRecord { public_key, change });

@@ -104,6 +104,25 @@ impl Ledger {
         self.check_transaction(parameters, id, transaction)
     }
 
+    /// Returns what `body` uses in the next block, which has `version`.
+    #[inline]
+    pub(crate) fn measure_usage(
+        &self,
+        version: ProtocolVersion,
+        parameters: &Parameters,
+        body: &TransactionBody,
+    ) -> Usage {
+        let mut usage = body.measure_usage(parameters, self.height.get_next());
+        usage.ticket_bytes = if version.charges_for_tickets() {
+            body.measure_ticket_bytes(|id| {
+                Some(measure_purchase(&self.draws.get_draw(id).ok()?.record.rules))
+            })
+        } else {
+            0
+        };
+        usage
+    }
+
     /// Returns the offer of `body`, unless it is a no-op in the next block at any price. The caller
     /// checks its form.
     pub(crate) fn read_offer(
@@ -123,14 +142,7 @@ impl Ledger {
         if bucket.contains_id(id) {
             return Err(Refusal::AlreadyDecided);
         }
-        let mut usage = body.measure_usage(parameters, height);
-        usage.ticket_bytes = if version.charges_for_tickets() {
-            body.measure_ticket_bytes(|id| {
-                Some(measure_purchase(&self.draws.get_draw(id).ok()?.record.rules))
-            })
-        } else {
-            0
-        };
+        let usage = self.measure_usage(version, parameters, body);
         let is_early = distance > parameters.get_default_expiry_distance();
         if bucket.count_ids() >= if is_early { EARLY_BUCKET_LENGTH } else { MAX_BUCKET_LENGTH }
             || (usage.replay_bytes > 0

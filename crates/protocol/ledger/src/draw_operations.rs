@@ -1,6 +1,5 @@
 //! The operations on draws, and the coins and items that enter and leave their escrow.
 
-use dervanta_crypto::Hash;
 use dervanta_types::*;
 
 use crate::balances::Counterparty;
@@ -30,17 +29,10 @@ impl Ledger {
         self.escrow_coins(creator, terms.sum_coin_prizes(rules), BalanceCause::DrawEscrow, id)?;
         let deposit = self.escrow_coins(creator, deposit, BalanceCause::DrawDeposit, id)?;
         self.draws.open_draw(Draw {
-            creator,
-            terms: terms.clone(),
-            ticket_count: 0,
-            purchase_count: 0,
-            ticket_list_hash: Hash::ZERO,
-            status: DrawStatus::Open,
-            ticket_list_format: TicketListFormat::Tree,
             status_height: context.height,
             open_time_ms: context.timestamp_ms,
             deposit,
-            rules: rules.to_vec(),
+            ..Draw::new(creator, terms.clone(), rules.to_vec())
         })
     }
 

@@ -117,13 +117,12 @@ impl Ledger {
         assert_eq!(height, self.height.get_next(), "context.height is not the next height");
         let mut results = BlockResults { height, ..BlockResults::default() };
 
+        let mut scope = self.start_block(context, registry);
         if context.version.charges_for_tickets() {
             self.release_reservations();
         } else {
             self.has_reservations = true;
         }
-        self.version_seed =
-            context.version.has_record_versions().then_some(VersionSeed(context.randomness));
         self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
         self.settle_closed_draws(&context.randomness, &mut results);
         let mut sold_out_budget = ClosingBudget::new(context.version);
@@ -132,17 +131,6 @@ impl Ledger {
         }
 
         self.record_event(|| TraceEvent::TransactionsStart);
-        let (cancellation_budget, created_bytes, group_operation_count, fees) = Default::default();
-        let mut scope = BlockScope {
-            context,
-            registry,
-            cancellation_budget,
-            transaction_id: TransactionId([0; 32]),
-            ordered_records: Vec::new(),
-            created_bytes,
-            group_operation_count,
-            fees,
-        };
         self.accounts.reserve_rows(transactions.len());
         self.items.reserve_rows(transactions.len() / 4);
         results.receipts.reserve_exact(transactions.len());
@@ -188,6 +176,27 @@ impl Ledger {
             retired_tree: RetiredTree::from_ids(&results.retired_ids),
             draw_tree: results.build_draw_tree(),
             results,
+        }
+    }
+
+    /// Prepares the operations of the block of `context`.
+    pub(crate) fn start_block<'a>(
+        &mut self,
+        context: &'a BlockContext<'a>,
+        registry: &'a mut dyn ValidatorRegistry,
+    ) -> BlockScope<'a> {
+        self.version_seed =
+            context.version.has_record_versions().then_some(VersionSeed(context.randomness));
+        let (cancellation_budget, created_bytes, group_operation_count, fees) = Default::default();
+        BlockScope {
+            context,
+            registry,
+            cancellation_budget,
+            transaction_id: TransactionId([0; 32]),
+            ordered_records: Vec::new(),
+            created_bytes,
+            group_operation_count,
+            fees,
         }
     }
 
@@ -300,7 +309,7 @@ impl Ledger {
     }
 
     /// Charges the whole fee and applies the operations. After a failure, the caller discards both.
-    fn apply_transaction(
+    pub(crate) fn apply_transaction(
         &mut self,
         scope: &mut BlockScope,
         body: &TransactionBody,

@@ -171,6 +171,19 @@ impl<L: Layout> Table<L> {
         Ok(index)
     }
 
+    /// Writes `record` at `index`, whose row is empty. It ignores an index that is not assigned.
+    pub fn insert_record(&mut self, index: u64, record: L::Record) {
+        if index < self.extent.row_count {
+            let row = self.add_record(index, record);
+            self.write_set.edit_row(index, true, || row);
+        }
+    }
+
+    /// Counts `state_bytes` for rows that the table omits.
+    pub fn add_state_bytes(&mut self, state_bytes: u64) {
+        self.extent.state_bytes += state_bytes;
+    }
+
     pub fn begin_write_set(&mut self) {
         self.write_set.begin_set(self.extent);
     }

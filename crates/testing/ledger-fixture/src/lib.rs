@@ -3,4 +3,5 @@
 #![allow(missing_docs, reason = "only tests use this crate")]
 
 pub mod fixture;
+pub mod random_bodies;
 pub mod workload;

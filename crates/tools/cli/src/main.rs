@@ -23,7 +23,6 @@ mod genesis;
 mod init;
 mod item;
 mod key_changes;
-mod known_records;
 mod lists;
 mod membership;
 mod node;

@@ -18,7 +18,7 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
             step["reference_mask"] = reference_mask.into();
         }
         steps.push(step);
-        accounts.extend(list_literal_ids(&entry).into_iter().filter_map(|id| match id {
+        accounts.extend(entry.list_literal_ids().into_iter().filter_map(|id| match id {
             RecordId::Account(account) => Some(account),
             _ => None,
         }));
@@ -43,11 +43,4 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
         "missing_signers": list_missing_signers(transaction),
     });
     merge_objects(fields, describe_close_times(body))
-}
-
-/// Returns the IDs in `step` that are not references to earlier steps.
-pub fn list_literal_ids(step: &GroupOperation) -> Vec<RecordId> {
-    let is_reference = |bit| step.reference_mask.checked_shr(bit).is_some_and(|mask| mask & 1 == 1);
-    let ids = (0..).zip(step.operation.list_record_ids());
-    ids.filter_map(|(bit, id)| (!is_reference(bit)).then_some(id)).collect()
 }

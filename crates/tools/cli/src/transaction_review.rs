@@ -1,14 +1,14 @@
 //! What a party is shown, and what is checked for it, before it signs a transaction file.
 
-use anyhow::{Context, Result};
-use dervanta_types::{ChainId, Cosigner, Transaction};
+use anyhow::{Context, Result, bail};
+use dervanta_client::{AccountEffect, Client, Records, compute_effects};
+use dervanta_types::{ChainId, Cosigner, Transaction, TransactionBody};
 use serde_json::json;
 
-use crate::known_records::KnownRecords;
 use crate::options::GlobalOptions;
 use crate::output::merge_objects;
 use crate::transaction_description::describe_transaction;
-use crate::transaction_effects::Effects;
+use crate::transaction_effects::describe_effect;
 
 /// Prints `transaction` with its effects, and returns those. It contacts a node only if they depend
 /// on records. Unless `is_read_required`, a failed read leaves them unknown. The buyer of a public
@@ -18,23 +18,19 @@ pub async fn print_review(
     chain_id: &ChainId,
     transaction: &Transaction,
     is_read_required: bool,
-) -> Result<Effects> {
+) -> Result<Vec<AccountEffect>> {
     let body = &transaction.body;
-    let mut effects = Effects::compute_effects(body, KnownRecords::default());
-    let is_incomplete = effects.check_completeness(None).is_err();
-    if (is_incomplete || (is_read_required && effects.has_open_purchase()))
-        && options.has_endpoints()
-    {
-        let read_records =
-            async { KnownRecords::read_records(&options.connect_client().await?, body).await };
-        match read_records.await {
-            Ok(records) => {
-                let detailed_effects = Effects::compute_effects(body, records);
+    let mut effects = compute_effects(body, &Records::default());
+    let is_incomplete = check_completeness(&effects, None).is_err();
+    let is_inexact = effects.iter().any(|effect| !effect.is_exact);
+    if (is_incomplete || (is_read_required && is_inexact)) && options.has_endpoints() {
+        match async { read_effects(&options.connect_client().await?, body).await }.await {
+            Ok(detailed_effects) => {
                 // They are unknown for a buyer that owns the item, as it does after the purchase. Only
                 // without other steps is the price all that it can lose.
                 if is_incomplete
                     || body.iter_operations().count() > 1
-                    || detailed_effects.check_completeness(None).is_ok()
+                    || check_completeness(&detailed_effects, None).is_ok()
                 {
                     effects = detailed_effects;
                 }
@@ -43,20 +39,41 @@ pub async fn print_review(
             Err(error) => eprintln!("warning: cannot read the transaction's records: {error:#}"),
         }
     }
-    let fields = json!({ "effects": effects.describe_effects() });
+    let fields = json!({ "effects": Vec::from_iter(effects.iter().map(describe_effect)) });
     options.print_result(&merge_objects(describe_transaction(chain_id, transaction), fields))?;
     Ok(effects)
+}
+
+/// Returns the effects of `body` with its verified records. A lagging node may lack a new one.
+async fn read_effects(client: &Client, body: &TransactionBody) -> Result<Vec<AccountEffect>> {
+    let effects = compute_effects(body, &client.get_named_records(body).await?);
+    if effects.iter().all(|effect| effect.is_exact) {
+        return Ok(effects);
+    }
+    client.wait_for_current_state().await?;
+    Ok(compute_effects(body, &client.get_named_records(body).await?))
+}
+
+fn check_completeness(effects: &[AccountEffect], signer: Option<Cosigner>) -> Result<()> {
+    for AccountEffect { signers, change, .. } in effects {
+        if let Err(cause) = change
+            && signer.is_none_or(|signer| signers.contains(&signer))
+        {
+            bail!("the effect on {} is unknown, because it {cause}", signer.unwrap_or(signers[0]));
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless `effects` are known for `signer`, or else for every signer.
 pub fn check_effects(
     options: &GlobalOptions,
-    effects: &Effects,
+    effects: &[AccountEffect],
     signer: Option<Cosigner>,
 ) -> Result<()> {
-    effects.check_completeness(signer).context(if options.has_endpoints() {
-        "the transaction names a record that does not exist, or buys a signer's item without a \
-         list_item step"
+    check_completeness(effects, signer).context(if options.has_endpoints() {
+        "the transaction cannot apply, names a record that does not exist, or buys a signer's item \
+         without a list_item step"
     } else {
         "pass --endpoint or --devnet"
     })

@@ -170,7 +170,7 @@ impl Client {
         self.highest_state.lock().as_ref().map(|state| self.create_quote(state))
     }
 
-    fn create_quote(&self, state: &VerifiedState) -> Quote {
+    pub(crate) fn create_quote(&self, state: &VerifiedState) -> Quote {
         let StateStatement { height, timestamp_ms, .. } = *state.get_statement();
         let parameters = self.get_genesis().parameters.clone();
         let (prices, state_bytes) = (state.get_ledger().prices, state.get_ledger().state_bytes);

@@ -26,6 +26,7 @@ mod checkpoint;
 mod client;
 mod config;
 mod draw;
+mod effects;
 mod endpoint_url;
 mod endpoints;
 mod error;
@@ -64,11 +65,13 @@ pub use checkpoint::{
 };
 pub use client::{Client, Verified};
 pub use config::ClientConfig;
+pub use dervanta_ledger::Records;
 pub use draw::{
     ClosedDrawAnchor, DrawAnchor, DrawProgress, DrawProof, DrawStage, LowestOdds, Odds,
     PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw,
     WonPrize, compute_lowest_odds, compute_odds_at_cap,
 };
+pub use effects::{AccountChange, AccountEffect, EffectRecord, compute_effects};
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};

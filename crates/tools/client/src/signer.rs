@@ -1,6 +1,6 @@
 //! Construction and signing of transactions: their salt and maximum fee.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -131,7 +131,7 @@ impl Quote {
     pub fn compute_exact_fee(
         &self,
         body: &TransactionBody,
-        draws: &HashMap<DrawId, Draw>,
+        draws: &BTreeMap<DrawId, Draw>,
     ) -> Amount {
         let ticket_bytes =
             body.measure_ticket_bytes(|id| Some(measure_purchase(&draws.get(&id)?.rules)));

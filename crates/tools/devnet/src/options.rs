@@ -9,6 +9,8 @@ use clap::builder::RangedU64ValueParser;
 use dervanta_node::LogFormat;
 use dervanta_types::Amount;
 
+use crate::duration::parse_duration;
+
 const DEFAULT_DIRECTORY: &str = "devnet";
 
 /// The settings of one run of a devnet.

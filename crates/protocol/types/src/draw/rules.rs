@@ -101,6 +101,23 @@ impl DrawTerms {
 }
 
 impl Draw {
+    /// Returns an open draw without tickets, whose heights and times are 0.
+    pub fn new(creator: crate::AccountId, terms: DrawTerms, rules: Vec<DrawRule>) -> Self {
+        Self {
+            creator,
+            terms,
+            ticket_count: 0,
+            purchase_count: 0,
+            ticket_list_hash: Hash::ZERO,
+            status: super::DrawStatus::Open,
+            ticket_list_format: super::TicketListFormat::Tree,
+            status_height: crate::Height(0),
+            open_time_ms: 0,
+            deposit: Amount(0),
+            rules,
+        }
+    }
+
     /// Returns the number of prizes, including those of the tiers.
     pub fn count_prizes(&self) -> usize {
         self.terms.count_prizes(&self.rules)

@@ -174,23 +174,16 @@ impl TransactionBody {
         use Operation::*;
 
         let entries = (self.get_group_operations().iter())
-            .map(|entry| (entry.signer_index, &entry.operation, entry.reference_mask));
+            .map(|entry| (&entry.operation, entry.reference_mask));
         let mut keys = Vec::new();
-        // The account of each assigned key, or `None` for a new account.
-        let mut key_holders: Vec<(_, Option<AccountId>)> = Vec::new();
-        for (signer_index, operation, reference_mask) in
-            std::iter::once((0, &self.operation, 0)).chain(entries)
+        for (index, (operation, reference_mask)) in
+            std::iter::once((&self.operation, 0)).chain(entries).enumerate()
         {
-            let signer = self.get_signer(signer_index).and_then(|signer| match signer {
-                Cosigner::Account(account) => Some(account),
-                Cosigner::Key(key) => key_holders.iter().rfind(|(other, _)| *other == key)?.1,
-            });
             match *operation {
                 TransferItem { .. }
                 | BurnItem { .. }
                 | CreateDraw(_)
                 | CreateDrawWithRules { .. }
-                | CreateAccount { .. }
                     if !is_group => {}
                 ListItem { .. }
                 | CancelListing { .. }
@@ -201,15 +194,15 @@ impl TransactionBody {
                     let items = list_existing_items(operation, reference_mask);
                     keys.extend(items.map(PreconditionKey::Item));
                 }
-                SetRecoveryKey { .. } => keys.extend(signer.map(PreconditionKey::Recovery)),
-                RecoverAccount { account, public_key } => {
-                    let account = (reference_mask == 0).then_some(account);
-                    keys.extend(account.map(PreconditionKey::Recovery));
-                    key_holders.push((public_key, account));
+                SetRecoveryKey { .. } => {
+                    keys.extend(self.list_requesters()[index].map(PreconditionKey::Recovery))
                 }
-                ChangeKey { public_key } => key_holders.push((public_key, signer)),
-                CreateAccount { public_key, .. } => key_holders.push((public_key, None)),
-                Transfer { .. }
+                RecoverAccount { account, .. } => {
+                    keys.extend((reference_mask == 0).then_some(PreconditionKey::Recovery(account)))
+                }
+                ChangeKey { .. }
+                | CreateAccount { .. }
+                | Transfer { .. }
                 | MintItem { .. }
                 | BuyItem { .. }
                 | BuyTickets { .. }
@@ -237,8 +230,8 @@ impl TransactionBody {
 
 /// Returns the items that `operation` names by their IDs, and not by references.
 fn list_existing_items(operation: &Operation, reference_mask: u32) -> impl Iterator<Item = ItemId> {
-    (0..).zip(operation.list_record_ids()).filter_map(move |(bit, id)| match id {
-        RecordId::Item(item) if reference_mask.unbounded_shr(bit) & 1 == 0 => Some(item),
+    operation.list_unmasked_ids(reference_mask).into_iter().filter_map(|id| match id {
+        RecordId::Item(item) => Some(item),
         _ => None,
     })
 }

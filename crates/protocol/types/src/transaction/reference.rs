@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{FormError, GroupOperation, Operation};
+use super::{Cosigner, FormError, GroupOperation, Operation, PreconditionKey, TransactionBody};
 use crate::{AccountId, CollectionId, Created, DrawId, ItemId, Prize};
 
 /// The ID of a record of any kind.
@@ -16,6 +16,31 @@ pub enum RecordId {
     Draw(DrawId),
     /// A collection.
     Collection(CollectionId),
+}
+
+impl RecordId {
+    /// Returns the record's index in its table.
+    pub fn get_index(self) -> u64 {
+        match self {
+            Self::Account(id) => id.0.into(),
+            Self::Item(id) => id.0,
+            Self::Draw(id) => id.0,
+            Self::Collection(id) => id.0,
+        }
+    }
+}
+
+impl Created {
+    /// Returns the record to which a later operation can refer. Of several items, it is the first.
+    pub fn get_record_id(self) -> Option<RecordId> {
+        match self {
+            Self::Account(id) => Some(RecordId::Account(id)),
+            Self::Item(id) | Self::Items { first_item: id } => Some(RecordId::Item(id)),
+            Self::Draw(id) => Some(RecordId::Draw(id)),
+            Self::Collection(id) => Some(RecordId::Collection(id)),
+            Self::Nothing | Self::Tickets { .. } | Self::Validator(_) => None,
+        }
+    }
 }
 
 /// A field of an operation that can hold a reference.
@@ -38,13 +63,11 @@ impl IdField<'_> {
 
     /// Returns `None` if `created` is of another kind.
     fn set_id(&mut self, created: Created) -> Option<()> {
-        match (self, created) {
-            (Self::Account(field), Created::Account(id)) => **field = id,
-            (Self::Item(field), Created::Item(id) | Created::Items { first_item: id }) => {
-                **field = id;
-            }
-            (Self::Draw(field), Created::Draw(id)) => **field = id,
-            (Self::Collection(field), Created::Collection(id)) => **field = id,
+        match (self, created.get_record_id()?) {
+            (Self::Account(field), RecordId::Account(id)) => **field = id,
+            (Self::Item(field), RecordId::Item(id)) => **field = id,
+            (Self::Draw(field), RecordId::Draw(id)) => **field = id,
+            (Self::Collection(field), RecordId::Collection(id)) => **field = id,
             _ => return None,
         }
         Some(())
@@ -93,9 +116,58 @@ impl Operation {
         };
         list_id_fields(&mut self.clone()).into_iter().map(copy_id).collect()
     }
+
+    /// Returns those of [`Self::list_record_ids`] that `reference_mask` does not make references.
+    pub(super) fn list_unmasked_ids(&self, reference_mask: u32) -> Vec<RecordId> {
+        let ids = (0..).zip(self.list_record_ids());
+        ids.filter_map(|(bit, id)| (reference_mask.unbounded_shr(bit) & 1 == 0).then_some(id))
+            .collect()
+    }
+}
+
+impl TransactionBody {
+    /// Returns the existing records that the signers, the preconditions and the operations name.
+    pub fn list_named_ids(&self) -> Vec<RecordId> {
+        let signers = self.iter_signers().filter_map(Cosigner::get_account).map(RecordId::Account);
+        let keys = self.get_preconditions().iter().map(|entry| match entry.get_key() {
+            PreconditionKey::Channel(id, _) | PreconditionKey::Recovery(id) => {
+                RecordId::Account(id)
+            }
+            PreconditionKey::Item(id) => RecordId::Item(id),
+        });
+        let later_ids =
+            self.get_group_operations().iter().flat_map(GroupOperation::list_literal_ids);
+        signers.chain(keys).chain(self.operation.list_record_ids()).chain(later_ids).collect()
+    }
+
+    /// Returns the account that requests each operation, or `None` if the transaction creates it.
+    pub fn list_requesters(&self) -> Vec<Option<AccountId>> {
+        let entries = (self.get_group_operations().iter())
+            .map(|entry| (entry.signer_index, &entry.operation, entry.reference_mask));
+        let mut key_holders: Vec<(_, Option<AccountId>)> = Vec::new();
+        let steps = std::iter::once((0, &self.operation, 0)).chain(entries);
+        Vec::from_iter(steps.map(|(signer_index, operation, reference_mask)| {
+            let requester = self.get_signer(signer_index).and_then(|signer| match signer {
+                Cosigner::Account(account) => Some(account),
+                Cosigner::Key(key) => key_holders.iter().rfind(|(other, _)| *other == key)?.1,
+            });
+            let holder = if let Operation::RecoverAccount { account, .. } = *operation {
+                (reference_mask == 0).then_some(account)
+            } else {
+                requester.filter(|_| !matches!(operation, Operation::CreateAccount { .. }))
+            };
+            key_holders.extend(operation.get_assigned_key().map(|key| (key, holder)));
+            requester
+        }))
+    }
 }
 
 impl GroupOperation {
+    /// Returns the IDs in the operation that are not references to earlier ones.
+    pub fn list_literal_ids(&self) -> Vec<RecordId> {
+        self.operation.list_unmasked_ids(self.reference_mask)
+    }
+
     /// Returns the operation with each reference replaced by an ID. `get_created` returns what the
     /// earlier operation at an index created.
     pub fn resolve_references(

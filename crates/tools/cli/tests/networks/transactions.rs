@@ -89,7 +89,7 @@ fn check_collections_and_groups(market: &Market) {
     );
     assert_eq!(market.run_online("2", "collection mint 0 --count 2")["first_item"], 0);
     market.run_online("2", "collection mint 0 --count 2 --recipient 3");
-    market.assert_refusal("2", "collection mint 0 --count 2", "can mint 1 more items");
+    market.assert_refusal("2", "collection mint 0 --count 2", "can mint 1 more");
 
     market.assert_refusal("2", "item swap 0 2", "account 3 must sign too");
     market.run_online("2", "item swap 0 2 --valid-for 1h --output swap.json");
@@ -184,7 +184,7 @@ fn check_draws(market: &Market) {
         "transaction sign ticket.json --sponsor-up-to 1",
         "expected at most 1",
     );
-    market.run_offline("6", "transaction sign ticket.json --sponsor-up-to 50");
+    market.run_offline("6", "transaction sign ticket.json --sponsor-up-to 100");
     market.run_online("6", "transaction send ticket.json");
     market.run_online("7", purchase);
     let is_settled = |draw: &Value| draw["status"].get("settled").is_some();

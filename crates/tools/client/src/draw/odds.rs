@@ -155,19 +155,8 @@ mod tests {
                 revenue_share_ppm,
             })
         });
-        Draw {
-            creator: Default::default(),
-            terms: DrawTerms { name, ticket_price, ticket_cap, close_time_ms: 1, prizes },
-            ticket_count: 0,
-            purchase_count: 0,
-            ticket_list_hash: dervanta_crypto::Hash::ZERO,
-            status: DrawStatus::Open,
-            ticket_list_format: Default::default(),
-            status_height: Default::default(),
-            open_time_ms: 0,
-            deposit: Amount(0),
-            rules: rules.collect(),
-        }
+        let terms = DrawTerms { name, ticket_price, ticket_cap, close_time_ms: 1, prizes };
+        Draw::new(dervanta_types::AccountId(0), terms, rules.collect())
     }
 
     #[test]

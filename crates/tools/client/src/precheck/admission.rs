@@ -1,12 +1,12 @@
 //! Predicts a node's refusal of a signed transaction from copies of the records that it names.
 
+use dervanta_ledger::Records;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::{ApiError, ErrorCode};
 use dervanta_types::*;
 
-use super::simulation::{Records, iter_independent_operations};
-use crate::Quote;
 use crate::signer::{MISSING_SIGNATURE, is_valid_signature, iter_signatures};
+use crate::{Quote, iter_steps};
 
 /// A code, and a message with the values that cause it.
 type Refusal = (ErrorCode, String);
@@ -85,7 +85,8 @@ fn check_fee(body: &TransactionBody, quote: &Quote, records: &Records) -> Result
 }
 
 fn iter_purchased_draws(body: &TransactionBody) -> impl Iterator<Item = DrawId> {
-    iter_independent_operations(body).filter_map(|(_, operation)| Some(operation.get_purchase()?.0))
+    let steps = iter_steps(body).filter(|step| step.reference_mask == 0);
+    steps.filter_map(|step| Some(step.operation.get_purchase()?.0))
 }
 
 fn get_account(records: &Records, id: AccountId) -> Result<&Account, Refusal> {

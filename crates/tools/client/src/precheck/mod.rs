@@ -1,22 +1,18 @@
 //! Checks of a transaction and its signer against the verified state, before it can cost a fee.
 
 mod admission;
-mod simulation;
-
-use std::collections::HashSet;
+mod explanation;
+mod records;
 
 use dervanta_crypto::Ed25519PublicKey;
+use dervanta_ledger::{BlockTimes, PartialLedger, Records, TraceEvent};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::admission::{check_admission, iter_admission_ids};
-use self::simulation::{Records, iter_independent_operations, simulate_body};
-use crate::{Client, ClientError, PredictedFailure, Quote};
-
-const CONCURRENT_READ_COUNT: usize = 16;
+use self::explanation::{explain_body_failure, explain_operation_failure};
+use crate::{Client, ClientError, PredictedFailure, iter_steps};
 
 impl Client {
     /// Reads the records that `body` names, and returns why the next block would fail it.
@@ -27,8 +23,7 @@ impl Client {
         &self,
         body: &TransactionBody,
     ) -> Result<Option<PredictedFailure>, ClientError> {
-        let (records, quote) = self.read_records(body, true).await?;
-        Ok(simulate_body(body, &quote, records).err())
+        Ok(self.find_failure(body, &self.get_named_records(body).await?))
     }
 
     /// Fails with the result of [`Self::predict_failure`], unless a lagging node caused it.
@@ -53,10 +48,16 @@ impl Client {
         is_simulated: bool,
     ) -> Result<(), ClientError> {
         self.retry_lagging_read(|| async {
-            let (records, quote) = self.read_records(&transaction.body, is_simulated).await?;
+            let body = &transaction.body;
+            let records = if is_simulated {
+                self.get_named_records(body).await?
+            } else {
+                body.check_form()?;
+                self.load_records(iter_admission_ids(body).collect(), Records::default()).await?
+            };
+            let quote = self.get_known_quote().expect("the reads have verified a state");
             let admission = check_admission(&self.config.chain_id, transaction, &quote, &records);
-            if is_simulated && let Err(failure) = simulate_body(&transaction.body, &quote, records)
-            {
+            if is_simulated && let Some(failure) = self.find_failure(body, &records) {
                 return Err(ClientError::WouldFail(failure));
             }
             admission.map_err(ClientError::WouldBeRefused)
@@ -126,104 +127,40 @@ impl Client {
         }
     }
 
-    /// Reads the records that [`check_admission`] needs, and if `is_simulated` all that `body` names.
-    async fn read_records(
-        &self,
-        body: &TransactionBody,
-        is_simulated: bool,
-    ) -> Result<(Records, Quote), ClientError> {
-        body.check_form()?;
-        let named_ids = (iter_independent_operations(body).filter(|_| is_simulated))
-            .flat_map(|(_, operation)| operation.list_record_ids())
-            .chain(iter_precondition_ids(body).filter(|_| is_simulated));
-        let (ids, records) =
-            (iter_admission_ids(body).chain(named_ids).collect(), Mutex::default());
-        self.load_records(ids, &records).await?;
-        if is_simulated {
-            self.load_account_records(body, &records).await?;
+    /// Runs `body` on `records`, in the block after the highest verified state.
+    fn find_failure(&self, body: &TransactionBody, records: &Records) -> Option<PredictedFailure> {
+        let state = self.highest_state.lock().expect("the reads have verified a state");
+        let quote = self.create_quote(&state);
+        let times = BlockTimes {
+            timestamp_ms: quote.timestamp_ms,
+            closing_time_ms: state.get_confirmed_time_ms(),
+        };
+        let mut ledger = PartialLedger::new(&state.get_ledger().into(), records);
+        let simulation = ledger.simulate_body(&quote.parameters, times, body);
+        let failure = simulation.failure?;
+        let (mut message, mut operation_index) =
+            (explain_body_failure(failure, body, &quote, records), None);
+        if message.is_none() {
+            let created =
+                Vec::from_iter(simulation.events.iter().filter_map(|event| match *event {
+                    TraceEvent::Operation { created, .. } => Some(created),
+                    _ => None,
+                }));
+            let index = simulation.operation_index;
+            let (step, requester) = iter_steps(body)
+                .zip(body.list_requesters())
+                .nth(index.into())
+                .expect("a step has failed");
+            let operation = step
+                .resolve_references(|index| created.get(index).copied())
+                .expect("the body is well-formed");
+            message = explain_operation_failure(failure, requester, &operation, &quote, &ledger);
+            operation_index = Some(index);
         }
-        // A royalty affects only later operations.
-        if !body.get_group_operations().is_empty() {
-            let ids = (records.lock().items.values())
-                .filter_map(|item| Some(RecordId::Collection(item.edition?.collection)))
-                .collect();
-            self.load_records(ids, &records).await?;
-        }
-        let quote = self.get_known_quote().expect("the reads have verified a state");
-        Ok((records.into_inner(), quote))
+        let message =
+            message.unwrap_or_else(|| format!("step {} fails", operation_index.unwrap_or(0)));
+        Some(PredictedFailure { failure, message, operation_index, height: quote.height })
     }
-
-    async fn load_records(
-        &self,
-        ids: HashSet<RecordId>,
-        records: &Mutex<Records>,
-    ) -> Result<(), ClientError> {
-        let reads = stream::iter(ids).map(|id| async move {
-            match self.load_record(id, records).await {
-                Err(ClientError::NotFound { .. }) => Ok(()),
-                result => result,
-            }
-        });
-        reads.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
-    }
-
-    /// Reads the channels and the key histories on which `body` depends, for the accounts in `records`.
-    async fn load_account_records(
-        &self,
-        body: &TransactionBody,
-        records: &Mutex<Records>,
-    ) -> Result<(), ClientError> {
-        let (mut channel_owners, mut key_holders) = (HashSet::new(), HashSet::new());
-        for precondition in body.get_preconditions() {
-            match precondition.get_key() {
-                PreconditionKey::Channel(account, _) => _ = channel_owners.insert(account),
-                PreconditionKey::Recovery(account) => _ = key_holders.insert(account),
-                PreconditionKey::Item(_) => {}
-            }
-        }
-        key_holders.extend(iter_independent_operations(body).filter_map(|(signer, operation)| {
-            matches!(operation, Operation::ChangeKey { .. }).then_some(signer)
-        }));
-        let accounts = HashSet::from_iter(records.lock().accounts.keys().copied());
-        for &account in channel_owners.intersection(&accounts) {
-            let channels = self.get_channels(account).await?.value;
-            records.lock().channels.insert(account, channels);
-        }
-        for &account in key_holders.intersection(&accounts) {
-            let history = self.get_key_history(account).await?.value;
-            records.lock().key_histories.insert(account, history);
-        }
-        Ok(())
-    }
-
-    async fn load_record(&self, id: RecordId, records: &Mutex<Records>) -> Result<(), ClientError> {
-        match id {
-            RecordId::Account(id) => {
-                let account = self.get_account(id).await?.value;
-                records.lock().accounts.insert(id, account);
-            }
-            RecordId::Item(id) => {
-                let item = self.get_item(id).await?.value;
-                records.lock().items.insert(id, item);
-            }
-            RecordId::Draw(id) => {
-                let draw = self.get_draw(id).await?.value;
-                records.lock().draws.insert(id, draw);
-            }
-            RecordId::Collection(id) => {
-                let collection = self.get_collection(id).await?.value;
-                records.lock().collections.insert(id, collection);
-            }
-        }
-        Ok(())
-    }
-}
-
-fn iter_precondition_ids(body: &TransactionBody) -> impl Iterator<Item = RecordId> {
-    body.get_preconditions().iter().map(|precondition| match precondition.get_key() {
-        PreconditionKey::Channel(id, _) | PreconditionKey::Recovery(id) => RecordId::Account(id),
-        PreconditionKey::Item(id) => RecordId::Item(id),
-    })
 }
 
 /// Returns whether `body` is worth a simulation. A plain purchase, trade or transfer competes with

@@ -3,6 +3,7 @@
 mod builder;
 mod checkpoints;
 mod draw_proof;
+mod effects;
 mod load_balancer;
 mod marketplace;
 mod ordering;

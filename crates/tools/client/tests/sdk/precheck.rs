@@ -4,131 +4,48 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use dervanta_client::*;
-use dervanta_crypto::Hash;
+use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_ledger_fixture::random_bodies::BodyGenerator;
 use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 use parking_lot::Mutex;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
 
+use crate::effects::{depends_on_earlier_tickets, get_failure};
 use crate::mock::Fault::Honest;
 use crate::mock::*;
 use crate::send::{TRANSFER, is_applied};
 
-const SIGNER_COUNT: u32 = 2;
-
 fn create_key_wallet() -> Wallet {
     Wallet::from_seed([100; 32], None)
-}
-
-/// Returns an operation on the newest records of `ledger`, or on IDs that no group can reach.
-fn sample_operation(rng: &mut StdRng, ledger: &LedgerSummary) -> Operation {
-    use Operation::*;
-
-    let mut sample_id = |count: u64| match count.checked_sub(rng.random_range(1..=2)) {
-        Some(index) if rng.random_bool(0.95) => index,
-        _ => 1 << 20,
-    };
-    let (item, draw) = (ItemId(sample_id(ledger.item_count)), DrawId(sample_id(ledger.draw_count)));
-    let collection = CollectionId(sample_id(Collection::get_record_count(ledger)));
-    let recipient = AccountId(sample_id(SIGNER_COUNT.into()) as u32);
-    let amount = Amount([1, 1, 1, 2, 10 * INITIAL_BALANCE][rng.random_range(0..5)]);
-    let (count, key) = (rng.random_range(1..=3), create_key_wallet().get_public_key());
-    match rng.random_range(0..40) {
-        0..7 => Transfer { recipient, amount },
-        7..14 => TransferItem { item, recipient },
-        14..18 => ListItem { item, price: amount },
-        18..22 => BuyItem { item, price: amount },
-        22 => CancelListing { item },
-        23 => BurnItem { item },
-        24..27 => BuyTickets { draw, ticket_count: count },
-        27..29 => BuyTicketsWithTotal { draw, ticket_count: count, total: amount },
-        29..31 => CancelDraw { draw },
-        31 => SetRecoveryKey { recovery_key: (count > 1).then_some(key) },
-        32..37 => MintEditions { collection, count: 1, recipient },
-        37 => {
-            let (name, metadata) =
-                (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
-            CreateCollection(
-                CollectionTerms { name, supply_cap: 2, metadata, royalty_ppm: 500_000 }.into(),
-            )
-        }
-        _ => {
-            let prizes = vec![if count == 1 { Prize::Item(item) } else { Prize::Coins(amount) }];
-            let (name, close_time_ms) = (String::new(), u64::from(rng.random_bool(0.9)) << 50);
-            let terms =
-                DrawTerms { name, ticket_price: Amount(1), ticket_cap: 3, close_time_ms, prizes };
-            let rules = Vec::from_iter(rng.random_bool(0.3).then_some(DrawRule::AdmissionKey(key)));
-            CreateDrawWithRules { terms: terms.into(), rules }
-        }
-    }
 }
 
 #[tokio::test]
 async fn predicts_the_receipts_of_random_groups() {
     let chain = create_chain(600_000);
     let client = connect_client(&chain, &[Honest]).await;
-    let (chain_id, mut rng) = (client.get_chain_id(), StdRng::seed_from_u64(1));
-    let mut failures = HashSet::new();
-    for index in 0..1000 {
-        let ledger = chain.lock().ledger.get_summary();
-        let (operation_count, has_key) = (rng.random_range(1..=3), rng.random_bool(0.5));
-        let mut steps = (0..operation_count).map(|_| {
-            (AccountId(rng.random_range(0..SIGNER_COUNT)), sample_operation(&mut rng, &ledger))
-        });
-        let (sender, operation) = steps.next().unwrap();
-        let mut builder = TransactionBuilder::new(sender, operation);
-        for (signer, operation) in steps {
-            builder = builder.add_operation(signer, operation);
-        }
-        if has_key {
-            builder = builder.add_cosigning_key(create_key_wallet().get_public_key());
-        }
-        if index % 16 == 0 {
-            builder = builder.with_channel_number(ChannelId(0), index / 16 % 4);
-        }
-        let Ok(mut transaction) = client.prepare_transaction(add_initial_versions(builder)).await
-        else {
-            continue;
-        };
-        if index % 16 != 1 {
-            let ledger = &chain.lock().ledger;
-            let keys = transaction.body.list_versioned_records().into_iter();
-            transaction.body = transaction
-                .body
-                .with_preconditions(keys.map(|key| ledger.create_precondition(key)));
-        }
-        for signer in list_missing_signers(&transaction) {
-            match signer {
-                Cosigner::Account(id) => {
-                    create_signer(id.0 as u8).sign_transaction(&chain_id, &mut transaction)
-                }
-                Cosigner::Key(_) => {
-                    create_key_wallet().cosign_transaction(&chain_id, &mut transaction)
-                }
-            }
-            .unwrap();
-        }
-        let prediction = client.predict_failure(&transaction.body).await.unwrap();
+    let (mut generator, mut failures) = (BodyGenerator::new(1), HashSet::new());
+    for _ in 0..2000 {
+        let body = generator.generate_body(&chain.lock().ledger);
+        let prediction = client.predict_failure(&body).await.unwrap();
         let mut chain = chain.lock();
-        chain.produce_block(std::slice::from_ref(&transaction));
-        let receipt =
-            chain.prove_receipt(&transaction.body.compute_id(&chain_id)).unwrap().receipt.leaf;
-        let expected = match (receipt.outcome, receipt.group.as_deref()) {
-            (Outcome::Applied(_), _) => None,
-            (Outcome::Failed(failure), Some(&GroupOutcome::Failed { operation_index })) => {
-                Some((failure, Some(operation_index)))
-            }
-            (Outcome::Failed(failure), _) => {
-                let is_unmet = chain.ledger.check_preconditions(&transaction.body).is_err();
-                Some((failure, (!is_unmet).then_some(0)))
-            }
-        };
+        let is_unmet = chain.ledger.check_preconditions(&body).is_err();
+        let is_unpredictable = depends_on_earlier_tickets(&chain.ledger, &body);
+        chain.produce_block(&[Transaction::new(body.clone(), Ed25519Signature([0; 64]))]);
+        let receipt = chain.prove_receipt(&body.compute_id(&chain.chain_id)).unwrap().receipt.leaf;
+        // No record shows the prizes that the next block pays before its transactions.
+        if chain.ledger.iter_closed_draws().next().is_some() {
+            chain.produce_block(&[]);
+        }
+        let expected = get_failure(&receipt)
+            .map(|(failure, index)| (failure, index.or((!is_unmet).then_some(0))));
+        if is_unpredictable && matches!(expected, Some((Failure::AccountLimitExceeded, _))) {
+            continue;
+        }
         let actual = prediction.map(|prediction| (prediction.failure, prediction.operation_index));
-        assert_eq!(actual, expected, "{:?}", transaction.body);
+        assert_eq!(actual, expected, "{body:?}");
         failures.extend(expected.map(|(failure, _)| failure));
     }
-    assert_eq!(failures.len(), 21, "{failures:?}");
+    assert_eq!(failures.len(), 24, "{failures:?}");
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 //!
 //! `DERVANTA_UPDATE_VECTORS=1 cargo test -p dervanta-client vectors` rewrites the file.
 
+mod ledger;
 mod marketplace;
 mod primitives;
 mod proofs;
@@ -12,8 +13,7 @@ use std::{env, fs};
 
 use serde_json::json;
 
-const VECTORS_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../web/sdk/test/vectors.json");
+const VECTORS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../web/sdk/test");
 
 #[test]
 fn matches_committed_vectors() {
@@ -34,12 +34,21 @@ fn matches_committed_vectors() {
     });
     // Another crate of the workspace can enable the `preserve_order` feature of `serde_json`.
     vectors.sort_all_objects();
-    let text = serde_json::to_string_pretty(&vectors).unwrap() + "\n";
+    check_file("vectors.json", &(serde_json::to_string_pretty(&vectors).unwrap() + "\n"));
+}
+
+#[test]
+fn matches_committed_ledger_vectors() {
+    check_file("ledger-vectors.jsonl", &ledger::format_cases());
+}
+
+fn check_file(name: &str, text: &str) {
+    let path = format!("{VECTORS_DIRECTORY}/{name}");
     if env::var_os("DERVANTA_UPDATE_VECTORS").is_some() {
-        fs::write(VECTORS_PATH, &text).unwrap();
+        fs::write(&path, text).unwrap();
     }
     assert!(
-        fs::read_to_string(VECTORS_PATH).unwrap() == text,
-        "{VECTORS_PATH} is outdated; run this test with DERVANTA_UPDATE_VECTORS=1"
+        fs::read_to_string(&path).unwrap() == text,
+        "{path} is outdated; run this test with DERVANTA_UPDATE_VECTORS=1"
     );
 }

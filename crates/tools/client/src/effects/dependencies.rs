@@ -1,0 +1,172 @@
+//! The parts of a computed effect that rest on an assumption.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dervanta_ledger::Records;
+use dervanta_types::*;
+
+use super::assumed_state::infer_ticket_price;
+use super::{AppliedStep, Execution};
+
+pub(super) struct Dependencies<'a> {
+    /// For each account, a fact without which its effect could be worse than the computed one.
+    pub unknown_causes: BTreeMap<AccountId, String>,
+    /// For each account, what its computed effect may omit.
+    pub omissions: BTreeMap<AccountId, Vec<String>>,
+    /// The accounts with an omission that a record would remove.
+    pub inexact_accounts: BTreeSet<AccountId>,
+    known: &'a Records,
+    execution: &'a Execution,
+    /// The accounts that request a step.
+    requesters: BTreeSet<AccountId>,
+    /// The requesters and the other accounts that sign.
+    parties: BTreeSet<AccountId>,
+}
+
+impl<'a> Dependencies<'a> {
+    pub fn new(body: &TransactionBody, known: &'a Records, execution: &'a Execution) -> Self {
+        let requesters = BTreeSet::from_iter(execution.steps.iter().map(|step| step.account));
+        let signers = body.iter_signers().filter_map(Cosigner::get_account);
+        let parties = signers.chain(requesters.iter().copied()).collect();
+        let (unknown_causes, omissions, inexact_accounts) = Default::default();
+        let mut result = Self {
+            unknown_causes,
+            omissions,
+            inexact_accounts,
+            known,
+            execution,
+            requesters,
+            parties,
+        };
+        result.add_guessed_item();
+        for (index, step) in execution.steps.iter().enumerate() {
+            result.add_step(body, index, step);
+        }
+        result
+    }
+
+    /// An ID that is not known may be that of an item which a step mints.
+    fn add_guessed_item(&mut self) {
+        let Execution { steps, before, .. } = self.execution;
+        let has_mint = steps
+            .iter()
+            .any(|step| matches!(step.created.get_record_id(), Some(RecordId::Item(_))));
+        if has_mint
+            && let Some(item) =
+                before.records.items.keys().find(|id| !self.known.items.contains_key(id))
+        {
+            for account in self.requesters.clone() {
+                self.add_cause(account, format!("the owner of item {item}"));
+            }
+        }
+    }
+
+    fn add_step(&mut self, body: &TransactionBody, index: usize, step: &AppliedStep) {
+        use Operation::*;
+
+        let account = step.account;
+        match step.operation {
+            BuyItem { item, price } => self.add_purchase(index, step, item, price),
+            BuyTickets { draw, .. } => {
+                if !self.is_known(RecordId::Draw(draw)) && infer_ticket_price(body, draw).is_none()
+                {
+                    self.add_cause(account, format!("the ticket price of draw {draw}"));
+                }
+            }
+            CancelDraw { draw } => {
+                if !self.is_known(RecordId::Draw(draw)) {
+                    self.add_omission(account, format!("the return of the prizes of draw {draw}"));
+                }
+            }
+            MintEditions { .. } => self
+                .add_note(account, "new editions, which use up supply of the account's collection"),
+            Bond(_) => self.add_note(account, "the payment of the bond"),
+            Exit { .. } => self.add_note(account, "the exit of a validator"),
+            Withdraw { .. } => self.add_note(account, "the return of the bond"),
+            SubmitEvidence(_) => self.add_note(account, "the slashing of a validator"),
+            // The transaction alone determines their effects.
+            CreateAccount { .. }
+            | Transfer { .. }
+            | MintItem { .. }
+            | TransferItem { .. }
+            | BurnItem { .. }
+            | ListItem { .. }
+            | CancelListing { .. }
+            | CreateDraw(_)
+            | CreateDrawWithRules { .. }
+            | BuyTicketsWithTotal { .. }
+            | ChangeKey { .. }
+            | SetRecoveryKey { .. }
+            | RecoverAccount { .. }
+            | CreateCollection(_) => {}
+        }
+    }
+
+    fn add_purchase(&mut self, index: usize, step: &AppliedStep, item: ItemId, price: Amount) {
+        let Execution { steps, before, after, .. } = self.execution;
+        let seller = step.seller.expect("a purchase pays its seller");
+        // No signature binds the seller of an item that no earlier step names.
+        let is_public = self.execution.find_creation(RecordId::Item(item)).is_none()
+            && !steps[..index]
+                .iter()
+                .any(|step| step.operation.list_record_ids().contains(&RecordId::Item(item)));
+        let is_royalty_known = price == Amount(0) || self.is_known(RecordId::Item(item));
+        let final_owner = after.get_item(item).and_then(|item| item.owner.get_account());
+        for account in self.parties.clone() {
+            let is_requester = self.requesters.contains(&account);
+            if seller == before.unknown_account {
+                // The price bounds the loss of a buyer that keeps the item.
+                if account == step.account && final_owner == Some(account) {
+                    let text = format!(
+                        "the share of the price that returns if the account is the owner or issuer of item {item}"
+                    );
+                    self.add_omission(account, text);
+                } else if is_requester {
+                    self.add_cause(account, format!("the owner of item {item}"));
+                } else {
+                    self.add_omission(account, format!("the sale or the royalty if the account is the owner or issuer of item {item}"));
+                }
+            } else if account == seller && is_public && is_requester {
+                self.add_cause(
+                    account,
+                    format!("whether account {account} still owns item {item} at execution"),
+                );
+            } else if account == seller && !is_royalty_known {
+                self.add_cause(account, format!("the royalty of item {item}"));
+            } else if !is_royalty_known {
+                self.add_omission(
+                    account,
+                    format!("the royalty of step {index} if the account is the item's issuer"),
+                );
+            }
+        }
+    }
+
+    /// Returns whether the permanent fields of the record `id` were read, or follow from the steps.
+    fn is_known(&self, id: RecordId) -> bool {
+        if let Some((_, step)) = self.execution.find_creation(id) {
+            let Operation::MintEditions { collection, .. } = step.operation else { return true };
+            return self.is_known(RecordId::Collection(collection));
+        }
+        match id {
+            RecordId::Account(id) => self.known.accounts.contains_key(&id),
+            RecordId::Item(id) => self.known.items.contains_key(&id),
+            RecordId::Draw(id) => self.known.draws.contains_key(&id),
+            RecordId::Collection(id) => self.known.collections.contains_key(&id),
+        }
+    }
+
+    fn add_cause(&mut self, account: AccountId, cause: String) {
+        self.unknown_causes.entry(account).or_insert(cause);
+    }
+
+    fn add_omission(&mut self, account: AccountId, omission: String) {
+        self.inexact_accounts.insert(account);
+        self.add_note(account, &omission);
+    }
+
+    /// Adds an omission that no record removes.
+    fn add_note(&mut self, account: AccountId, text: &str) {
+        self.omissions.entry(account).or_default().push(text.to_owned());
+    }
+}

@@ -1,0 +1,172 @@
+//! The values that cause a predicted failure. The ledger has decided the failure itself.
+
+use dervanta_crypto::ed25519::is_weak_key;
+use dervanta_ledger::{PartialLedger, Records};
+use dervanta_types::Failure::*;
+use dervanta_types::*;
+
+use crate::Quote;
+
+/// Explains the `failure` of `body` before its first operation.
+pub(super) fn explain_body_failure(
+    failure: Failure,
+    body: &TransactionBody,
+    quote: &Quote,
+    records: &Records,
+) -> Option<String> {
+    let mut signers = body.iter_signers().filter_map(Cosigner::get_account);
+    if let Some(id) = signers.find(|id| !records.accounts.contains_key(id)) {
+        return Some(format!("no account has index {id}"));
+    }
+    match failure {
+        InsufficientFee => {
+            let (payer, fee) = (body.get_payer(), quote.compute_exact_fee(body, &records.draws));
+            Some(format!(
+                "account {payer} has {}; the fee is {fee}",
+                records.accounts.get(&payer)?.balance
+            ))
+        }
+        PreconditionRequired => Some(format!("it lacks {}", body.find_missing_precondition()?)),
+        StateFull | BlockLimitExceeded => {
+            Some(format!("the state has {} bytes", quote.state_bytes))
+        }
+        _ => body.get_preconditions().iter().find_map(|entry| explain_precondition(entry, records)),
+    }
+}
+
+/// Returns `None` if `precondition` holds.
+fn explain_precondition(precondition: &Precondition, records: &Records) -> Option<String> {
+    let key = precondition.get_key();
+    let value = match key {
+        PreconditionKey::Channel(id, channel) => {
+            records.channels.get(&id)?.get_next_number(channel)
+        }
+        PreconditionKey::Item(id) => match records.items.get(&id) {
+            Some(item) if item.owner != Owner::Burned => item.version.0,
+            item => return Some(describe_unknown_item(id, item.is_some())),
+        },
+        PreconditionKey::Recovery(id) => match records.key_histories.get(&id) {
+            Some(history) => history.recovery_version.0,
+            None => return Some(format!("no account has index {id}")),
+        },
+    };
+    precondition.check_value(value).err().map(|_| format!("{key} is {value}"))
+}
+
+/// Explains the `failure` of an `operation` that `requester` requests, in the `ledger` that it left.
+pub(super) fn explain_operation_failure(
+    failure: Failure,
+    requester: Option<AccountId>,
+    operation: &Operation,
+    quote: &Quote,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    let ids = operation.list_record_ids();
+    match failure {
+        InsufficientBalance => Some(format!(
+            "account {} has {} left",
+            requester?,
+            ledger.get_account(requester?)?.balance
+        )),
+        CloseTimePassed => {
+            let (close_time_ms, time_ms) =
+                (operation.get_draw_terms()?.0.close_time_ms, quote.timestamp_ms);
+            Some(format!("close_time_ms is {close_time_ms}; the chain's time is {time_ms}"))
+        }
+        WeakPublicKey => Some(match operation.get_assigned_key()? {
+            key if is_weak_key(&key) => format!("public_key is {key}"),
+            key => format!("a change back to {key} would revive what that key has signed"),
+        }),
+        RecoveryKeyRequired => {
+            let id = if let [RecordId::Account(id)] = ids[..] { id } else { requester? };
+            Some(match ledger.get_account(id)?.key_change.and_then(|keys| keys.recovery_key) {
+                Some(key) => format!("key {key} is not a cosigner"),
+                None => format!("account {id} has no recovery key"),
+            })
+        }
+        _ => ids.into_iter().find_map(|id| match id {
+            RecordId::Account(id) => {
+                (failure == UnknownAccount).then(|| format!("no account has index {id}"))
+            }
+            RecordId::Item(id) => explain_item(failure, requester, id, ledger),
+            RecordId::Draw(id) => explain_draw(failure, operation, id, ledger),
+            RecordId::Collection(id) => explain_collection(failure, id, ledger),
+        }),
+    }
+}
+
+fn explain_item(
+    failure: Failure,
+    requester: Option<AccountId>,
+    id: ItemId,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    let item = ledger.get_item(id);
+    match (failure, item.as_ref().map_or(Owner::Burned, |item| item.owner)) {
+        (UnknownItem, Owner::Burned) => Some(describe_unknown_item(id, item.is_some())),
+        // The draw that failed to open has taken its earlier prizes.
+        (NotItemOwner, Owner::Draw(draw)) if draw.0 >= ledger.get_draw_count() => None,
+        (NotItemOwner, _) => Some(format!("account {} does not own item {id}", requester?)),
+        (ItemNotListed, _) => Some(format!("item {id} has no price")),
+        (PriceMismatch, _) => Some(format!("item {id} costs {}", item?.price?)),
+        _ => None,
+    }
+}
+
+fn describe_unknown_item(id: ItemId, is_burned: bool) -> String {
+    if is_burned { format!("item {id} is burned") } else { format!("no item has index {id}") }
+}
+
+fn explain_draw(
+    failure: Failure,
+    operation: &Operation,
+    id: DrawId,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    let (draw, purchase) = (ledger.get_draw(id), operation.get_purchase());
+    Some(match failure {
+        UnknownDraw => format!("no draw has index {id}"),
+        DrawNotOpen => format!("the sales of draw {id} have ended"),
+        SalesSuspended => format!("draw {id} has close_time_ms {}", draw?.terms.close_time_ms),
+        SoldOut => format!(
+            "draw {id} has {} left; ticket_count is {}",
+            draw?.count_remaining_tickets(),
+            purchase?.1
+        ),
+        PriceMismatch => {
+            let Operation::BuyTicketsWithTotal { ticket_count, total, .. } = *operation else {
+                return None;
+            };
+            let cost = draw?.terms.compute_ticket_cost(ticket_count);
+            format!("the tickets of draw {id} cost {cost}; total is {total}")
+        }
+        AdmissionKeyRequired => format!("key {} is not a cosigner", draw?.get_admission_key()?),
+        AccountLimitExceeded => {
+            format!(
+                "draw {id} has account_limit {}; ticket_count is {}",
+                draw?.get_account_limit()?,
+                purchase?.1
+            )
+        }
+        NotDrawCreator => format!("account {} created draw {id}", draw?.creator),
+        DrawHasTickets => format!("draw {id} has sold {}", draw?.ticket_count),
+        _ => return None,
+    })
+}
+
+fn explain_collection(
+    failure: Failure,
+    id: CollectionId,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    let collection = ledger.get_collection(id);
+    Some(match failure {
+        UnknownCollection => format!("no collection has index {id}"),
+        NotCollectionIssuer => format!("account {} issues collection {id}", collection?.issuer),
+        SupplyCapExceeded => {
+            let Collection { terms, minted_count, .. } = collection?;
+            format!("collection {id} can mint {} more", terms.supply_cap - minted_count)
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,283 @@
+//! What each signer is shown, compared with what a whole ledger then does.
+
+use std::collections::BTreeSet;
+
+use dervanta_client::{AccountChange, EffectRecord, Records, compute_effects, iter_steps};
+use dervanta_ledger::Ledger;
+use dervanta_ledger_fixture::fixture::{Fixture, build_parameters};
+use dervanta_ledger_fixture::random_bodies::BodyGenerator;
+use dervanta_types::*;
+use serde_json::json;
+
+/// Every operation except the four on validators.
+const PLAYER_OPERATION_COUNT: usize = 18;
+
+/// A block with one transaction, and the states around it.
+pub struct Case {
+    pub transaction: Transaction,
+    pub receipt: Receipt,
+    pub before: Ledger,
+    after: Ledger,
+}
+
+/// Returns the consecutive cases of one chain.
+pub fn generate_cases(seed: u64) -> impl Iterator<Item = Case> {
+    let parameters = Parameters { state_byte_price: Amount(1), ..build_parameters() };
+    let (mut fixture, mut generator) =
+        (Fixture::create_funded(parameters), BodyGenerator::new(seed));
+    std::iter::repeat_with(move || {
+        let before = fixture.ledger.clone();
+        let signature = dervanta_crypto::Ed25519Signature([0; 64]);
+        let transaction = Transaction::new(generator.generate_body(&before), signature);
+        let receipt =
+            fixture.execute_block(std::slice::from_ref(&transaction)).results.receipts.remove(0);
+        let after = fixture.ledger.clone();
+        // A draw that has sold out pays its winners in this block.
+        fixture.execute_block(&[]);
+        Case { transaction, receipt, before, after }
+    })
+}
+
+/// Returns the failure of `receipt`, and the index of its operation if a group has reached one.
+pub fn get_failure(receipt: &Receipt) -> Option<(Failure, Option<u8>)> {
+    match (receipt.outcome, receipt.group.as_deref()) {
+        (Outcome::Applied(_), _) => None,
+        (Outcome::Failed(failure), Some(&GroupOutcome::Failed { operation_index })) => {
+            Some((failure, Some(operation_index)))
+        }
+        (Outcome::Failed(failure), _) => Some((failure, None)),
+    }
+}
+
+/// Returns whether `body` buys from a draw that limits each account, and has sold tickets. No proof
+/// tells whose those are.
+pub fn depends_on_earlier_tickets(ledger: &Ledger, body: &TransactionBody) -> bool {
+    body.list_named_ids().into_iter().any(|id| {
+        let RecordId::Draw(id) = id else { return false };
+        ledger
+            .get_draw(id)
+            .is_some_and(|draw| draw.get_account_limit().is_some() && draw.ticket_count > 0)
+    })
+}
+
+impl Case {
+    /// Returns the records that the transaction names, and the collections of its items.
+    pub fn list_records(&self) -> Records {
+        let (ledger, mut records) = (&self.before, Records::default());
+        for id in self.transaction.body.list_named_ids() {
+            match id {
+                RecordId::Account(id) => {
+                    records.accounts.extend(Some(id).zip(ledger.get_account(id)));
+                    records.channels.extend(Some(id).zip(ledger.get_channels(id)));
+                    records.key_histories.extend(Some(id).zip(ledger.get_key_history(id)));
+                }
+                RecordId::Item(id) => records.items.extend(Some(id).zip(ledger.get_item(id))),
+                RecordId::Draw(id) => records.draws.extend(Some(id).zip(ledger.get_draw(id))),
+                RecordId::Collection(id) => {
+                    records.collections.extend(Some(id).zip(ledger.get_collection(id)))
+                }
+            }
+        }
+        for Edition { collection: id, .. } in records.items.values().filter_map(|item| item.edition)
+        {
+            records.collections.extend(Some(id).zip(ledger.get_collection(id)));
+        }
+        records
+    }
+
+    /// Returns each operation's name, with the role of `account` in the transaction.
+    pub fn list_coverage(&self, account: AccountId) -> Vec<(String, &'static str)> {
+        let body = &self.transaction.body;
+        let role = match account {
+            _ if account == body.sender => "sender",
+            _ if body.list_requesters().contains(&Some(account)) => "cosigner",
+            _ if account == body.get_payer() => "sponsor",
+            _ => "new account",
+        };
+        let get_name =
+            |operation| json!(operation).as_object().unwrap().keys().next().unwrap().clone();
+        body.iter_operations().map(|operation| (get_name(operation), role)).collect()
+    }
+
+    /// Derives the change of `account` from the two states. Its listings are the prices that differ.
+    pub fn observe_change(&self, account: AccountId) -> AccountChange {
+        let Self { before, after, .. } = self;
+        let (old, new) = (before.get_account(account), after.get_account(account).unwrap());
+        let fee = self.receipt.fee.filter(|_| account == self.transaction.body.get_payer());
+        let get_recovery_key =
+            |account: Account| account.key_change.unwrap_or_default().recovery_key;
+        let mut change = AccountChange {
+            coins: i128::from(new.balance.0 + fee.unwrap_or_default().0)
+                - old.map_or(0, |old| i128::from(old.balance.0)),
+            public_key: old.filter(|old| old.public_key != new.public_key).map(|_| new.public_key),
+            recovery_key: Some(get_recovery_key(new))
+                .filter(|&key| key != old.and_then(get_recovery_key)),
+            ..AccountChange::default()
+        };
+        let is_owned = |item: &Item| item.owner == Owner::Account(account);
+        for id in (0..after.get_summary().item_count).map(ItemId) {
+            let (old, new) = (before.get_item(id), after.get_item(id).unwrap());
+            let Some(record) = self.describe_record(RecordId::Item(id), old.is_none()) else {
+                continue;
+            };
+            let is_issued = old.is_none() && self.find_issuer(record) == Some(account);
+            let old = old.filter(is_owned);
+            match (old.is_some(), is_owned(&new)) {
+                (was_owned, false) if was_owned || is_issued => change.given_items.push(record),
+                (false, true) => change.received_items.push(record),
+                _ => {}
+            }
+            if is_owned(&new) && new.price != old.and_then(|old| old.price) {
+                change.listings.push((record, new.price));
+            }
+        }
+        for id in after.iter_draw_ids() {
+            let old_count = before.get_draw(id).map(|draw| draw.purchase_count as usize);
+            let purchases = after.get_purchase_page(id, old_count.unwrap_or(0), usize::MAX);
+            for purchase in
+                purchases.into_iter().flatten().filter(|purchase| purchase.buyer == account)
+            {
+                let record = self.describe_record(RecordId::Draw(id), old_count.is_none());
+                change.tickets.push((record.unwrap(), purchase.ticket_count));
+            }
+        }
+        change
+    }
+
+    fn list_created(&self) -> Vec<Created> {
+        match (self.receipt.outcome, self.receipt.group.as_deref()) {
+            (_, Some(GroupOutcome::Applied(created))) => created.clone(),
+            (Outcome::Applied(created), _) => vec![created],
+            (Outcome::Failed(_), _) => Vec::new(),
+        }
+    }
+
+    /// Returns `None` for a new item after the first of its step.
+    fn describe_record(&self, id: RecordId, is_new: bool) -> Option<EffectRecord> {
+        if !is_new {
+            return Some(EffectRecord::Existing(id.get_index()));
+        }
+        let created = self.list_created();
+        let step_index = created.iter().position(|created| created.get_record_id() == Some(id))?;
+        // Only the last step can mint several items.
+        let is_last_mint = matches!(id, RecordId::Item(_)) && step_index + 1 == created.len();
+        let count =
+            if is_last_mint { self.after.get_summary().item_count - id.get_index() } else { 1 };
+        Some(EffectRecord::Created { step_index, count: count as u32 })
+    }
+
+    /// A burned item has no issuer, so this finds the account that has the key of its step.
+    fn find_issuer(&self, item: EffectRecord) -> Option<AccountId> {
+        let (EffectRecord::Created { step_index, .. }, body) = (item, &self.transaction.body)
+        else {
+            return None;
+        };
+        body.list_requesters()[step_index].or_else(|| {
+            let signer = body.get_signer(iter_steps(body).nth(step_index)?.signer_index)?;
+            let effects = compute_effects(body, &Records::default());
+            Some(self.resolve_account(
+                effects.iter().find(|effect| effect.signers.contains(&signer))?.account,
+            ))
+        })
+    }
+
+    fn resolve_account(&self, account: EffectRecord) -> AccountId {
+        AccountId(match account {
+            EffectRecord::Existing(index) => index,
+            EffectRecord::Created { step_index, .. } => {
+                self.list_created()[step_index].get_record_id().unwrap().get_index()
+            }
+        } as u32)
+    }
+
+    /// Removes the final values of `change` that the account already had.
+    fn remove_unchanged_values(&self, account: AccountId, change: &mut AccountChange) {
+        let old = self.before.get_account(account);
+        change.public_key.take_if(|&mut key| Some(key) == old.map(|old| old.public_key));
+        change
+            .recovery_key
+            .take_if(|&mut key| key == old.and_then(|old| old.key_change?.recovery_key));
+        change.listings.retain(|&(record, price)| {
+            let EffectRecord::Existing(index) = record else { return true };
+            let item = self.before.get_item(ItemId(index)).unwrap();
+            (item.owner, item.price) != (Owner::Account(account), price)
+        });
+        change.tickets.sort_by_key(|&(draw, _)| draw);
+    }
+}
+
+#[test]
+fn shows_each_signer_what_the_ledger_then_does() {
+    let (mut coverage, mut offline_count) = (BTreeSet::new(), 0);
+    let cases = (0..8).flat_map(|seed| generate_cases(seed).take(600));
+    for case in cases.filter(|case| get_failure(&case.receipt).is_none()) {
+        let (body, records) = (&case.transaction.body, case.list_records());
+        for (is_online, records) in [(true, &records), (false, &Records::default())] {
+            let effects = compute_effects(body, records);
+            for signer in body.iter_signers().filter(|signer| signer.get_account().is_some()) {
+                assert!(effects.iter().any(|effect| effect.signers.contains(&signer)), "{body:?}");
+            }
+            for effect in effects {
+                let account = case.resolve_account(effect.account);
+                let (expected, context) =
+                    (case.observe_change(account), format!("{effect:?} of {body:?}"));
+                match effect.change {
+                    Err(cause) => assert!(
+                        cause.contains(if is_online { "still owns" } else { "depends on" }),
+                        "{context}"
+                    ),
+                    Ok(change) if !is_online && !effect.is_exact => {
+                        assert!(change.coins <= expected.coins, "{context}")
+                    }
+                    Ok(mut change) => {
+                        case.remove_unchanged_values(account, &mut change);
+                        assert_eq!(change, expected, "{context}");
+                        coverage.extend(case.list_coverage(account));
+                        offline_count += usize::from(!is_online);
+                    }
+                }
+            }
+        }
+    }
+    for role in ["sender", "cosigner", "sponsor"] {
+        let operation_count = coverage.iter().filter(|(_, other)| *other == role).count();
+        assert_eq!(operation_count, PLAYER_OPERATION_COUNT, "{role}: {coverage:?}");
+    }
+    assert!(offline_count > 1000, "{offline_count}");
+}
+
+#[test]
+fn names_the_effects_on_validators_as_omissions() {
+    use dervanta_ledger_fixture::fixture::build_transaction;
+
+    let validator = ValidatorId(0);
+    for operation in [Operation::Exit { validator }, Operation::Withdraw { validator }] {
+        let effects =
+            compute_effects(&build_transaction(1, 1, 0, operation).body, &Records::default());
+        assert_eq!(
+            (&effects[0].change, effects[0].omissions.len()),
+            (&Ok(AccountChange::default()), 1)
+        );
+    }
+}
+
+#[test]
+fn accepts_the_highest_ids_and_amounts() {
+    use dervanta_ledger_fixture::fixture::*;
+
+    let (amount, public_key) = (Amount(u64::MAX), get_public_key());
+    for id in [u32::MAX - 1, u32::MAX] {
+        for operation in [
+            Operation::CreateAccount { public_key, amount: Amount(1) },
+            build_transfer(0, 1 << 63),
+            build_transfer(0, u64::MAX),
+            Operation::BuyItem { item: ItemId((1 << 53) - 1), price: amount },
+            build_ticket_purchase((1 << 53) - 1, u32::MAX),
+            build_ticket_purchase(0, u32::MAX),
+        ] {
+            let effects =
+                compute_effects(&build_transaction(id, 1, 0, operation).body, &Records::default());
+            assert_eq!(effects[0].account, EffectRecord::Existing(id.into()));
+        }
+    }
+}
