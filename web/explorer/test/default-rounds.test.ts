@@ -108,6 +108,6 @@ test('a player wins a draw beside a hanging, a lying and a refusing node, withou
   await player.page.goto(`/draw/${index}`);
   await executeForm(player, 'Buy 1 ticket', 'Buy tickets');
   await player.expectSection('Your tickets', 'Verified You won 500 coins');
-  await expectText(player.page.getByRole('banner'), '100,489 coins');
+  await expectText(player.page.getByRole('banner'), '100,479 coins');
   expect(await player.page.getByLabel('Network status').innerText()).toBe('');
 });

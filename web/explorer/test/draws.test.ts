@@ -107,7 +107,7 @@ test.each([DESKTOP, PHONE])(
 
     await player.clickButton('Dismiss');
     await player.submitForm('Buy tickets', { 'Number of tickets': 2 });
-    await expectText(getConfirmation(player), '1 in 2.28', 'Payment 20 coins', 'Total 21 coins');
+    await expectText(getConfirmation(player), '1 in 2.28', 'Payment 20 coins', 'Total 55 coins');
     await player.checkPage('draw-rules');
     await confirmTransaction(player, 'Buy 2 tickets');
     await player.expectSection('Your tickets', 'Reported', 'Tickets 0 to 1');
@@ -224,7 +224,7 @@ test('a draw below its minimum shows the refund', async () => {
   await player.expectSection('Your tickets', 'Verified You got a refund', '30 coins');
   await player.checkPage('draw-refunded');
   await player.page.goto('/wallet?list=tickets');
-  await player.expectContent('99,999 coins', 'Refunded');
+  await player.expectContent('99,989 coins', 'Refunded');
 });
 
 test('a purchase passes from the player to the promoter and to a sponsor', async () => {

@@ -8,10 +8,15 @@ import { promisify } from 'node:util';
 import { type Operation, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
-import { readVersions } from '../src/wallet/versions.js';
 import { BINARY_PATH } from '../../sdk/test/support/devnet.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
-import { applyOperations, connectClient, createRecord, deriveSigner } from './support/ledger.js';
+import {
+  applyOperations,
+  connectClient,
+  createRecord,
+  deriveSigner,
+  readVersions,
+} from './support/ledger.js';
 import {
   confirmTransaction,
   createPlayer,
@@ -138,6 +143,8 @@ test('a collection is created, minted and traded, and imitations differ from it'
     await visitor.expectSection('Items and activity', 'The sum is correct');
     await visitor.checkPage('statement');
   }
+  // After the false answers, the SDK also asks the nodes without an index.
+  issuer.allowsFailedRequests = true;
   await issuer.page.route('**/statement?*', async (route) => {
     const response = await route.fetch();
     await route.fulfill({

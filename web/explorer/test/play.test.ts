@@ -49,7 +49,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
 
     // The grant, the prize, three tickets and two fees.
     await buyer.page.goto('/wallet?list=history');
-    await buyer.expectContent('100,068 coins', 'Won 100 coins');
+    await buyer.expectContent('100,048 coins', 'Won 100 coins');
     await buyer.checkPage('wallet');
   });
 
@@ -252,11 +252,11 @@ test('a fee above the base fee is shown before it is signed, and in the receipt'
     getConfirmation(player),
     'Prizes 100 coins Fee',
     'Fee 541 coins at most 1,084 coins',
-    'Total 741 coins',
+    'Total 641 coins',
   );
   await player.checkPage('fee-question');
   await player.clickButton('Confirm');
-  await expectText(player.page.getByRole('banner'), '99,259 coins');
+  await expectText(player.page.getByRole('banner'), '99,359 coins');
   await expectText(getActivity(player), 'Fee: 541 coins');
   await player.page.waitForURL(/\/draw\/\d+$/);
   await getActivity(player).getByRole('link', { name: 'Receipt' }).click();

@@ -3,7 +3,6 @@
 import { decodeTransaction, type GroupStep, type Transaction } from '@dervanta/sdk';
 import { assert, expect, test } from 'vitest';
 
-import { readVersions } from '../src/wallet/versions.js';
 import { expectText, PHONE, registerSite, type Visitor } from './support/browser.js';
 import {
   applyOperations,
@@ -11,6 +10,7 @@ import {
   createRecord,
   defineDraw,
   deriveSigner,
+  readVersions,
 } from './support/ledger.js';
 import {
   createPlayer,

@@ -151,6 +151,7 @@ export {
   type Checkpoint,
   formatCheckpoint,
   formatCheckpointText,
+  getConfirmedTimeMs,
   parseCheckpoint,
 } from './trust/checkpoint.js';
 export type { CheckpointStore } from './trust/checkpoint-store.js';

@@ -1,4 +1,4 @@
-import { type Draw, filterRules, isDrawActive } from '@dervanta/sdk';
+import { type Draw, filterRules, getConfirmedTimeMs, isDrawActive } from '@dervanta/sdk';
 
 import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress, readCount } from '../components/form-values.js';
@@ -23,8 +23,19 @@ export function useIsOnSale(draw: Draw): boolean | undefined {
 
 /** The forms of an open draw. They are absent once their transactions could only fail. */
 export function DrawActions({ index, draw }: { index: number; draw: Draw }) {
-  const [{ player }, isOnSale] = [useExplorer(), useIsOnSale(draw)];
+  const [{ monitor, player }, isOnSale] = [useExplorer(), useIsOnSale(draw)];
   if (isOnSale === undefined) return null;
+  const state = monitor.state.value;
+  if (!isOnSale && state && isDrawActive(draw, getConfirmedTimeMs(state))) {
+    return (
+      <Notice tone="neutral" title="Ticket sales are suspended">
+        <p>
+          The chain’s time has jumped past the close, as after a pause. The draw closes once that
+          time is confirmed, which can take an hour, or else sells again. Its tickets stay valid.
+        </p>
+      </Notice>
+    );
+  }
   if (!isOnSale) {
     const hasFixedDate = filterRules(draw.rules, 'fixed_date').length > 0;
     return (

@@ -24,6 +24,7 @@ import {
   RequestForm,
   type TransactionRequest,
 } from '../wallet/action-form.js';
+import { listReachableListings } from '../wallet/versions.js';
 
 export function ItemPage({ index }: { index: number }) {
   const { client, player } = useExplorer();
@@ -81,7 +82,7 @@ export function ItemPage({ index }: { index: number }) {
                 </Section>
               </div>
               {item.owner.type === 'account' && item.owner.id === account ? (
-                <OwnerActions item={index} record={item} />
+                <OwnerActions item={index} record={item} height={height} />
               ) : (
                 item.price !== null && (
                   <Purchase
@@ -197,13 +198,17 @@ function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
 
 function OwnerActions({
   item,
-  record: { price, edition, issuer },
+  record: { price, edition, issuer, version },
+  height,
 }: {
+  height: number;
   item: number;
   record: Item;
 }) {
-  const { client, collections } = useExplorer();
-  const isListed = price !== null;
+  const { client, collections, player } = useExplorer();
+  const submissions = player?.outbox.submissions.value ?? [];
+  const isListed =
+    price !== null || listReachableListings(item, version, height, submissions).length > 0;
   async function createListing(values: FormData, signer: number): Promise<TransactionRequest> {
     const newPrice = readAmount(values, 'Price in coins');
     const royaltyPpm =

@@ -29,6 +29,7 @@ import { formatNumber } from '../text/format.js';
 import { sanitizeMessage } from '../text/sanitize.js';
 import { getProposalPath } from '../wallet/proposal.js';
 import { SignatureForm } from '../wallet/signature-form.js';
+import { Withdrawal } from '../wallet/withdrawal.js';
 
 const DAMAGE_ADVICE = 'Copy all of it, or ask its sender for it again.';
 
@@ -239,7 +240,7 @@ function ProposalStatus(proposal: ProposalProps) {
       : player?.storedKeys.value.includes(signer.publicKey),
   );
   return (
-    <div class="decision">
+    <div class="decision stack wide">
       <QueryView query={failureQuery}>
         {(failure) =>
           failure && isReceiptLoading ? (
@@ -272,6 +273,9 @@ function ProposalStatus(proposal: ProposalProps) {
           )
         }
       </QueryView>
+      {account !== undefined && player?.outbox.proposals.value.some((other) => other.id === id) && (
+        <Withdrawal transaction={transaction} account={account} />
+      )}
     </div>
   );
 }

@@ -75,8 +75,8 @@ function readOffer(values: FormData, account: number, partner: number): Transact
     options: { validForMs: PROPOSAL_VALIDITY_MS },
     details: (
       <p class="small">
-        The other player can accept for about {formatDuration(PROPOSAL_VALIDITY_MS)}, as long as you
-        own these items. You pay the fee only if they do.
+        The other player can accept for about {formatDuration(PROPOSAL_VALIDITY_MS)}, unless you
+        withdraw the offer, or one of its items is listed or moved. You pay the fee only if they do.
       </p>
     ),
   };

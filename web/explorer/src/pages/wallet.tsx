@@ -8,6 +8,7 @@ import { formatCoins } from '../text/format.js';
 import { ActionForm, ActionSection, FaucetForm, ReadOnlyState } from '../wallet/action-form.js';
 import type { Outbox } from '../wallet/outbox.js';
 import { getProposalPath } from '../wallet/proposal.js';
+import { Withdrawal } from '../wallet/withdrawal.js';
 import { AccountView } from './account.js';
 
 export function WalletPage() {
@@ -47,7 +48,7 @@ export function WalletPage() {
             Sign a request
           </a>
         </nav>
-        <Proposals outbox={player.outbox} />
+        <Proposals outbox={player.outbox} account={account} />
         <div class="columns equal">
           <Section title="Mint an item">
             <ActionForm
@@ -79,7 +80,7 @@ export function WalletPage() {
   );
 }
 
-function Proposals({ outbox }: { outbox: Outbox }) {
+function Proposals({ outbox, account }: { outbox: Outbox; account: number }) {
   const { chainId } = useExplorer().client;
   if (outbox.proposals.value.length === 0) return null;
   return (
@@ -87,10 +88,13 @@ function Proposals({ outbox }: { outbox: Outbox }) {
       <ul class="entries">
         {outbox.proposals.value.map(({ id, transaction }) => (
           <li key={id}>
-            <BodySummary body={transaction.body} />
-            <a class="small nowrap" href={getProposalPath(transaction, chainId)}>
-              Status
-            </a>
+            <div class="stack narrow">
+              <BodySummary body={transaction.body} />
+              <a class="small nowrap" href={getProposalPath(transaction, chainId)}>
+                Status
+              </a>
+              <Withdrawal transaction={transaction} account={account} />
+            </div>
           </li>
         ))}
       </ul>

@@ -10,7 +10,7 @@ import { useExplorer } from '../context.js';
 import { Confirmation, type ConfirmationProps, interruptedDraft } from './confirmation.js';
 import type { Player } from './player.js';
 import { getProposalPath } from './proposal.js';
-import { readVersions } from './versions.js';
+import { readRecords, selectVersions } from './versions.js';
 
 /** A transaction that a form asks for. */
 export interface TransactionRequest {
@@ -68,7 +68,12 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
     );
     // A recovery may have activated another account.
     const account = player.account.peek() ?? signer;
-    const options = { ...(await readVersions(client, createSteps())), ...request.options };
+    const records = await readRecords(client, createSteps());
+    const createOptions = () => ({
+      ...request.options,
+      ...selectVersions(records, createSteps(), player.outbox.submissions.peek()),
+    });
+    const options = createOptions();
     const draft = await client.signGroup(createSteps(), options);
     const [quote, failure] = await Promise.all([
       client.quoteGroup(createSteps(), options),
@@ -85,6 +90,7 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       const isConfirmed = await new Promise<boolean>((resolveAnswer) =>
         setConfirmation({
           draft,
+          records,
           account,
           quote,
           details,
@@ -97,7 +103,7 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       if (!isConfirmed) return;
       await onConfirmed?.();
       const transaction = await player.signTransaction(
-        await client.signGroup(createSteps(), { ...options, maxFee: quote.maxFee }),
+        await client.signGroup(createSteps(), { ...createOptions(), maxFee: quote.maxFee }),
       );
       const submission = await player.outbox.addTransaction(transaction, account, repeatId);
       if (!submission) continue;

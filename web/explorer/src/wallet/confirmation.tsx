@@ -6,13 +6,17 @@ import { useEffect, useRef } from 'preact/hooks';
 import { useQuery } from '../chain/use-query.js';
 import { Notice } from '../components/status.js';
 import { StepList } from '../components/step-list.js';
+import { IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
+import { formatCoins } from '../text/format.js';
 import { sanitizeMessage } from '../text/sanitize.js';
 import { Cost } from './cost.js';
+import type { SeenRecords } from './versions.js';
 
 export interface ConfirmationProps {
   /** The unsigned transaction. */
   draft: Transaction;
+  records: SeenRecords;
   account: number;
   quote: Quote;
   /** Whether an equal transaction has executed or still may. */
@@ -44,6 +48,7 @@ export function useFailureMessage(draft: Transaction): string | undefined {
 /** Shows what a transaction does and costs, before it is signed. It offers none that would fail. */
 export function Confirmation({
   draft,
+  records,
   account,
   quote,
   isRepeat,
@@ -67,6 +72,15 @@ export function Confirmation({
       <strong>Check before you sign</strong>
       {isRepeat && <RepeatNotice />}
       <StepList steps={description.steps} />
+      {records.items.map(
+        ({ id, value: { price } }) =>
+          price !== null && (
+            <p class="small">
+              This ends the listing of <IndexLink kind="item" index={id} /> for {formatCoins(price)}
+              .
+            </p>
+          ),
+      )}
       {details}
       <Cost description={description} account={account} quote={quote} />
       {failureMessage !== undefined && (

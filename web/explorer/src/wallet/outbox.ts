@@ -33,6 +33,7 @@ const RESEND_DELAY_MS = 1000;
  * could execute as well. Every tab shows every submission, and resends those of a closed tab.
  */
 export class Outbox {
+  readonly submissions = computed(() => this.store.submissions.value);
   readonly visibleSubmissions = computed(() =>
     this.store.submissions.value.filter(({ isDismissed }) => !isDismissed),
   );

@@ -56,6 +56,10 @@ export function findRefusalReason(
       ? undefined
       : 'It asks your key to approve something other than a ticket purchase.';
   }
+  if (
+    description.preconditions.some((entry) => entry.type === 'channel' && entry.account === account)
+  )
+    return 'It uses up a number of one of your payment channels.';
   for (const operation of listOwnOperations(description, account)) {
     if (operation.type === 'change_key' || operation.type === 'set_recovery_key') {
       return TAKEOVER_REASON;
@@ -67,4 +71,21 @@ export function findRefusalReason(
     }
   }
   return undefined;
+}
+
+/** Returns an item whose cancellation by `account` makes the transaction fail in every later state. */
+export function findWithdrawalItem(
+  description: BodyDescription,
+  account: number,
+): number | undefined {
+  const items = description.preconditions.flatMap((entry) =>
+    entry.type === 'item' ? entry.item : [],
+  );
+  const ownOperations = listOwnOperations(description, account);
+  return items.find((item) => {
+    const { operation } =
+      description.steps.find(({ operation }) => 'item' in operation && operation.item === item) ??
+      {};
+    return operation && operation.type !== 'buy_item' && ownOperations.includes(operation);
+  });
 }

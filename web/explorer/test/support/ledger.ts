@@ -6,11 +6,12 @@ import {
   Client,
   type DrawRule,
   type DrawTerms,
+  type GroupStep,
   type Operation,
   type SendResult,
   Wallet,
 } from '@dervanta/sdk';
-import { readVersions } from '../../src/wallet/versions.js';
+import { readRecords, selectVersions } from '../../src/wallet/versions.js';
 
 import type { Devnet } from '../../../sdk/test/support/devnet.js';
 
@@ -27,6 +28,11 @@ export function deriveSigner({ manifest }: Devnet, account: number) {
     .update(manifest.account_seed + account.toString(16).padStart(8, '0'), 'hex')
     .digest('hex');
   return Wallet.importSeed(seed, account).createSigner();
+}
+
+/** Returns the current versions of the records that `steps` change. */
+export async function readVersions(client: Client, steps: GroupStep[]) {
+  return selectVersions(await readRecords(client, steps), steps, []);
 }
 
 /** Executes `operations` for a genesis `account`, and fails unless all are applied. */

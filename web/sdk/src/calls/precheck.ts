@@ -2,8 +2,7 @@
 
 import type { LedgerSummary } from '../schema/chain.js';
 import type { Operation } from '../schema/operation.js';
-import { type RecordKind, type Table, TABLES } from '../schema/proofs.js';
-import { NODE_STATUS } from '../schema/api.js';
+import { CHANNEL_TABLE, KEY_HISTORY_TABLE, type Table, TABLES } from '../schema/proofs.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
 import { type AccountEffect, computeEffect } from '../transaction/effects.js';
@@ -61,41 +60,25 @@ export async function predictFailure(
   options: CallOptions,
 ): Promise<PredictedFailure | undefined> {
   const description = describeBody(body);
-  const steps = description.steps.filter(
-    ({ operation }) => isSimulated || operation.type === 'buy_tickets',
+  const purchases = description.steps.filter(({ operation }) => operation.type === 'buy_tickets');
+  const simulatedPart = isSimulated
+    ? description
+    : { ...description, steps: [], preconditions: [] };
+  const records = await fetchRecords(
+    reader,
+    isSimulated ? description : { ...simulatedPart, steps: purchases },
+    options,
   );
-  const records = await fetchRecords(reader, { ...description, steps }, options);
   const context = await reader.getRecentContext(options);
   const { view, roundIntervalMs } = reader;
-  const simulate = (version: number) =>
-    new Simulation(
-      isSimulated ? description : { ...description, steps: [] },
-      structuredClone(records),
-      context.timestampMs,
-    ).findFailure(quoteBody(body, context, records.draw).fee, version);
+  const simulation = new Simulation(simulatedPart, structuredClone(records), context);
   // A local clock that is ahead must not end the sales early.
   const timeMs = Math.min(view.nowMs, context.timestampMs + roundIntervalMs);
   const failure =
     findRefusal(body, records, context, checkKey) ??
-    (await simulateCurrentVersion(reader, simulate, options)) ??
+    simulation.findFailure(quoteBody(body, context, records.draw).fee) ??
     findLatePurchase(description, records, timeMs, view.keys.genesis.parameters);
   return failure && { ...failure, height: view.highestHeight };
-}
-
-/** No state proves the protocol version, so a node is asked for it if the result depends on it. */
-async function simulateCurrentVersion(
-  reader: Reader,
-  simulate: (version: number) => SimulatedFailure | undefined,
-  { signal }: CallOptions,
-): Promise<SimulatedFailure | undefined> {
-  const failure = simulate(3);
-  if (failure?.code !== 'royalty_bypassed' && failure?.code !== 'stale_listing') return failure;
-  if (simulate(2)?.operationIndex === failure.operationIndex) return failure;
-  const { protocol } = await reader.readWithFailover(
-    ({ node, signal }) => node.fetchJson(NODE_STATUS, { path: 'status' }, signal),
-    { signal },
-  );
-  return simulate(protocol.version);
 }
 
 /** Reads the records that `body` names, and returns what its steps change for `account`. */
@@ -108,8 +91,7 @@ export async function predictEffect(
   const description = describeBody(body);
   const signers = [...description.signers, { type: 'account', id: account } as const];
   const records = await fetchRecords(reader, { ...description, signers }, options);
-  const { timestampMs } = await reader.getRecentContext(options);
-  return computeEffect(description, records, { timestampMs }, account);
+  return computeEffect(description, records, await reader.getRecentContext(options), account);
 }
 
 /** Reads the existing draws of which `body` buys tickets. */
@@ -121,43 +103,59 @@ export async function fetchPurchasedDraws(
   const steps = describeBody(body).steps.filter(
     ({ operation }) => operation.type === 'buy_tickets',
   );
-  return (await fetchRecords(reader, { signers: [], steps }, options)).draw;
+  return (await fetchRecords(reader, { signers: [], steps, preconditions: [] }, options)).draw;
 }
 
-/** Returns the existing records that the signers and the steps name, and the collections of those items. */
+/** Returns the existing records that a simulation of the signers, steps and preconditions reads. */
 async function fetchRecords(
   reader: Reader,
-  { signers, steps }: Pick<BodyDescription, 'signers' | 'steps'>,
+  { signers, steps, preconditions }: Pick<BodyDescription, 'signers' | 'steps' | 'preconditions'>,
   options: CallOptions,
 ): Promise<Records> {
-  const records: Records = {
-    account: new Map(),
-    item: new Map(),
-    draw: new Map(),
-    collection: new Map(),
+  const accounts = signers.flatMap((signer) => (signer.type === 'account' ? signer.id : []));
+  const ids: Record<keyof Records, number[]> = {
+    account: accounts,
+    item: [],
+    draw: [],
+    collection: [],
+    channels: [],
+    keyHistory: [],
   };
-  const loadRecords = (kind: RecordKind, ids: number[]) =>
-    [...new Set(ids)].map(async (id) => {
-      const { record } = await reader.findRecord(TABLES[kind] as Table<object>, id, options);
-      if (record) (records[kind] as Map<number, object>).set(id, record);
-    });
-  const namedIds = [
-    ...signers.flatMap((signer) =>
-      signer.type === 'account' ? [{ kind: 'account', id: signer.id }] : [],
-    ),
-    ...steps.flatMap(({ operation }) => listIds(operation)),
-  ];
-  await Promise.all(
-    Object.values(TABLES).flatMap((table) =>
-      loadRecords(
-        table.kind,
-        namedIds.flatMap(({ kind, id }) => (kind === table.kind && !isReference(id) ? [id] : [])),
-      ),
-    ),
-  );
-  const collections = [...records.item.values()].flatMap(
-    ({ edition }) => edition?.collection ?? [],
-  );
-  await Promise.all(loadRecords('collection', collections));
-  return records;
+  for (const { signer, operation } of steps) {
+    for (const { kind, id } of listIds(operation)) if (!isReference(id)) ids[kind].push(id);
+    if (operation.type === 'change_key' && signer.type === 'account')
+      ids.keyHistory.push(signer.id);
+  }
+  for (const precondition of preconditions) {
+    if (precondition.type === 'item') ids.item.push(precondition.item);
+    else {
+      ids.account.push(precondition.account);
+      ids[precondition.type === 'channel' ? 'channels' : 'keyHistory'].push(precondition.account);
+    }
+  }
+  async function fetchTable<R>(
+    table: Table<R>,
+    tableIds: number[],
+    records = new Map<number, R>(),
+  ) {
+    const missingIds = [...new Set(tableIds)].filter((id) => !records.has(id));
+    await Promise.all(
+      missingIds.map(async (id) => {
+        const { record } = await reader.findRecord(table, id, options);
+        if (record) records.set(id, structuredClone(record));
+      }),
+    );
+    return records;
+  }
+  const [account, item, draw, collection, channels, keyHistory] = await Promise.all([
+    fetchTable(TABLES.account, ids.account),
+    fetchTable(TABLES.item, ids.item),
+    fetchTable(TABLES.draw, ids.draw),
+    fetchTable(TABLES.collection, ids.collection),
+    fetchTable(CHANNEL_TABLE, ids.channels),
+    fetchTable(KEY_HISTORY_TABLE, ids.keyHistory),
+  ]);
+  const itemCollections = [...item.values()].flatMap(({ edition }) => edition?.collection ?? []);
+  await fetchTable(TABLES.collection, itemCollections, collection);
+  return { account, item, draw, collection, channels, keyHistory };
 }

@@ -10,6 +10,7 @@ import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import type { Table } from '../schema/proofs.js';
 import { type CallOptions, waitUntil } from '../timing.js';
+import { getConfirmedTimeMs } from '../trust/checkpoint.js';
 import { CloseTimes } from '../transaction/close-times.js';
 import type { Verified } from '../verify/proofs.js';
 
@@ -88,6 +89,7 @@ export class Reader {
       (await this.view.findRecentState(maxAgeMs)) ?? (await this.getState({ signal }));
     return {
       ...certificate.statement,
+      confirmedTimeMs: getConfirmedTimeMs({ certificate, summary }),
       roundIntervalMs: this.roundIntervalMs,
       prices: summary.ledger.prices,
       ledger: summary.ledger,

@@ -5,7 +5,7 @@ import { computeShare } from '../schema/collection.js';
 import type { Account, Item } from '../schema/ledger.js';
 import type { BodyDescription } from './group.js';
 import { isReference, type Reference } from './references.js';
-import { describeId, type Records, Simulation } from './simulation.js';
+import { describeId, type FinalBlock, type Records, Simulation } from './simulation.js';
 
 /** The `count` items that the step at the index `createdBy` mints. */
 export interface Mint extends Reference {
@@ -46,11 +46,11 @@ export interface AccountEffect {
 export function computeEffect(
   description: BodyDescription,
   records: Records,
-  { timestampMs }: { timestampMs: number },
+  block: FinalBlock,
   account: number,
 ): AccountEffect | undefined {
   const before = structuredClone(records);
-  const simulation = new Simulation(description, records, timestampMs);
+  const simulation = new Simulation(description, records, block);
   if (simulation.findFailure(0n) || !simulation.isComplete) return undefined;
   const publicSales = [...simulation.publicSellerByItem]
     .flatMap(([item, seller]) => (seller === account ? [item] : []))

@@ -63,14 +63,14 @@ export class RoyaltyGuard {
     if (cost > 0n) this.#payments.push({ seller: creator, collection: undefined });
   }
 
-  /** Returns an account whose steps so far avoid a royalty under the protocol `version`. */
-  findBypassingSeller(version: number): number | undefined {
+  /** Returns an account whose steps so far avoid a royalty. */
+  findBypassingSeller(): number | undefined {
     const hasOtherPayment = ({ seller, collection }: Sale) =>
       collection !== undefined &&
       this.#payments.some((other) => other.seller === seller && other.collection !== collection);
     return (
       [...this.#sellers].find((seller) => this.#payees.has(seller)) ??
-      (version >= 3 ? this.#privateSales.find(hasOtherPayment)?.seller : undefined)
+      this.#privateSales.find(hasOtherPayment)?.seller
     );
   }
 }

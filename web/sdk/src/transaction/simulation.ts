@@ -5,14 +5,23 @@
 
 import { computeEscrow, filterRules, isDrawActive } from '../draw.js';
 import { formatCount } from '../plural.js';
+import type { StateStatement } from '../schema/chain.js';
 import { type Collection, computeShare } from '../schema/collection.js';
 import type { Hex } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
-import { type Account, BURNED_ITEM, type Item } from '../schema/ledger.js';
+import {
+  type Account,
+  BURNED_ITEM,
+  type Channel,
+  type Item,
+  type KeyHistory,
+} from '../schema/ledger.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
+import type { Precondition } from '../schema/transaction.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
+import { findMissingPrecondition } from './preconditions.js';
 import { type Reference, resolveReferences } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
 
@@ -21,10 +30,16 @@ interface RecordByKind {
   item: Item;
   draw: Draw;
   collection: Collection;
+  channels: Channel[];
+  keyHistory: KeyHistory;
 }
 
 /** Records by ID. A simulation changes them, and treats an absent one as nonexistent. */
-export type Records = { [Kind in RecordKind]: Map<number, RecordByKind[Kind]> };
+export type Records = { [Kind in keyof RecordByKind]: Map<number, RecordByKind[Kind]> };
+
+export type FinalBlock = Pick<StateStatement, 'height' | 'timestampMs'> & {
+  confirmedTimeMs: number;
+};
 
 type OperationOf<Type> = Extract<Operation, { type: Type }>;
 
@@ -32,7 +47,7 @@ type OperationOf<Type> = Extract<Operation, { type: Type }>;
 export interface SimulatedFailure {
   code: Failure;
   message: string;
-  /** `null` if the fee is the cause. */
+  /** `null` if the fee or a precondition is the cause. */
   operationIndex: number | null;
 }
 
@@ -73,18 +88,19 @@ export class Simulation {
   readonly #accountByAssignedKey = new Map<Hex, number>();
   readonly #royaltyGuard = new RoyaltyGuard();
 
-  /** `timestampMs` is that of a final block. */
+  /** `block` is the newest final one. */
   constructor(
     private readonly description: BodyDescription,
     private readonly records: Records,
-    private readonly timestampMs: number,
+    private readonly block: FinalBlock,
   ) {}
 
-  /** Charges `fee` and applies the steps, until one fails. A later `version` fails more of them. */
-  findFailure(fee: bigint, version = 2): SimulatedFailure | undefined {
+  /** Charges `fee` and applies the steps, until one fails. */
+  findFailure(fee: bigint): SimulatedFailure | undefined {
     let operationIndex: number | null = null;
     try {
       this.#debitCoins(this.description.payer, fee, 'insufficient_fee');
+      this.#checkPreconditions();
       for (const [index, step] of this.description.steps.entries()) {
         operationIndex = index;
         const signer =
@@ -95,7 +111,7 @@ export class Simulation {
         this.requesters.add(signer);
         const operation = resolveReferences(step.operation, getNewId);
         if (!this.#applyOperation(signer, operation, getNewId(index))) return undefined;
-        this.#checkRoyalties(version);
+        this.#checkRoyalties();
       }
       this.isComplete = true;
       return undefined;
@@ -103,6 +119,46 @@ export class Simulation {
       if (!(error instanceof Rejection)) throw error;
       return { code: error.code, message: error.message, operationIndex };
     }
+  }
+
+  #checkPreconditions(): void {
+    const { steps, signers, preconditions } = this.description;
+    for (const precondition of preconditions) this.#checkPrecondition(precondition);
+    const key = findMissingPrecondition(
+      steps,
+      steps.length > 1 || signers.length > 1,
+      preconditions,
+    );
+    if (!key) return;
+    const subject =
+      key.type === 'item' ? `item ${key.item}` : `the recovery key of account ${key.account}`;
+    throw new Rejection(
+      'precondition_required',
+      `the transaction does not state the version of ${subject}`,
+    );
+  }
+
+  #checkPrecondition(precondition: Precondition): void {
+    if (precondition.type === 'item') {
+      if (precondition.versions.includes(this.#getItem(precondition.item).version)) return;
+      const message = `item ${precondition.item} has been listed, withdrawn or moved since the transaction was made`;
+      throw new Rejection('version_conflict', message);
+    }
+    const { account } = precondition;
+    this.#getRecord('account', account);
+    if (precondition.type === 'recovery') {
+      if (precondition.version === this.records.keyHistory.get(account)?.recoveryVersion) return;
+      const message = `the recovery key of account ${account} has been used or set since the transaction was made`;
+      throw new Rejection('version_conflict', message);
+    }
+    const { channel, number } = precondition;
+    const { nextNumber = 0 } =
+      this.records.channels.get(account)?.find((entry) => entry.channel === channel) ?? {};
+    if (number === nextNumber) return;
+    throw new Rejection(
+      number < nextNumber ? 'channel_number_used' : 'channel_number_early',
+      `channel ${channel} of account ${account} has the next number ${nextNumber}, not ${number}`,
+    );
   }
 
   /** Returns `false` if the effect depends on the validators. A record that it creates gets `newId`. */
@@ -184,7 +240,22 @@ export class Simulation {
   }
 
   #changeKey(id: number, publicKey: Hex): void {
-    this.#getRecord('account', id).publicKey = publicKey;
+    const account = this.#getRecord('account', id);
+    if (publicKey !== account.publicKey) {
+      const history = this.records.keyHistory.get(id) ?? { recoveryVersion: 0n, replacedKeys: [] };
+      const isRevived = history.replacedKeys.some(
+        ({ keyPrefix, lastHeight }) =>
+          publicKey.startsWith(keyPrefix) && this.block.height < lastHeight,
+      );
+      if (isRevived)
+        throw new Rejection(
+          'weak_public_key',
+          `account ${id} has replaced the key ${publicKey} within a day`,
+        );
+      history.replacedKeys.push({ keyPrefix: account.publicKey, lastHeight: Infinity });
+      this.records.keyHistory.set(id, history);
+    }
+    account.publicKey = publicKey;
     this.#accountByAssignedKey.set(publicKey, id);
   }
 
@@ -218,10 +289,10 @@ export class Simulation {
 
   #createDraw(creator: number, operation: OperationOf<'create_draw'>, id: number): void {
     const { closeTimeMs, prizes, rules = [] } = operation;
-    if (closeTimeMs <= this.timestampMs) {
+    if (closeTimeMs <= this.block.timestampMs) {
       throw new Rejection(
         'close_time_passed',
-        `closeTimeMs is ${closeTimeMs}; the chain's time is ${this.timestampMs}`,
+        `closeTimeMs is ${closeTimeMs}; the chain's time is ${this.block.timestampMs}`,
       );
     }
     for (const prize of prizes) {
@@ -243,7 +314,7 @@ export class Simulation {
       status: { type: 'open' },
       ticketListFormat: 'tree',
       statusHeight: 0,
-      openTimeMs: this.timestampMs,
+      openTimeMs: this.block.timestampMs,
       deposit: 0n,
       rules,
     });
@@ -331,8 +402,13 @@ export class Simulation {
   }
 
   #checkSale(id: number, draw: Draw): void {
-    if (!isDrawActive(draw, this.timestampMs))
-      throw new Rejection('draw_not_open', `the sales of draw ${id} have ended`);
+    if (isDrawActive(draw, this.block.timestampMs)) return;
+    if (isDrawActive(draw, this.block.confirmedTimeMs))
+      throw new Rejection(
+        'sales_suspended',
+        `draw ${id} is past its close time by the chain's unconfirmed time`,
+      );
+    throw new Rejection('draw_not_open', `the sales of draw ${id} have ended`);
   }
 
   #checkRecoveryKey(id: number): void {
@@ -344,8 +420,8 @@ export class Simulation {
     throw new Rejection('recovery_key_required', message);
   }
 
-  #checkRoyalties(version: number): void {
-    const seller = this.#royaltyGuard.findBypassingSeller(version);
+  #checkRoyalties(): void {
+    const seller = this.#royaltyGuard.findBypassingSeller();
     if (seller === undefined) return;
     const message = `account ${seller} gives an item with a royalty and receives another payment; use list_item and buy_item`;
     throw new Rejection('royalty_bypassed', message);

@@ -1,0 +1,103 @@
+/** No delayed listing or offer of a visitor undoes a later decision. */
+
+import { decodeTransaction, type Transaction } from '@dervanta/sdk';
+import { expect, test } from 'vitest';
+
+import { expectText, PHONE, registerSite } from './support/browser.js';
+import { applyOperations, connectClient, deriveSigner } from './support/ledger.js';
+import {
+  createPlayer,
+  executeForm,
+  getActivity,
+  getAddress,
+  getConfirmation,
+} from './support/player.js';
+
+const VERSION_CONFLICT = { status: 'failed', failure: 'version_conflict' };
+
+const site = registerSite();
+
+/** Returns a player on the page of the genesis `item`, which it owns. */
+async function createOwner(item: number) {
+  const player = await createPlayer(site, PHONE);
+  await applyOperations(site.devnet, item, [
+    { type: 'transfer_item', item, recipient: player.account },
+  ]);
+  await player.page.goto(`/item/${item}`);
+  return player;
+}
+
+test.each([
+  ['before', 1],
+  ['after', 2],
+])('a cancellation after a reload revokes a listing that arrives %s it', async (order, item) => {
+  const [player, client] = await Promise.all([createOwner(item), connectClient(site.devnet)]);
+  const transactions = new Map<string, Transaction>();
+  player.allowsFailedRequests = true;
+  await player.page.route('**/v1/transactions', (route) => {
+    const body = route.request().postDataJSON() as { transactions: string[] };
+    for (const transaction of body.transactions.map(decodeTransaction))
+      transactions.set(transaction.body.operation.type, transaction);
+    return route.abort();
+  });
+  for (const [index, label] of ['List for sale', 'Cancel the listing'].entries()) {
+    await player.submitForm(label, { 'Price in coins': 1 });
+    await player.clickButton('Confirm');
+    await expect.poll(() => transactions.size, { timeout: 45_000 }).toBe(index + 1);
+    await player.page.reload();
+  }
+  const [arrivals, results] = [[...transactions.values()], [] as unknown[]];
+  for (const transaction of order === 'before' ? arrivals : arrivals.toReversed())
+    results.push(await client.sendTransaction(transaction));
+  const applied = { status: 'applied' };
+  expect(results).toMatchObject([applied, order === 'before' ? applied : VERSION_CONFLICT]);
+  expect((await client.getItem(item)).value.price).toBeNull();
+});
+
+test('a confirmation names the listing that it ends, and is outdated by a later one', async () => {
+  const player = await createOwner(3);
+  await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 70 });
+  await player.submitForm('Change the price', { 'Price in coins': 1 });
+  await expectText(getConfirmation(player), 'This ends the listing of item 3 for 70 coins');
+  const page = await player.page.context().newPage();
+  await page.goto('/item/3');
+  await page.getByLabel('Price in coins').fill('900');
+  await page.keyboard.press('Enter');
+  await page.getByRole('button', { name: 'Confirm' }).click();
+  await expectText(getActivity({ page }), 'Final List item 3 for 900 coins');
+  await expectText(getConfirmation(player), /This would fail now Item 3 .* Cancel$/);
+});
+
+test.each([
+  ['is withdrawn', 4],
+  ['loses its item, which then returns', 5],
+])('a swap offer that %s never executes', async (event, item) => {
+  const [player, client] = await Promise.all([createOwner(item), connectClient(site.devnet)]);
+  const { page, account } = player;
+  await page.goto('/swap');
+  await player.submitForm('Show their items', { 'Other player’s address': getAddress(site, item) });
+  for (const id of [item, item + 100])
+    await page.getByRole('checkbox', { name: `Item ${id} by` }).check();
+  await player.clickButton('Create the offer');
+  await player.clickButton('Confirm');
+  await player.expectContent('Pass it on', 'Withdraw the offer');
+  const link = new URL(page.url());
+  if (event === 'is withdrawn') {
+    await page.goto('/wallet');
+    await player.expectSection('Requests that you signed', 'Withdraw the offer');
+    await player.checkPage('wallet-offer');
+    await executeForm(player, 'Cancel the listing', 'Withdraw the offer');
+  } else {
+    await page.goto(`/item/${item}`);
+    await executeForm(player, 'Transfer item', 'Transfer the item', {
+      'Recipient address': getAddress(site, item),
+    });
+    await applyOperations(site.devnet, item, [{ type: 'transfer_item', item, recipient: account }]);
+  }
+  await page.goto(link.href);
+  await player.expectContent('cannot execute', 'nobody can send this offer any more');
+  await player.checkPage('sign-withdrawn');
+  const offer = decodeTransaction(link.searchParams.get('transaction') ?? '');
+  const signed = await deriveSigner(site.devnet, item).signTransaction(client.chainId, offer);
+  expect(await client.sendTransaction(signed)).toMatchObject(VERSION_CONFLICT);
+});
