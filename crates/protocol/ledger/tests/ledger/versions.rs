@@ -246,3 +246,19 @@ fn neither_a_thief_nor_a_failed_group_invalidates_a_signed_recovery() {
     assert_eq!(fixture.execute_group(group).outcome, Failed(InsufficientBalance));
     assert_eq!(fixture.execute_transactions(&[recovery]), [APPLIED]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the 17th key change forgets a replaced key")]
+fn known_issue_frequent_key_changes_forget_a_replaced_key() {
+    let mut fixture = create_protected_fixture();
+    let mut change_key = |public_key| {
+        let change = GroupBuilder::new(1, Operation::ChangeKey { public_key }).add_key(public_key);
+        fixture.execute_group(change).outcome
+    };
+    (100..117).for_each(|seed_byte| assert_eq!(change_key(derive_key(seed_byte)), APPLIED));
+    assert_eq!(
+        change_key(get_public_key()),
+        Failed(WeakPublicKey),
+        "known issue: the 17th key change forgets a replaced key"
+    );
+}
