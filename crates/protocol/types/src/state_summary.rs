@@ -9,47 +9,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tinyvec::ArrayVec;
 use utoipa::ToSchema;
 
-use crate::LedgerSummary;
 use crate::encoding::hash_value;
+use crate::{ExtensionRoot, LedgerSummary, RootKind};
 
 /// Maximum length of [`SummaryExtension::roots`].
 pub const MAX_EXTENSION_ROOT_COUNT: usize = 24;
 /// In the binary form, it stands where an older summary has `membership_hash`. No preimage is known.
 const EXTENSION_MARKER: Hash = Hash([0xff; 32]);
-const EMPTY_ROOT: MerkleRoot = MerkleRoot { leaf_count: 0, hash: Hash::ZERO };
-
-/// Names a tree of the state. A client hashes the root of a kind that it does not know like any other.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
-)]
-pub struct RootKind(pub u32);
-
-impl RootKind {
-    /// The [`KeyHistory`](crate::KeyHistory) of each account.
-    pub const KEY_HISTORIES: Self = Self(0);
-    /// The [`AccountChannels`](crate::AccountChannels) of each account.
-    pub const CHANNELS: Self = Self(1);
-
-    /// Returns the root of this tree, which is empty unless `roots` lists it.
-    pub fn find_root(self, roots: &[ExtensionRoot]) -> MerkleRoot {
-        roots.iter().find(|entry| entry.kind == self).map_or(EMPTY_ROOT, |entry| entry.root)
-    }
-}
-
-/// The root of a tree that has at least one leaf.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ExtensionRoot {
-    /// The tree.
-    pub kind: RootKind,
-    /// Its root.
-    pub root: MerkleRoot,
-}
-
-impl Default for ExtensionRoot {
-    fn default() -> Self {
-        Self { kind: RootKind::default(), root: EMPTY_ROOT }
-    }
-}
 
 /// The part of a summary that protocol version 4 added.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -163,6 +129,7 @@ impl<'de> Visitor<'de> for BinarySummaryVisitor {
 mod tests {
     use super::*;
     use crate::encoding::{decode, decode_prefix, encode};
+    use crate::extension_root::EMPTY_ROOT;
 
     const ROOT: MerkleRoot = MerkleRoot { leaf_count: 3, hash: Hash([5; 32]) };
 

@@ -5,6 +5,7 @@ use dervanta_types::*;
 use futures::future::OptionFuture;
 
 use crate::client::Client;
+use crate::own_listings::iter_listed_items;
 use crate::precheck::needs_simulation;
 use crate::{ClientError, Quote, SendOptions, SendOutcome, Signer, TransactionBuilder};
 
@@ -103,6 +104,44 @@ impl Client {
         }
         let quote = self.get_quote_for_validity(builder.validity).await?;
         Ok((builder.build_transaction(&quote)?, quote))
+    }
+
+    /// Makes the client's later transactions accept the listings of the signed `body`, and so replace
+    /// them in either order of arrival. [`Self::sign_builder`] and every send call it.
+    pub fn record_listings(&self, body: &TransactionBody) {
+        for item in iter_listed_items(body) {
+            let version = body.compute_id(&self.config.chain_id).get_listing_version();
+            let height = self.get_highest_height();
+            self.own_listings.lock().add_listing(item, (version, body.expiry), height);
+        }
+    }
+
+    /// Fails if `body` accepts a version of an item of `owner` that is neither current nor one of
+    /// [`Self::record_listings`]. Call it before `owner` signs another party's transaction, which
+    /// could otherwise replace a listing that this party has prepared and `owner` signs later.
+    pub async fn check_accepted_versions(
+        &self,
+        body: &TransactionBody,
+        owner: AccountId,
+    ) -> Result<(), ClientError> {
+        for precondition in body.get_preconditions() {
+            let Precondition::Item { item, ref versions } = *precondition else { continue };
+            self.retry_lagging_read(|| async {
+                let record = self.get_item(item).await?.value;
+                let own_versions = self.own_listings.lock().list_versions(item, Height(0));
+                let is_foreign = |version: &&RecordVersion| {
+                    **version != record.version && !own_versions.contains(version)
+                };
+                match versions.iter().find(is_foreign) {
+                    Some(&version) if record.owner == Owner::Account(owner) => {
+                        Err(ClientError::ForeignVersion { item, version })
+                    }
+                    _ => Ok(()),
+                }
+            })
+            .await?;
+        }
+        Ok(())
     }
 
     /// Sends a new `transaction` and waits for its outcome. An error means that nothing was sent.

@@ -5,7 +5,6 @@ use std::collections::HashMap;
 use dervanta_types::*;
 
 use crate::builder::iter_steps;
-use crate::{Client, ClientError};
 
 /// A precondition accepts these listings, and the version that the caller read.
 const MAX_LISTING_COUNT: usize = MAX_ACCEPTED_VERSION_COUNT - 1;
@@ -38,7 +37,12 @@ impl OwnListings {
         listings.filter_map(|&(version, expiry)| (expiry >= height).then_some(version)).collect()
     }
 
-    fn add_listing(&mut self, item: ItemId, listing: (RecordVersion, Height), height: Height) {
+    pub(crate) fn add_listing(
+        &mut self,
+        item: ItemId,
+        listing: (RecordVersion, Height),
+        height: Height,
+    ) {
         if self.listings.len() >= self.pruning_length {
             self.listings
                 .retain(|_, listings| listings.iter().any(|&(_, expiry)| expiry >= height));
@@ -50,45 +54,5 @@ impl OwnListings {
             listings.retain(|&(_, expiry)| expiry >= height);
             listings.truncate(MAX_LISTING_COUNT);
         }
-    }
-}
-
-impl Client {
-    /// Makes the client's later transactions accept the listings of the signed `body`, and so replace
-    /// them in either order of arrival. [`Self::sign_builder`] and every send call it.
-    pub fn record_listings(&self, body: &TransactionBody) {
-        for item in iter_listed_items(body) {
-            let version = body.compute_id(&self.config.chain_id).get_listing_version();
-            let height = self.get_highest_height();
-            self.own_listings.lock().add_listing(item, (version, body.expiry), height);
-        }
-    }
-
-    /// Fails if `body` accepts a version of an item of `owner` that is neither current nor one of
-    /// [`Self::record_listings`]. Call it before `owner` signs another party's transaction, which
-    /// could otherwise replace a listing that this party has prepared and `owner` signs later.
-    pub async fn check_accepted_versions(
-        &self,
-        body: &TransactionBody,
-        owner: AccountId,
-    ) -> Result<(), ClientError> {
-        for precondition in body.get_preconditions() {
-            let Precondition::Item { item, ref versions } = *precondition else { continue };
-            self.retry_lagging_read(|| async {
-                let record = self.get_item(item).await?.value;
-                let own_versions = self.own_listings.lock().list_versions(item, Height(0));
-                let is_foreign = |version: &&RecordVersion| {
-                    **version != record.version && !own_versions.contains(version)
-                };
-                match versions.iter().find(is_foreign) {
-                    Some(&version) if record.owner == Owner::Account(owner) => {
-                        Err(ClientError::ForeignVersion { item, version })
-                    }
-                    _ => Ok(()),
-                }
-            })
-            .await?;
-        }
-        Ok(())
     }
 }

@@ -113,8 +113,7 @@ impl Wallet {
     }
 
     /// Signs as a new key, a recovery key or an admission key, and not for the wallet's account. That
-    /// approves every operation that needs the key, so check another party's transaction first, also
-    /// with [`Client::check_signing_height`](crate::Client::check_signing_height).
+    /// approves every operation that needs the key, so check another party's transaction first.
     pub fn cosign_transaction(
         &self,
         chain_id: &ChainId,

@@ -9,7 +9,6 @@ use dervanta_types::*;
 
 use super::closing::{compute_cost, is_sold_out};
 use super::model::{Model, sum_coin_prizes};
-use super::preconditions::read_version;
 use super::sizes::{
     measure_draw, measure_item, measure_operation, measure_purchase, measure_reservation,
 };
@@ -344,4 +343,8 @@ impl Model {
 
 pub(super) fn require(condition: bool, failure: Failure) -> Result<(), Failure> {
     if condition { Ok(()) } else { Err(failure) }
+}
+
+pub(super) fn read_version(hash: &[u8; 32]) -> u64 {
+    hash[..8].iter().rfold(0, |version, &byte| version << 8 | u64::from(byte))
 }

@@ -5,7 +5,7 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
 use super::model::Model;
-use super::operations::require;
+use super::operations::{read_version, require};
 
 impl Model {
     /// Returns the version or the channel number that a precondition with `key` must state now.
@@ -69,10 +69,6 @@ impl Model {
                 self.derive_version("dervanta/item-version", id.0, old_version);
         }
     }
-}
-
-pub(super) fn read_version(hash: &[u8; 32]) -> u64 {
-    hash[..8].iter().rfold(0, |version, &byte| version << 8 | u64::from(byte))
 }
 
 pub(super) fn measure_new_channels(body: &TransactionBody) -> u64 {

@@ -1,0 +1,41 @@
+//! The roots in the extension of a state summary.
+
+use dervanta_crypto::Hash;
+use dervanta_crypto::merkle::MerkleRoot;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub(crate) const EMPTY_ROOT: MerkleRoot = MerkleRoot { leaf_count: 0, hash: Hash::ZERO };
+
+/// Names a tree of the state. A client hashes the root of a kind that it does not know like any other.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+pub struct RootKind(pub u32);
+
+impl RootKind {
+    /// The [`KeyHistory`](crate::KeyHistory) of each account.
+    pub const KEY_HISTORIES: Self = Self(0);
+    /// The [`AccountChannels`](crate::AccountChannels) of each account.
+    pub const CHANNELS: Self = Self(1);
+
+    /// Returns the root of this tree, which is empty unless `roots` lists it.
+    pub fn find_root(self, roots: &[ExtensionRoot]) -> MerkleRoot {
+        roots.iter().find(|entry| entry.kind == self).map_or(EMPTY_ROOT, |entry| entry.root)
+    }
+}
+
+/// The root of a tree that has at least one leaf.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExtensionRoot {
+    /// The tree.
+    pub kind: RootKind,
+    /// Its root.
+    pub root: MerkleRoot,
+}
+
+impl Default for ExtensionRoot {
+    fn default() -> Self {
+        Self { kind: RootKind::default(), root: EMPTY_ROOT }
+    }
+}
