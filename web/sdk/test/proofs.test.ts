@@ -15,7 +15,11 @@ import { GENESIS } from '../src/schema/genesis.js';
 import { BEACON_PROOF, EXPIRY_PROOF, RECEIPT_PROOF } from '../src/schema/history.js';
 import { KEY_PATH } from '../src/schema/key-path.js';
 import { ACCOUNT_TABLE, defineLeafProof, ITEM_TABLE, type Table } from '../src/schema/proofs.js';
-import { CHECKPOINT, createGenesisCheckpoint } from '../src/trust/checkpoint.js';
+import {
+  CHECKPOINT,
+  createGenesisCheckpoint,
+  createStateCheckpoint,
+} from '../src/trust/checkpoint.js';
 import { TrustedKeys } from '../src/trust/trusted-keys.js';
 import { verifyBeaconProof } from '../src/verify/beacon.js';
 import { checkFacts, openAnchor, openDrawProof } from '../src/verify/draw-proof.js';
@@ -79,6 +83,16 @@ test('computes the checkpoint of genesis', () => {
   expect(formatCheckpointText(createGenesisCheckpoint(TRUST_CHAIN_ID, TRUST_GENESIS))).toBe(
     VECTORS.trust.genesis_checkpoint,
   );
+});
+
+test('dates a checkpoint by the confirmed time, if its state has one', () => {
+  const state = CERTIFIED_STATE.parse(VECTORS.trust.key_path.input.state);
+  const { timestampMs } = state.certificate.statement;
+  const timesMs = [null, { confirmedTimeMs: timestampMs - 40_000, roots: [] }].map((extension) => {
+    const summary = { ...state.summary, extension };
+    return createStateCheckpoint(TRUST_CHAIN_ID, { ...state, summary }).timestampMs;
+  });
+  expect(timesMs).toEqual([timestampMs, timestampMs - 40_000]);
 });
 
 describe.each(Object.keys(VERIFIERS) as (keyof typeof VERIFIERS)[])('%s proof', (kind) => {

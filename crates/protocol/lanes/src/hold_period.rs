@@ -44,3 +44,18 @@ impl HoldPeriod {
         self.last_height.unwrap_or(self.expiry) <= height
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn period_of_an_admission_by_a_wrong_clock_starts_when_the_timestamp_falls() {
+        let (mut period, parameters) =
+            (HoldPeriod::new(9_000_000, Height(999)), Parameters::default());
+        let results = [(1, 8_000_000), (2, 10_000), (61, 305_000), (62, 310_000)].map(
+            |(height, timestamp_ms)| period.advance_tip(Height(height), timestamp_ms, &parameters),
+        );
+        assert_eq!(results, [false, false, false, true]);
+    }
+}

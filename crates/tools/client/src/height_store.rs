@@ -64,3 +64,24 @@ fn read_entry(file: &File) -> Option<[u64; 3]> {
         text.split_whitespace().map(|field| field.parse().ok()).collect::<Option<_>>()?;
     Some([*fields.first()?, *fields.get(1)?, *fields.last()?])
 }
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Hash;
+    use dervanta_types::BlockId;
+
+    use super::*;
+
+    #[test]
+    fn height_with_a_future_timestamp_never_replaces_a_later_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = HeightStore::new(directory.path(), &ChainId([0; 32]));
+        for (height, timestamp_ms, expected_height) in [(1, 900, 1), (2, 20, 2), (1, 900, 2)] {
+            let (block_id, state_root) = (BlockId([0; 32]), Hash::ZERO);
+            let statement =
+                StateStatement { height: Height(height), block_id, timestamp_ms, state_root };
+            store.store_height(&statement, 10 * height);
+            assert_eq!(store.load_height(0), Some(Height(expected_height)));
+        }
+    }
+}

@@ -13,7 +13,8 @@ pub struct TestChain {
     pub header: GenesisHeader,
     pub group_key: bls::SecretKey,
     pub ledger: Ledger,
-    time: ChainTime,
+    /// The times that the ledger has received for the last block.
+    pub time: ChainTime,
     /// Protocol version of the next block.
     pub version: u32,
     pub model: Model,

@@ -1,6 +1,7 @@
 //! Observers, pauses and changes of the validator set, on real processes.
 
 mod checkpoints;
+mod clock;
 mod diagnosis;
 mod evidence;
 mod forgery;

@@ -121,7 +121,7 @@ impl Runner {
     pub(super) fn expect_no_pause(&mut self) -> Result<()> {
         let blocks = self.get_history()?.get_blocks_after(self.turnover.start_height);
         let gaps = (blocks.windows(2))
-            .map(|pair| (pair[1].timestamp_ms - pair[0].timestamp_ms, pair[1].height));
+            .map(|pair| (pair[1].timestamp_ms.abs_diff(pair[0].timestamp_ms), pair[1].height));
         let (gap_ms, height) = gaps.max().context("the replay has no blocks")?;
         let (gap, limit) = (Duration::from_millis(gap_ms), self.timing.max_block_gap);
         let evidence =

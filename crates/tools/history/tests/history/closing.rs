@@ -68,6 +68,36 @@ fn agrees_with_ledger_while_draws_wait_for_both_budgets() {
 }
 
 #[test]
+fn agrees_with_ledger_across_gaps_jumps_and_falls() {
+    let extension =
+        ParameterExtension::default().with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, 8);
+    let parameters = Parameters { extension, evidence_period: 300, ..Parameters::default() };
+    let mut chain = TestChain::with_parameters(3, 0, 1 << 40, parameters.clone());
+    let (mut rng, mut outcomes) = (ChaCha8Rng::seed_from_u64(2), Vec::new());
+    let mut true_time_ms = GENESIS_TIME_MS;
+    for height in 1..=1_000 {
+        true_time_ms += [5_000, 5_000, 5_000, 8_000, 8_001, 35_000, 35_001][rng.random_range(0..7)];
+        let error_ms = [0, 0, 0, 0, 31_000, 200_000][rng.random_range(0..6)];
+        true_time_ms += if height == 500 { 2_000_000 } else { 0 };
+        let timestamp_ms =
+            chain.time.select_next_timestamp_ms(&parameters, true_time_ms + error_ms);
+        let draw_count = chain.model.draws.get_records().len() as u64;
+        let purchases = (draw_count.saturating_sub(8)..draw_count)
+            .map(|id| Operation::BuyTickets { draw: DrawId(id), ticket_count: 1 });
+        let bodies =
+            (purchases.chain([build_draw(99, true_time_ms + 20_000, 1)])).map(|operation| {
+                TransactionBody::new(AccountId(1), Height(height), 0, Amount(10_000), operation)
+            });
+        let bodies = Vec::from_iter(bodies);
+        let executions = chain.execute_block(timestamp_ms, &bodies).executions;
+        outcomes.extend(executions.iter().map(|(_, receipt)| receipt.outcome));
+    }
+    for failure in [Failure::SalesSuspended, Failure::DrawNotOpen] {
+        assert!(outcomes.contains(&Outcome::Failed(failure)), "{failure:?}");
+    }
+}
+
+#[test]
 #[ignore = "executes 10 million transactions twice"]
 fn agrees_with_ledger_at_the_maximum_purchase_count() {
     let mut chain = create_chain();
