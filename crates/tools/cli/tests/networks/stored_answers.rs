@@ -18,8 +18,10 @@ pub async fn compare_answers(chain: &StoredDevnet, archive_name: &str, file_name
     command.args(["-xf", &archive_path, file_name]).current_dir(chain.workspace.get_path(""));
     assert!(command.status().unwrap().success());
     let (client, mut differences) = (reqwest::Client::new(), Vec::new());
-    for line in fs::read_to_string(chain.workspace.get_path(file_name)).unwrap().lines() {
-        let mut answer: Value = line.parse().unwrap();
+    let text = fs::read_to_string(chain.workspace.get_path(file_name)).unwrap();
+    let mut answers: Vec<Value> = text.lines().map(|line| line.parse().unwrap()).collect();
+    return_deposits(&mut answers);
+    for mut answer in answers {
         let (mut expected, path) = (answer["body"].take(), answer["path"].as_str().unwrap());
         expected.as_object_mut().unwrap().remove("height");
         for node in &chain.devnet.get_manifest().nodes[..2] {
@@ -33,6 +35,22 @@ pub async fn compare_answers(chain: &StoredDevnet, archive_name: &str, file_name
         }
     }
     assert!(differences.is_empty(), "{differences:#?}");
+}
+
+/// Applies the only migration that changes a balance: an open draw's deposit returns to its creator.
+fn return_deposits(answers: &mut [Value]) {
+    fn find_body<'a>(answers: &'a mut [Value], path: &str) -> &'a mut Value {
+        &mut answers.iter_mut().find(|answer| answer["path"] == path).unwrap()["body"]
+    }
+    let parse_amount = |amount: &Value| amount.as_str().unwrap().parse::<u64>().unwrap();
+    let draws = find_body(answers, "/v1/draws")["entries"].as_array().unwrap().clone();
+    for (index, draw) in draws.iter().enumerate().filter(|(_, draw)| draw["status"] == "open") {
+        find_body(answers, "/v1/draws")["entries"][index]["deposit"] = "0".into();
+        find_body(answers, &format!("/v1/draws/{}", draw["id"]))["deposit"] = "0".into();
+        let balance =
+            &mut find_body(answers, &format!("/v1/accounts/{}", draw["creator"]))["balance"];
+        *balance = (parse_amount(balance) + parse_amount(&draw["deposit"])).to_string().into();
+    }
 }
 
 /// `actual` may have further fields.

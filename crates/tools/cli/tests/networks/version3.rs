@@ -65,8 +65,10 @@ async fn continues_from_different_tips_with_every_stored_format() {
     chain.run_command("account show 0 --checkpoint-directory checkpoints");
     check_wallets_and_transaction_files(&chain, 22);
 
-    let listing = chain.run_command("transaction inspect revoked-listing.json");
-    assert_eq!(listing["steps"][0]["operation"]["list_item"]["price"], "1", "{listing}");
+    chain.workspace.assert_failure(
+        &format!("transaction inspect revoked-listing.json {DEVNET}"),
+        "would fail: the transaction does not state the version",
+    );
     chain.run_command("item list 1 --price 40 --wallet devnet/wallets/account-1.json");
     assert_eq!(chain.run_command("item show 1")["price"], "40");
 }
@@ -99,6 +101,6 @@ async fn replaces_a_scheduled_version_3_without_one_validator() {
     chain.start_nodes(LAGGING_INDEX..LAGGING_INDEX + 1).await;
     chain.start_nodes(1..2).await;
     chain.devnet.kill_node(2);
-    chain.workspace.assert_failure(&send_command, "recovery key");
+    chain.workspace.assert_failure(&format!("{send_command} --no-precheck"), "final and failed");
     assert_eq!(get_recovery_key(&chain.workspace, 1), Value::Null);
 }
