@@ -17,11 +17,22 @@ use crate::quota::{Connection, POOL_COUNT, Pool, acquire_permit};
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
 const ADMISSION_THREAD_COUNT: usize = 2;
-const LONG_PROOF_THREAD_COUNT: usize = 1;
+/// They load their ticket lists concurrently, and the backend builds one tree at a time.
+const TICKET_PROOF_THREAD_COUNT: usize = 4;
+const BALANCE_PROOF_THREAD_COUNT: usize = 1;
 /// Duration after which a disk read counts as stalled. Decoding a block of 15,000 receipts is faster.
 const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 /// Each stalled read holds a thread and the memory of one record.
-const MAX_STALLED_READ_COUNT: usize = 16;
+const MAX_STALLED_READ_COUNT: usize = 24;
+/// The last stalled reads keep their client's turn, so that one client's retries cannot fill the pool.
+const RESERVED_STALLED_READ_COUNT: usize = 8;
+
+/// What a running call holds.
+#[derive(Default)]
+struct CallPermits {
+    client_turns: Vec<OwnedSemaphorePermit>,
+    threads: Vec<OwnedSemaphorePermit>,
+}
 
 pub(crate) struct BlockingPools {
     /// Only its blocking threads are used. It is `None` once dropped.
@@ -38,7 +49,8 @@ impl BlockingPools {
             MEMORY_READ_THREAD_COUNT,
             DISK_READ_THREAD_COUNT,
             ADMISSION_THREAD_COUNT,
-            LONG_PROOF_THREAD_COUNT,
+            TICKET_PROOF_THREAD_COUNT,
+            BALANCE_PROOF_THREAD_COUNT,
             max_replay_read_count,
         ];
         let runtime = Builder::new_current_thread()
@@ -58,10 +70,10 @@ impl BlockingPools {
         pools: &[Pool],
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JoinError> {
-        let mut permits = Vec::new();
+        let mut permits = CallPermits::default();
         for &pool in pools {
-            permits.push(Connection::get_current().wait_for_turn(pool).await);
-            permits.push(acquire_permit(&self.pools[pool as usize]).await);
+            permits.client_turns.push(Connection::get_current().wait_for_turn(pool).await);
+            permits.threads.push(acquire_permit(&self.pools[pool as usize]).await);
         }
         // The call owns the permits, because it keeps running if the client disconnects.
         let permits = Arc::new(Mutex::new(permits));
@@ -77,14 +89,18 @@ impl BlockingPools {
     }
 
     /// Replaces `permits` with one of `stalled_reads`, if their call outlasts [`STALL_TIMEOUT`].
-    fn schedule_exchange(&self, permits: &Arc<Mutex<Vec<OwnedSemaphorePermit>>>) {
+    fn schedule_exchange(&self, permits: &Arc<Mutex<CallPermits>>) {
         let (permits, stalled_reads) = (Arc::downgrade(permits), self.stalled_reads.clone());
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(STALL_TIMEOUT).await;
                 let Some(permits) = permits.upgrade() else { return };
                 if let Ok(permit) = stalled_reads.clone().try_acquire_owned() {
-                    *permits.lock() = vec![permit];
+                    let mut permits = permits.lock();
+                    permits.threads = vec![permit];
+                    if stalled_reads.available_permits() >= RESERVED_STALLED_READ_COUNT {
+                        permits.client_turns.clear();
+                    }
                     return;
                 }
             }

@@ -107,20 +107,23 @@ impl Context {
         }
     }
 
-    /// Runs `read`, which rebuilds a Merkle tree, on a thread that no other kind of read waits for.
+    /// Runs `read`, which rebuilds a Merkle tree, in a `pool` that no other kind of read waits for.
     pub async fn run_long_proof<T: Send + 'static>(
         &self,
+        pool: Pool,
         read: impl FnOnce(&Backend) -> ReadResult<T> + Send + 'static,
     ) -> HttpResult<T> {
         let _permit = self.enter_disk_queue()?;
-        self.run_blocking(&[Pool::LongProof], read)
-            .await?
-            .map_err(|error| self.convert_error(error))
+        self.run_blocking(&[pool], read).await?.map_err(|error| self.convert_error(error))
     }
 
     fn convert_error(&self, error: ReadError) -> HttpError {
         match error {
-            ReadError::Api(error) => HttpError(error),
+            // Some reads use the executed tip, whose height may never get a proof.
+            ReadError::Api(error) => HttpError(ApiError {
+                height: error.height.min(self.get_progress().height),
+                ..error
+            }),
             ReadError::WouldBlock | ReadError::RequiresDisk => {
                 self.create_error(ErrorCode::Unavailable, "the data cannot be read from the disk")
             }

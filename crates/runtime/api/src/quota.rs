@@ -56,8 +56,10 @@ pub(crate) enum Pool {
     MemoryRead,
     DiskRead,
     Admission,
-    /// Proofs whose cost grows with a table or a ticket list.
-    LongProof,
+    /// Proofs whose cost grows with a ticket list.
+    TicketProof,
+    /// Proofs whose cost grows with the account table.
+    BalanceProof,
     Replay,
 }
 

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::context::Context;
 use crate::error::HttpResult;
-use crate::quota::Resource;
+use crate::quota::{Pool, Resource};
 use crate::{Access, Backend, Progress, ReadResult};
 
 impl Context {
@@ -46,13 +46,14 @@ impl Context {
         self.read_when_ready(options, || self.run_short_read(read.clone())).await
     }
 
-    /// Like [`Self::read_current_state`], for a `read` that rebuilds a Merkle tree.
-    pub async fn read_long_proof<T: Send + 'static>(
+    /// Like [`Self::read_current_state`], for a `read` that rebuilds the account tree.
+    pub async fn read_balance_proof<T: Send + 'static>(
         &self,
         options: ReadOptions,
         read: impl Fn(&Backend) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        self.read_when_ready(options, || self.run_long_proof(read.clone())).await
+        self.read_when_ready(options, || self.run_long_proof(Pool::BalanceProof, read.clone()))
+            .await
     }
 
     /// Reads the path from `start_height` to `group_id`. A new group can certify a state before its

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use super::openapi::errors::HeightErrors;
 use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::extract::{PathValue, QueryValue};
+use crate::quota::Pool;
 use crate::{Backend, TicketProofQuery};
 
 pub(super) fn build_history_router() -> ApiRouter {
@@ -88,5 +89,5 @@ async fn get_ticket_proof(
 ) -> JsonResult<HistoryResponse<TicketProof>> {
     check_count(&context, "limit", query.get_limit(), MAX_TICKET_LEAF_COUNT)?;
     let read = move |backend: &Backend| backend.history.read_ticket_proof(id, root_height, query);
-    context.run_long_proof(read).await.map(Json)
+    context.run_long_proof(Pool::TicketProof, read).await.map(Json)
 }

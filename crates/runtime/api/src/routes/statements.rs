@@ -62,5 +62,5 @@ async fn prove_balances(
         MAX_REQUEST_ENTRY_COUNT,
     )?;
     let options = ReadOptions { allow_stale: true, ..options.into() };
-    context.read_long_proof(options, move |_| Ok(index.read_balances(&request)?)).await.map(Json)
+    context.read_balance_proof(options, move |_| Ok(index.read_balances(&request)?)).await.map(Json)
 }

@@ -46,9 +46,13 @@ impl ChainHead {
         Ok((state, basis))
     }
 
-    /// Returns the state after the newest final block, with its description.
+    /// Returns the state after the newest final block. Its refusals state the visible height, which
+    /// has a proof.
     pub(crate) fn read_state_with_basis(&self) -> (Arc<ChainState>, AnswerBasis) {
         let head = self.tracker.lock();
-        (self.read_state(), AnswerBasis { height: head.get_height(), is_synced: head.is_synced() })
+        (
+            self.read_state(),
+            AnswerBasis { height: head.get_visible_height(), is_synced: head.is_synced() },
+        )
     }
 }

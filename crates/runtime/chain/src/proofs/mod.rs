@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use dervanta_types::Height;
 use dervanta_types::api::ApiError;
+use parking_lot::Mutex;
 
 pub(crate) use self::finished_draws::DroppedDraws;
 use self::validator_owners::ValidatorOwners;
@@ -33,6 +34,8 @@ pub(crate) struct ProofService {
     pub validator_owners: ValidatorOwners,
     version1_keys: Version1Keys,
     dropped_draws: DroppedDraws,
+    /// It bounds the memory and the CPU time of ticket proofs, and is never held for a disk read.
+    ticket_tree_lock: Mutex<()>,
 }
 
 impl ProofService {
@@ -57,6 +60,15 @@ impl ProofService {
         let validator_owners = ValidatorOwners::open(stored.get_directory(), genesis.chain_id);
         validator_owners.record_new_validators(&head.read_state().membership);
         let version1_keys = Version1Keys::default();
-        Self { genesis, head, stored, mempool, validator_owners, version1_keys, dropped_draws }
+        Self {
+            genesis,
+            head,
+            stored,
+            mempool,
+            validator_owners,
+            version1_keys,
+            dropped_draws,
+            ticket_tree_lock: Mutex::default(),
+        }
     }
 }

@@ -59,6 +59,7 @@ impl ProofService {
             .stored
             .load_results(&recent, record.status_height, Access::Disk)?
             .ok_or_else(|| self.stored.create_results_error("ticket list", record.status_height))?;
+        let _guard = self.ticket_tree_lock.lock();
         let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
             .flat_map(|settled| prove_tickets(&settled.purchases, query.account))
             .skip_while(|proof| proof.path.leaf_index < query.cursor.into());

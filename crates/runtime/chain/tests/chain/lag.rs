@@ -139,3 +139,19 @@ async fn holds_a_transaction_for_the_free_validity_after_it_has_caught_up() {
         assert_eq!(node.api.get_receipts(&query, 0).await.results[0].status, expected);
     }
 }
+
+#[tokio::test]
+async fn errors_and_refusals_state_a_certified_height() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(2);
+    node.apply_block(&node.build_block(&[], clock::get_unix_time_ms()));
+    for path in ["/v1/beacons/9", "/v1/history/blocks/1?root_height=9"] {
+        let error: ApiError = node.api.build_get(path).send().await.unwrap().json().await.unwrap();
+        assert_eq!((error.code, error.height), (ErrorCode::NotFinal, Height(2)), "{path}");
+    }
+    let transaction = EncodedTransaction::from(&fixture.sign_transfer(4, 9, 1));
+    let service = node.chain.create_backend().transactions;
+    let response = service.submit_transactions(&[transaction], Access::Disk).unwrap();
+    assert_eq!(response.results[0].error.as_ref().unwrap().height, Height(2));
+}

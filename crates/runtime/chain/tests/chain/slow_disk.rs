@@ -1,7 +1,9 @@
 //! Requests beside disk reads that do not return.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -10,6 +12,19 @@ use tokio::task::JoinSet;
 use crate::support::*;
 
 const STALLED_READ_COUNT: usize = 6;
+
+/// Replaces the first segment of `log_name` with a FIFO, whose readers block until a writer opens it.
+fn stall_first_segment(fixture: &Fixture, log_name: &str) -> PathBuf {
+    let path = read_all_files(&fixture.get_data_path(log_name)).into_keys().next().unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    path
+}
+
+/// Returns the status of `request`, which must not wait for a stalled read.
+async fn fetch_status(request: reqwest::RequestBuilder) -> reqwest::StatusCode {
+    request.timeout(Duration::from_secs(60)).send().await.unwrap().status()
+}
 
 #[test]
 fn stalled_reads_delay_no_other_request_and_no_block() {
@@ -20,11 +35,7 @@ fn stalled_reads_delay_no_other_request_and_no_block() {
         fixture.limits.max_queued_disk_read_count = STALLED_READ_COUNT;
         let mut node = fixture.start_node().await;
         node.commit_empty_blocks(40);
-        // A reader that opens a FIFO blocks until a writer opens it.
-        let files = read_all_files(&fixture.get_data_path("blocks"));
-        let segment_path = files.keys().next().unwrap();
-        fs::remove_file(segment_path).unwrap();
-        assert!(Command::new("mkfifo").arg(segment_path).status().unwrap().success());
+        let segment_path = stall_first_segment(&fixture, "blocks");
 
         let mut requests = JoinSet::new();
         let handles = Vec::from_iter(
@@ -54,4 +65,47 @@ fn stalled_reads_delay_no_other_request_and_no_block() {
         assert_eq!(pending_count, STALLED_READ_COUNT - 1);
         fs::File::options().write(true).open(segment_path).unwrap();
     });
+}
+
+#[tokio::test]
+async fn retries_of_a_stalled_read_delay_no_other_client() {
+    let mut fixture = Fixture::new();
+    fixture.limits.trusted_proxies = vec!["127.0.0.1".parse().unwrap()];
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(40);
+    stall_first_segment(&fixture, "blocks");
+    for _ in 0..40 {
+        let request = node.api.build_get("/v1/blocks/1/body");
+        tokio::spawn(request.header("x-forwarded-for", "192.0.2.1").send());
+        assert_eq!(fetch_status(node.api.build_get("/v1/blocks/40/body")).await, 200);
+    }
+}
+
+#[tokio::test]
+async fn stalled_ticket_proof_delays_no_proof_of_another_draw() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    for (draw, empty_block_count) in [(DrawId(0), 140), (DrawId(1), 2)] {
+        let terms = DrawTerms {
+            name: "draw".into(),
+            ticket_price: Amount(1),
+            ticket_cap: 1,
+            close_time_ms: u64::MAX,
+            prizes: vec![Prize::Coins(Amount(5))],
+        };
+        let operations =
+            [Operation::CreateDraw(terms.into()), Operation::BuyTickets { draw, ticket_count: 1 }];
+        for operation in operations {
+            let expiry = node.get_statement().height.0 + 5;
+            node.commit_transactions(&[fixture.sign_operation(0, expiry, operation)]);
+        }
+        node.commit_empty_blocks(empty_block_count);
+    }
+    stall_first_segment(&fixture, "results");
+    let build_request =
+        |draw_id: u64| node.api.build_get(&format!("/v1/draws/{draw_id}/ticket-proof?account=0"));
+    let stalled_request = tokio::spawn(build_request(0).send());
+    yield_to_requests().await;
+    assert_eq!(fetch_status(build_request(1)).await, 200);
+    assert!(!stalled_request.is_finished());
 }
