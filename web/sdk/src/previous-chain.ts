@@ -3,7 +3,7 @@
 import { downloadTickets, getDrawBeacon } from './calls/draws.js';
 import { Reader } from './calls/reader.js';
 import { ChainView } from './chain-view.js';
-import { ClientError, requireField } from './errors.js';
+import { ClientError, FormatError, requireField } from './errors.js';
 import { type EndpointOptions, Endpoints } from './network/endpoints.js';
 import { fetchGenesis } from './reads/genesis.js';
 import { fetchProofWithRoot } from './reads/history.js';
@@ -31,7 +31,10 @@ import {
 
 /** Settings of a {@link PreviousChain}, whose `endpoints` are archives of the replaced chain. */
 export interface PreviousChainOptions extends EndpointOptions, CallOptions {
-  /** The replaced chain. Default: the one that the last relaunch replaced. */
+  /**
+   * The replaced chain. It is required after a second relaunch, because every chain but a
+   * transaction's own proves its absence.
+   */
   chainId?: Hex;
 }
 
@@ -62,9 +65,12 @@ export class PreviousChain {
     options = copyOptions(options, OPTION_KEYS);
     const chainId =
       options.chainId === undefined ? undefined : checkArgument('chainId', HASH, options.chainId);
-    const end = successor.previousChains
-      ?.filter((end) => !chainId || end.chainId === chainId)
-      .at(-1);
+    const ends = successor.previousChains ?? [];
+    if (!chainId && ends.length > 1)
+      throw new FormatError(
+        `the genesis lists ${ends.length} previous chains, so chainId is required`,
+      );
+    const end = ends.find((end) => !chainId || end.chainId === chainId);
     if (!end)
       throw new ClientError('not_found', 'the genesis does not list the requested previous chain');
     const endpoints = new Endpoints(options);

@@ -26,6 +26,9 @@ pub struct GlobalOptions {
     /// An archive of the chain before a relaunch, for `receipt`, `resend`, `draw verify` and `draw export`
     #[arg(long, global = true, value_name = "URL", value_delimiter = ',')]
     previous_endpoint: Vec<String>,
+    /// The chain of --previous-endpoint; required after a second relaunch
+    #[arg(long, global = true, value_name = "HEX")]
+    previous_chain_id: Option<ChainId>,
     /// Chain ID against which every answer is verified
     #[arg(long, global = true, env = "DERVANTA_CHAIN_ID", value_name = "HEX")]
     chain_id: Option<ChainId>,
@@ -106,20 +109,25 @@ impl GlobalOptions {
         self.connect_current_chain().await
     }
 
-    /// Connects to the replaced chain `chain_id`, or else the last one, if --previous-endpoint is set.
+    /// Connects to the replaced chain `chain_id`, or else --previous-chain-id, if --previous-endpoint is set.
     pub async fn connect_previous_chain(
         &self,
         chain_id: Option<ChainId>,
     ) -> Result<Option<PreviousChainClient>> {
         if self.previous_endpoint.is_empty() {
+            ensure!(
+                self.previous_chain_id.is_none(),
+                "--previous-chain-id needs --previous-endpoint"
+            );
             return Ok(None);
         }
+        let chain_id = chain_id.or(self.previous_chain_id);
         let client = self.connect_current_chain().await?;
         Ok(Some(
             client
                 .connect_previous_chain(self.previous_endpoint.clone(), chain_id)
                 .await
-                .context("--previous-endpoint")?,
+                .context("--previous-endpoint and --previous-chain-id")?,
         ))
     }
 

@@ -3,6 +3,7 @@
 //! The new genesis commits to the old chain's final roots, so these proofs need no signature and never
 //! expire. They include a last block that has no state certificate.
 
+use dervanta_crypto::ed25519::verify_signature;
 use dervanta_types::api::ReceiptQuery;
 use dervanta_types::*;
 
@@ -22,16 +23,20 @@ pub struct PreviousChainClient {
 }
 
 impl Client {
-    /// Connects to `endpoints`, which are archives of the replaced chain `chain_id`, or else of the
-    /// chain that the last relaunch replaced.
+    /// Connects to `endpoints`, which are archives of the replaced chain `chain_id`. It may be `None`
+    /// only after the first relaunch, because every chain but a transaction's own proves its absence.
     pub async fn connect_previous_chain(
         &self,
         endpoints: Vec<String>,
         chain_id: Option<ChainId>,
     ) -> Result<PreviousChainClient, ClientError> {
         let successor = self.get_genesis().clone();
-        let chain = *(successor.previous_chains.iter())
-            .rfind(|chain| chain_id.is_none_or(|chain_id| chain_id == chain.chain_id))
+        let chains = &successor.previous_chains;
+        if chain_id.is_none() && chains.len() > 1 {
+            return Err(ClientError::NoPreviousChain(self.config.chain_id));
+        }
+        let chain = *(chains.iter())
+            .find(|chain| chain_id.is_none_or(|chain_id| chain_id == chain.chain_id))
             .ok_or(ClientError::NoPreviousChain(self.get_chain_id()))?;
         let config = ClientConfig {
             checkpoint_directory: None,
@@ -45,6 +50,21 @@ impl Client {
             chain,
             successor,
         })
+    }
+
+    /// Returns the replaced chain for which the sender's current key has signed `transaction`.
+    pub(crate) async fn find_signing_chain(
+        &self,
+        Transaction { body, signature, .. }: &Transaction,
+    ) -> Result<Option<ChainId>, ClientError> {
+        let key = match self.get_account(body.sender).await {
+            Err(ClientError::NotFound { .. }) => return Ok(None),
+            result => result?.value.public_key,
+        };
+        let mut chain_ids = self.get_genesis().previous_chains.iter().map(|chain| chain.chain_id);
+        Ok(chain_ids.find(|chain_id| {
+            verify_signature(&key, TRANSACTION_NAMESPACE, &body.compute_id(chain_id).0, signature)
+        }))
     }
 }
 

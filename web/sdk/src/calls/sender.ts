@@ -23,6 +23,7 @@ import { copyPreconditionOptions, PRECONDITION_OPTION_KEYS } from '../transactio
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
+import { confirmExpiry } from './expiries.js';
 import {
   fetchPurchasedDraws,
   needsSimulation,
@@ -124,7 +125,7 @@ export class Sender {
       if (this.#refusedSenders.size === MAX_REFUSED_SENDER_COUNT) this.#refusedSenders.clear();
       this.#refusedSenders.add(result.transaction.body.sender);
     }
-    return results;
+    return Promise.all(results.map((result) => confirmExpiry(this.reader, result, options)));
   }
 
   async sendTransaction(transaction: Transaction, options: SendOptions): Promise<SendResult> {

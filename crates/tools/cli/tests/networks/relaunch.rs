@@ -554,6 +554,11 @@ async fn new_chain_id_proves_the_receipts_and_the_absences_of_an_uncertified_blo
             r#""code":"expired""#,
         );
         workspace.assert_failure(&format!("resend {bytes} {flags}"), "needs CHAIN_ID:HEX");
+        if expiry == Height(1) {
+            let (flags, _) = flags.split_once(" --previous-endpoint").unwrap();
+            let expected_text = format!("belongs to the replaced chain {}", previous.chain_id);
+            workspace.assert_failure(&format!("resend {bytes} {flags}"), &expected_text);
+        }
     }
     let absent_id = TransactionId([0x11; 32]);
     workspace.assert_failure(

@@ -15,8 +15,11 @@ use std::time::Duration;
 
 use dervanta_types::api::*;
 use dervanta_types::*;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::chunk::Chunk;
 use self::entry::Entry;
@@ -27,6 +30,7 @@ use crate::Client;
 const MAX_CHUNK_LENGTH: usize = 128;
 /// Maximum size of the transactions in one request.
 pub(crate) const MAX_CHUNK_BYTES: usize = MAX_CHUNK_LENGTH * MAX_TRANSACTION_BYTES;
+const MAX_CONCURRENT_KEY_READ_COUNT: usize = 16;
 
 /// Settings of one [`Client::send_transactions`] call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,6 +61,7 @@ pub enum SendOutcome {
     /// signed it and sent nothing. No answer of a node causes this outcome.
     Refused(ApiError),
     /// The timeout elapsed. The transaction may still execute: send it again, and do not sign again.
+    /// A transaction of a replaced chain has it too; see [`Client::connect_previous_chain`].
     Unknown,
 }
 
@@ -135,7 +140,60 @@ impl Client {
         options: SendOptions,
         on_event: impl FnMut(SendEvent),
     ) {
-        self.send_chunks(transactions, options, MAX_CHUNK_LENGTH, on_event).await;
+        let deadline = sleep(options.timeout).deadline();
+        let has_previous_chain = !self.get_genesis().previous_chains.is_empty();
+        let (on_event, (sender, expiries)) = (&Mutex::new(on_event), mpsc::unbounded());
+        let handle_event = move |event| match event {
+            SendEvent::Resolved { index, outcome: SendOutcome::Expired, last_refusal }
+                if has_previous_chain =>
+            {
+                _ = sender.unbounded_send((index, last_refusal));
+            }
+            event => on_event.lock()(event),
+        };
+        let confirm_expiries = async {
+            let mut batches = expiries.ready_chunks(MAX_CONCURRENT_KEY_READ_COUNT);
+            while let Some(batch) = batches.next().await {
+                let mut confirmations = Vec::new();
+                for (index, last_refusal) in batch {
+                    confirmations.push(async move {
+                        let (outcome, cause) =
+                            self.confirm_expiry(&transactions[index], deadline).await;
+                        let last_refusal = cause.or(last_refusal);
+                        on_event.lock()(SendEvent::Resolved { index, outcome, last_refusal });
+                    });
+                }
+                join_all(confirmations).await;
+            }
+        };
+        join(
+            self.send_chunks(transactions, options, MAX_CHUNK_LENGTH, handle_event),
+            confirm_expiries,
+        )
+        .await;
+    }
+
+    /// Returns the outcome of an expired `transaction` on a relaunched chain, and its cause. One that
+    /// a replaced chain has executed expires here too, under another ID.
+    async fn confirm_expiry(
+        &self,
+        transaction: &Transaction,
+        deadline: Instant,
+    ) -> (SendOutcome, Option<ApiError>) {
+        match timeout_at(deadline, self.find_signing_chain(transaction)).await {
+            Ok(Ok(None)) => (SendOutcome::Expired, None),
+            Ok(Ok(Some(chain_id))) => {
+                let message = format!(
+                    "the transaction belongs to the replaced chain {chain_id}, whose archives prove its outcome"
+                );
+                let height = self.get_highest_height();
+                (
+                    SendOutcome::Unknown,
+                    Some(ApiError::new(ErrorCode::InvalidSignature, message, height)),
+                )
+            }
+            Ok(Err(_)) | Err(_) => (SendOutcome::Unknown, None),
+        }
     }
 
     /// Performs [`Self::send_with_events`] with `chunk_length` transactions in each request.

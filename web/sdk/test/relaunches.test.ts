@@ -1,0 +1,89 @@
+import { afterAll, beforeAll, expect, test } from 'vitest';
+import { type Client, PreviousChain, verifyDrawProof } from '../src/index.js';
+import { startFixture, TRANSFER } from './support/fixture.js';
+import { Relauncher } from './support/relaunch.js';
+
+const ACCOUNT_COUNT = 10;
+const { devnet, nodeUrl, client, seller, connectClient, settleDraw, runCli } = await startFixture({
+  accounts: ACCOUNT_COUNT,
+});
+const ownerKeys = await Promise.all(
+  devnet.endpoints.map(
+    async (_, index) => (await client.getAccount(ACCOUNT_COUNT + index)).value.publicKey,
+  ),
+);
+const relauncher = new Relauncher(devnet, ownerKeys);
+afterAll(() => relauncher.stopNodes());
+
+/** Makes a payment on the chain `chainId`, and replaces that chain. */
+async function replaceChain(chainId: string) {
+  // The relaunch uses the data of this node.
+  const client = await connectClient({ chainId, endpoints: [nodeUrl] });
+  const payment = await client.executeOperation(seller, TRANSFER, { validForMs: 10_000 });
+  expect(payment.status).toBe('applied');
+  const { chainId: successorId, archiveUrl } = await relauncher.relaunchChain();
+  return { chainId, payment, archiveUrl, successorId };
+}
+
+type ReplacedChain = Awaited<ReturnType<typeof replaceChain>>;
+let drawId: number, first: ReplacedChain, second: ReplacedChain, current: Client;
+
+beforeAll(async () => {
+  drawId = await settleDraw(3);
+  first = await replaceChain(devnet.chainId);
+  second = await replaceChain(first.successorId);
+  current = await connectClient({ chainId: second.successorId });
+}, 300_000);
+
+const runCommand = (command: string) =>
+  runCli(...command.split(' '), '--chain-id', current.chainId, '--endpoint', nodeUrl);
+const formatFlags = ({ chainId, archiveUrl }: ReplacedChain) =>
+  `--previous-endpoint ${archiveUrl} --previous-chain-id ${chainId}`;
+
+test('the third chain ID proves the receipts and absences of both replaced chains', async () => {
+  for (const chain of [first, second]) {
+    const { chainId, archiveUrl, payment } = chain;
+    const { expiry } = payment.transaction.body;
+    const previous = await PreviousChain.connect(current.genesis, {
+      chainId,
+      endpoints: [archiveUrl],
+    });
+    expect((await previous.getReceipt(payment.id, expiry))?.value.type).toBe('applied');
+    expect(await previous.getReceipt('11'.repeat(32), expiry)).toBeNull();
+    expect(
+      await runCommand(`receipt ${payment.id} --expiry ${expiry} ${formatFlags(chain)}`),
+    ).toContain('applied');
+  }
+});
+
+test('the third chain ID verifies a draw of the first chain offline', async () => {
+  const text = await runCommand(`draw export ${drawId} ${formatFlags(first)}`);
+  expect((await verifyDrawProof(text, { chainId: current.chainId })).winners[0]?.account).toBe(1);
+});
+
+test('a payment of the first chain is not denied by default', async () => {
+  await expect(
+    PreviousChain.connect(current.genesis, { endpoints: [second.archiveUrl] }),
+  ).rejects.toThrow('lists 2 previous chains');
+  const lookup = `receipt ${first.payment.id} --expiry ${first.payment.transaction.body.expiry}`;
+  await expect(runCommand(`${lookup} --previous-endpoint ${second.archiveUrl}`)).rejects.toThrow(
+    'lists 2 previous chains',
+  );
+  await expect(runCommand(lookup)).rejects.toThrow('before the relaunch');
+});
+
+test('an applied payment of a replaced chain does not expire on the new one', async () => {
+  const unsent = await current.signOperation(seller, TRANSFER, { expiry: 1 });
+  const results = await current.sendTransactions([
+    first.payment.transaction,
+    second.payment.transaction,
+    unsent,
+  ]);
+  expect(results).toMatchObject([
+    ...[first, second].map(({ chainId }) => ({
+      status: 'unknown',
+      cause: { message: expect.stringContaining(chainId) as string },
+    })),
+    { status: 'expired' },
+  ]);
+});
