@@ -35,6 +35,15 @@ An ID does not reveal its expiry, and any wrong expiry also excludes it. Only `r
 
 The tree of unexpired IDs takes a sort of the whole replay set. Only an archive whose chain has stopped builds it, once.
 
+## True proofs with a wrong meaning
+
+A transaction's ID covers its chain ID, so every other chain truthfully proves its absence.
+
+- After two relaunches, a lookup used the last replaced chain by default, and so denied the first chain's payments. The chain must now be named. Taking it from the archive would let a faulty archive choose a chain without the payment.
+- Both SDKs returned `expired`, which permits signing again, for an applied transaction that was sent to the new chain. They now check an expired transaction's signature under the previous chain IDs. Requiring a valid signature under the new ID was rejected: every expiry after a key change would stay unknown forever. An old transaction whose key has changed since therefore still passes for expired, unless it is stored with its chain ID.
+
+Pollers beside kills and restarts found one more uncertified height, in the error of `/v1/beacons`. Errors and refusals now state the certified height.
+
 ## Wrong guess
 
 Treating an answer without a `cause` as a denial looked like the removal of code for old nodes. A test with proxies that omit the field showed that it also defends against faulty ones, so it stays an incomplete answer.

@@ -17,12 +17,22 @@ These were not measured.
 | Asynchronous reads | Files and the index's store have only blocking calls. |
 | The API owns a thread for each permit, and a stalled read exchanges its permit | Chosen |
 
-A disk read that outlasts 200 ms gives up its pool's and its client's permits for one of 16 others. A fast disk thus still runs two reads at once.
+A disk read that outlasts 200 ms gives up its pool's and its client's permits for one of 24 others. A fast disk thus still runs two reads at once.
 
 ## Test
 
 The test replaces a segment with a FIFO, whose `open` blocks until the test ends. With five requests waiting on it, another old block, a submission, a new block, a receipt and an account must all succeed. A refusal at the queue's limit shows that the requests have arrived, so the test measures no time.
 
+## What the first version missed
+
+A client retries a read that times out, so one client and one bad segment filled all 18 threads. The last eight stalled reads now keep their client's turn. A thread for every queued read was rejected again, since reads that are merely busy also outlast 200 ms.
+
+Ticket and balance proofs shared one thread, which also did their disk reads. They now have separate pools, and ticket proofs take turns only for the tree.
+
+On a devnet, `strace` delayed each system call on one segment by 3 s. Four reads of it took 15 s, while the status, a proven account, another block and an account's history each took under 10 ms (dev profile, busy machine).
+
 ## Limits
 
-Eighteen stalled reads delay the next disk read, but nothing else. Proofs of tickets and of past balances still take turns with each other, because each builds a large tree. So do reads of results above 4 MiB.
+Eighteen stalled reads of one address delay its next disk read, and 26 in all delay everybody's. Four stalled ticket lists delay the next ticket proof. Proofs of past balances take turns, as do reads of results above 4 MiB, to bound their memory.
+
+With `--index-retention`, a stalled query also blocks the next change of partitions, and with it the index. Giving each query its own list of partitions is not enough: an expired keyspace is cleared for reuse, and the query would report that as damage.

@@ -1,5 +1,5 @@
-import { afterAll, beforeAll, expect, test } from 'vitest';
-import { type Client, PreviousChain, verifyDrawProof } from '../src/index.js';
+import { afterAll, beforeAll, describe, expect, test } from 'vitest';
+import { type Client, PreviousChain, verifyDrawProof, Wallet } from '../src/index.js';
 import { startFixture, TRANSFER } from './support/fixture.js';
 import { Relauncher } from './support/relaunch.js';
 
@@ -86,4 +86,17 @@ test('an applied payment of a replaced chain does not expire on the new one', as
     })),
     { status: 'expired' },
   ]);
+});
+
+// It is last, because it replaces the key of `seller`.
+describe('after a key change', () => {
+  beforeAll(async () => {
+    const { publicKey } = Wallet.generate();
+    const result = await current.executeOperation(seller, { type: 'change_key', publicKey });
+    expect(result.status).toBe('applied');
+  });
+
+  test.fails('known_issue_old_payment_expires_after_a_relaunch_and_a_key_change', async () => {
+    expect((await current.sendTransaction(first.payment.transaction)).status).toBe('unknown');
+  });
 });

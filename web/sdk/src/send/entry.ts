@@ -26,6 +26,7 @@ import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
  * - `refused`: it was not sent, because no block can include it, or because it was just signed and
  *   its precheck failed. No answer of a node has this result.
  * - `unknown`: it may have executed, or still may. Send the same transaction again, and do not sign again.
+ *   A transaction of a replaced chain has this result too; look it up with `PreviousChain`.
  *
  * `cause` is the last refusal by a node, if there was one. It is not proven.
  */

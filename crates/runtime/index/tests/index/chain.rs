@@ -1,8 +1,8 @@
 //! A chain in memory that keeps every block and every state.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier};
 
 use dervanta_crypto::Hash;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
@@ -44,6 +44,8 @@ pub struct TestChain {
     pub id_request_count: AtomicUsize,
     /// Each comparison of the store with the chain asks for a block ID.
     pub comparison_count: AtomicUsize,
+    /// The lookup of an absent transaction takes this, and waits at it twice.
+    pub lookup_barrier: Mutex<Option<Arc<Barrier>>>,
     workload: Mutex<Workload>,
     marketplace_workload: Mutex<MarketplaceWorkload>,
 }
@@ -64,6 +66,7 @@ impl TestChain {
             retention_height: Mutex::default(),
             id_request_count: AtomicUsize::new(0),
             comparison_count: AtomicUsize::new(0),
+            lookup_barrier: Mutex::default(),
             workload: Mutex::new(Workload::new(seed)),
             marketplace_workload: Mutex::new(MarketplaceWorkload::new(seed)),
         })
@@ -107,6 +110,8 @@ impl ChainSource for TestChain {
     }
 
     fn is_pending(&self, id: &TransactionId) -> bool {
+        let barrier = self.lookup_barrier.lock().take();
+        barrier.inspect(|barrier| (0..2).for_each(|_| _ = barrier.wait()));
         self.availability.lock().pending_id == Some(*id)
     }
 

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::num::NonZeroU64;
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
 
 use dervanta_api::IndexBackend;
-use dervanta_types::Height;
 use dervanta_types::api::ErrorCode;
+use dervanta_types::{Height, TransactionId};
 use tempfile::TempDir;
 
 use crate::chain::TestChain;
@@ -35,4 +37,23 @@ fn deletes_old_heights_and_keeps_the_sellers_of_their_listings() {
     assert_eq!(get_error_code(result), ErrorCode::Pruned);
     // Nine partitions, and the database's own keyspace.
     assert_eq!(fs::read_dir(directory.path().join("index/keyspaces")).unwrap().count(), 10);
+}
+
+/// The writer's lock of the partitions waits for the query, and all later queries wait for the writer.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_stalled_query_blocks_an_index_with_retention() {
+    let (chain, directory) = (TestChain::new(5), TempDir::new().unwrap());
+    let node = Node::start_with_retention(&chain, directory.path(), RETENTION);
+    node.execute_random_blocks(1);
+    node.check_history(Height(1));
+    let (index, barrier) = (node.index.clone(), Arc::new(Barrier::new(2)));
+    *chain.lookup_barrier.lock() = Some(barrier.clone());
+    std::thread::spawn(move || index.read_transaction(TransactionId([1; 32]), None, Height(0)));
+    barrier.wait();
+    node.execute_random_blocks(2);
+    std::thread::sleep(Duration::from_secs(3));
+    let height = node.index.get_history_height();
+    barrier.wait();
+    assert_eq!(height, Some(Height(3)), "known issue: the index waited for a stalled query");
 }

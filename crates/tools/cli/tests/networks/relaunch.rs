@@ -207,14 +207,15 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
 
     let (_nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
     // The old wallets work, and the first change of a listing is not older than its last one.
-    for (account, command) in [(1, "item list 1 --price 60"), (3, "draw buy 1"), (3, "item burn 3")]
+    for (account, command, expected_fee) in
+        [(1, "item list 1 --price 60", "1"), (3, "draw buy 1", "11"), (3, "item burn 3", "1")]
     {
         let result = workspace.run_command(&format!(
             "{command} --wallet old/wallets/account-{account}.json {client_flags}"
         ));
         assert_eq!(
             (result["status"].as_str(), result["fee"].as_str()),
-            (Some("applied"), Some("1"))
+            (Some("applied"), Some(expected_fee))
         );
     }
     let config = ClientConfig {
