@@ -91,8 +91,9 @@ test('an applied payment of a replaced chain does not expire on the new one', as
 // It is last, because it replaces the key of `seller`.
 describe('after a key change', () => {
   beforeAll(async () => {
-    const { publicKey } = Wallet.generate();
-    const result = await current.executeOperation(seller, { type: 'change_key', publicKey });
+    const wallet = Wallet.generate();
+    const operation = { type: 'change_key', publicKey: wallet.publicKey } as const;
+    const result = await current.executeOperation(seller, operation, { cosigners: [wallet] });
     expect(result.status).toBe('applied');
   });
 

@@ -197,8 +197,17 @@ impl ReceiptOptions {
             Err(error) => error,
         };
         let ClientError::Exhausted { error: cause, .. } = &error else { return Err(error.into()) };
-        if matches!(cause, NodeError::NoReceipt(..)) && self.expiry.is_none() {
-            return Err(error).context("without --expiry, nodes search only their recent blocks");
+        if matches!(cause, NodeError::NoReceipt(..)) {
+            let mut error = anyhow::Error::from(error);
+            if self.expiry.is_none() {
+                error = error.context("without --expiry, nodes search only their recent blocks");
+            }
+            if !client.get_genesis().previous_chains.is_empty() {
+                error = error.context(
+                    "only --previous-endpoint finds a transaction from before the relaunch",
+                );
+            }
+            return Err(error);
         }
         if cause.get_code() != Some(ErrorCode::NotFinal) {
             return Err(error.into());

@@ -190,6 +190,8 @@ pub enum ClientError {
     NoEndpoints,
     #[error("the genesis of chain {0} does not list the requested previous chain")]
     NoPreviousChain(ChainId),
+    #[error("the genesis lists {0} previous chains, so the ID of one is required")]
+    AmbiguousPreviousChain(usize),
     #[error("genesis version {0} is not supported; expected at most {RELAUNCH_GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("no endpoint gave a usable answer in {attempt_count} attempts; {endpoint}: {error}")]

@@ -33,7 +33,7 @@ impl Client {
         let successor = self.get_genesis().clone();
         let chains = &successor.previous_chains;
         if chain_id.is_none() && chains.len() > 1 {
-            return Err(ClientError::NoPreviousChain(self.config.chain_id));
+            return Err(ClientError::AmbiguousPreviousChain(chains.len()));
         }
         let chain = *(chains.iter())
             .find(|chain| chain_id.is_none_or(|chain_id| chain_id == chain.chain_id))
