@@ -122,7 +122,12 @@ test('a request that cannot be revoked, computed or verified is not offered', as
     { signer: other, operation: { type: 'buy_item', ...publicSale } },
     { signer: player.account, operation: { type: 'transfer_item', item: 3, recipient: 3 } },
   ]);
+  const channelPayment = await signRequest(
+    [{ signer: player.account, operation: { type: 'transfer', recipient: 3, amount: 0n } }],
+    { channel: { channel: 0, number: 0 } },
+  );
   for (const [transaction, message] of [
+    [channelPayment, 'one of your payment channels'],
     [unboundSale, 'cannot compute what you would give'],
     [{ ...sale, body: { ...sale.body, extensions } }, 'no cancellation could revoke'],
     [dependentGroup, 'is not for sale'],

@@ -54,6 +54,22 @@ test.each([
   expect((await client.getItem(item)).value.price).toBeNull();
 });
 
+test('an item has no more pending listings than a cancellation can revoke', async () => {
+  const player = await createOwner(6);
+  player.allowsFailedRequests = true;
+  await player.page.route('**/v1/transactions', (route) => route.abort());
+  for (const price of [1, 2, 3]) {
+    await player.submitForm(price === 1 ? 'List for sale' : 'Change the price', {
+      'Price in coins': price,
+    });
+    await player.clickButton('Confirm');
+    await expectText(getActivity(player), `List item 6 for ${price} coin`);
+    await player.page.reload();
+  }
+  await player.submitForm('Change the price', { 'Price in coins': 4 });
+  await player.expectSection('Sell', '3 listings of this item are pending');
+});
+
 test('a confirmation names the listing that it ends, and is outdated by a later one', async () => {
   const player = await createOwner(3);
   await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 70 });

@@ -32,7 +32,7 @@ export function WalletPage() {
         <>
           This browser holds the key of <IndexLink kind="address" index={account} />, and clearing
           its site data deletes it.
-          {prices && ` A purchase or a transfer costs a fee of ${formatCoins(prices.spaceUnit)}.`}
+          {prices && ` A transfer costs a fee of ${formatCoins(prices.spaceUnit)}.`}
         </>
       }
     >

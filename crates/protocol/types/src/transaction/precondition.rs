@@ -151,6 +151,20 @@ impl TransactionBody {
         Some((precondition.get_key(), number))
     }
 
+    /// Returns the existing records that the signers, the preconditions and the operations name.
+    pub fn list_named_ids(&self) -> Vec<RecordId> {
+        let signers = self.iter_signers().filter_map(Cosigner::get_account).map(RecordId::Account);
+        let keys = self.get_preconditions().iter().map(|entry| match entry.get_key() {
+            PreconditionKey::Channel(id, _) | PreconditionKey::Recovery(id) => {
+                RecordId::Account(id)
+            }
+            PreconditionKey::Item(id) => RecordId::Item(id),
+        });
+        let later_ids =
+            self.get_group_operations().iter().flat_map(super::GroupOperation::list_literal_ids);
+        signers.chain(keys).chain(self.operation.list_record_ids()).chain(later_ids).collect()
+    }
+
     /// Returns the first of [`Self::list_required_preconditions`] that the body lacks.
     pub fn find_missing_precondition(&self) -> Option<PreconditionKey> {
         let preconditions = self.get_preconditions();

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{Cosigner, FormError, GroupOperation, Operation, PreconditionKey, TransactionBody};
+use super::{Cosigner, FormError, GroupOperation, Operation, TransactionBody};
 use crate::{AccountId, CollectionId, Created, DrawId, ItemId, Prize};
 
 /// The ID of a record of any kind.
@@ -126,20 +126,6 @@ impl Operation {
 }
 
 impl TransactionBody {
-    /// Returns the existing records that the signers, the preconditions and the operations name.
-    pub fn list_named_ids(&self) -> Vec<RecordId> {
-        let signers = self.iter_signers().filter_map(Cosigner::get_account).map(RecordId::Account);
-        let keys = self.get_preconditions().iter().map(|entry| match entry.get_key() {
-            PreconditionKey::Channel(id, _) | PreconditionKey::Recovery(id) => {
-                RecordId::Account(id)
-            }
-            PreconditionKey::Item(id) => RecordId::Item(id),
-        });
-        let later_ids =
-            self.get_group_operations().iter().flat_map(GroupOperation::list_literal_ids);
-        signers.chain(keys).chain(self.operation.list_record_ids()).chain(later_ids).collect()
-    }
-
     /// Returns the account that requests each operation, or `None` if the transaction creates it.
     pub fn list_requesters(&self) -> Vec<Option<AccountId>> {
         let entries = (self.get_group_operations().iter())

@@ -175,3 +175,20 @@ fn effect_is_unknown_if_the_buyer_may_own_an_item_that_it_passes_on() {
     let output = command.env_remove("DERVANTA_ENDPOINT").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("the owner of item 0"), "{output:?}");
 }
+
+#[test]
+fn shows_a_sponsor_its_sale_a_buyer_its_tickets_and_a_creator_its_close_time() {
+    let fixture = create_market();
+    fixture.run_command("item list 0 --price 500", 0);
+    fixture.run_command("item buy 0 --price 500 --wallet 2.json --sponsor 1 --output sale.json", 0);
+    let effect = &fixture.run_json("transaction sign sale.json", 0)["effects"][0];
+    assert_eq!((&effect["coins"], &effect["items_given"]), (&json!("500"), &json!([0])));
+
+    let terms = "--ticket-price 2 --ticket-cap 9 --prize coins:5 --output draw.json --duration";
+    fixture.assert_error(&format!("draw create a {terms} 10M"), 2, "ambiguous");
+    assert!(fixture.run_json(&format!("draw create a {terms} 10m"), 0)["close_time"].is_string());
+    assert!(fixture.run_json("transaction send draw.json", 0)["close_time"].is_string());
+    fixture.run_command("draw buy 0 --tickets 5 --output tickets.json", 0);
+    let effect = &fixture.run_json("transaction inspect tickets.json", 0)["effects"][0];
+    assert_eq!(effect["tickets"], json!([{ "draw": 0, "ticket_count": 5 }]));
+}
