@@ -28,12 +28,17 @@ async fn reports_what_each_operation_of_a_group_created_or_which_one_failed() {
         let mut transaction = client.prepare_transaction(builder).await.unwrap();
         create_signer(1).sign_transaction(&chain_id, &mut transaction).unwrap();
         let error = client.execute_transaction(transaction.clone()).await.unwrap_err();
-        let expected_message = format!("key {public_key} has not signed");
-        assert!(
-            matches!(error, ClientError::WouldBeRefused(error) if error.message == expected_message)
-        );
+        match (error, &expected) {
+            (ClientError::WouldFail(failure), GroupOutcome::Failed { .. }) => {
+                assert_eq!(failure.operation_index, Some(1));
+            }
+            (ClientError::WouldBeRefused(error), GroupOutcome::Applied(_)) => {
+                assert_eq!(error.message, format!("key {public_key} has not signed"));
+            }
+            (error, _) => panic!("{error:?}"),
+        }
         player.cosign_transaction(&chain_id, &mut transaction).unwrap();
-        let outcome = client.execute_transaction(transaction).await.unwrap().outcome;
+        let outcome = send_all(&client, &[transaction], TIMEOUT).await.remove(0);
         let SendOutcome::Final { group, .. } = outcome else { panic!("{outcome:?}") };
         assert_eq!(group, Some(expected.into()));
     }
