@@ -36,3 +36,16 @@ A kill wastes up to one window of fees: the restarted sender signs again what is
 Under faults, 11 of 12 uninterrupted runs paid for early numbers, up to 3,046 coins. An entry node ordered its retries by transaction ID, so one silent producer shuffled a whole window. Retries now keep the order of submission, and a producer sorts each channel within a batch. One of 6 runs then paid for early numbers, 284 coins. The two changes were measured only together. The killed runs did not improve; they came last, while the machine's load average was near 30, and I did not isolate the cause.
 
 A third rule was there from the start: a producer queues a channel's entries in one class, since memos would otherwise split them between its two queues by size. Two lanes can still reorder a window, as at a change of terms.
+
+## The TypeScript sender
+
+`sendInOrder` sent 5,000 transfers with memos on a devnet of 4 nodes with 500 ms rounds, in the development profile. All processes shared 4 cores, and the machine's load average was about 45. Times include each process's start. A killed run has three SIGKILLs, each 0.8 to 2.5 s after a start, and no stored state. The recipient's statement had all memos once and in order after each of the 24 runs, three for each cell.
+
+| Conditions | Uninterrupted | Killed | Fees; the minimum is 5,128 coins |
+| --- | --- | --- | --- |
+| Loopback, before the changes above | 6.7 to 12.6 s | 9.6 to 17.5 s | 5,128 to 8,332 |
+| Loopback, after them | 5.7 to 5.8 s | 7.7 to 9.3 s | 5,128 |
+| `--wan`, before them | 8.1 to 14.1 s | 12.1 to 13.7 s | 5,222 to 6,929 |
+| `--wan`, after them | 9.1 to 12.5 s | 10.1 to 11.1 s | 5,433 to 7,079 |
+
+Every run with `--wan` still paid more than the minimum, also without a kill. I did not separate early numbers from a rise of the price.

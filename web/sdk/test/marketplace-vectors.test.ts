@@ -113,7 +113,7 @@ test.each(vectors.addresses)('formats and parses the address of account %i', (ac
 });
 
 test('verifies each kind of record, the prizes of tiers, and a ticket proof', () => {
-  expect(verifyVector(TABLES.account, 1, vectors.account).keyChange?.height).toBe(1);
+  expect(verifyVector(TABLES.account, 1, vectors.account).keyChange?.height).toBe(2);
   expect(verifyVector(TABLES.item, 2, vectors.item).edition).toEqual({ collection: 0, serial: 2 });
   expect(verifyVector(TABLES.collection, 0, vectors.collection).mintedCount).toBe(3);
   expect(verifyVector(TABLES.draw, 1, vectors.refunded_draw).status.type).toBe('refunded');

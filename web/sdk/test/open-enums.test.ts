@@ -12,6 +12,8 @@ test('reads the names that a later release has added to unverified fields', () =
     view: 0,
     reason: 'added_reason',
     shortfalls: [],
+    querying: false,
+    checkpoint_required: false,
     participation: 'added_participation',
     neighbour_count: 3,
     connected_neighbour_count: 3,

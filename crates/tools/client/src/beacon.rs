@@ -10,45 +10,17 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use crate::VerificationError as Error;
 use crate::verifier::{check_height, verify_history};
-use crate::{Client, ClientError, EventFilter, NodeClient, NodeError, VerifiedState, Verifier};
+use crate::{
+    Client, ClientError, EventFilter, NodeClient, NodeError, VerifiedBeacon, VerifiedState,
+    Verifier,
+};
 
 /// Maximum number of headers of protocol version 1 that are requested at once.
 const MAX_CONCURRENT_HEADER_COUNT: usize = 16;
-
-/// A beacon that passed [`Verifier::verify_beacon`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub struct VerifiedBeacon {
-    response: BeaconResponse,
-    #[serde(skip)]
-    is_group_id_proven: bool,
-}
-
-impl VerifiedBeacon {
-    /// Returns the ID of the signing group. In a beacon of protocol version 1, only its key is proven.
-    pub fn get_proven_group_id(&self) -> Option<GroupId> {
-        self.is_group_id_proven.then_some(self.group_id)
-    }
-
-    /// Returns whether `response` has the same value in every proven field.
-    pub(crate) fn matches_response(&self, response: &BeaconResponse) -> bool {
-        let group_id = self.get_proven_group_id().unwrap_or(response.group_id);
-        *response == BeaconResponse { group_id, ..self.response.clone() }
-    }
-}
-
-impl std::ops::Deref for VerifiedBeacon {
-    type Target = BeaconResponse;
-
-    fn deref(&self) -> &BeaconResponse {
-        &self.response
-    }
-}
 
 impl Verifier {
     /// Checks that `beacon` has `height`, and that the group which the previous beacon selected

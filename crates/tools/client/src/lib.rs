@@ -51,12 +51,13 @@ mod signer;
 mod statement;
 mod transaction_file;
 mod trusted_keys;
+mod verified_beacon;
 mod verifier;
 mod wallet;
 
 pub use dervanta_http_client::create_http_client_builder;
 
-pub use beacon::{VerifiedBeacon, get_beacon_key_height};
+pub use beacon::get_beacon_key_height;
 pub use beacon_sampler::BeaconSampler;
 pub use builder::{TransactionBuilder, iter_steps};
 pub use checkpoint::{
@@ -89,5 +90,6 @@ pub use transaction_file::{
     TransactionFileError, format_transaction, load_transaction, parse_transaction,
     replace_signatures, save_transaction,
 };
+pub use verified_beacon::VerifiedBeacon;
 pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};
