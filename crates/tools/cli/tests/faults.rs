@@ -57,6 +57,8 @@ define_schedule_tests! {
     tolerates_sigstop: "pause", 4, 1;
     catches_up_from_old_data: "old-data", 5, 0;
     catches_up_from_empty_data: "empty-data", 5, 0;
+    restores_lost_archives_from_pruning_nodes: "lost-archives", 7, 0;
+    restores_lost_archives_from_published_history: "published-history", 7, 0;
     rejoins_with_old_safety_log: "old-safety-log", 7, 0;
     rejoins_after_two_starts_without_safety_log: "missing-safety-log", 4, 0;
     pauses_on_lost_logs_until_recovery: "lost-logs-recovery", 4, 1;

@@ -119,6 +119,8 @@ impl DevnetDirectory {
             node.data_directory = layout.get_data_directory(node.index);
             node.key_directory = layout.get_key_directory(node.index);
             node.command = builder.build_command(node.index, executable.map(AsRef::as_ref))?;
+            let arguments = options.node_arguments.iter().filter(|(index, _)| *index == node.index);
+            node.command.extend(arguments.map(|(_, argument)| argument.clone()));
         }
         Ok(manifest)
     }

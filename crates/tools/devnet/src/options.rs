@@ -72,6 +72,10 @@ pub struct DevnetOptions {
     #[arg(skip)]
     pub node_executable: Option<PathBuf>,
 
+    /// Further arguments of the `node` command, each with the index of its node.
+    #[arg(skip)]
+    pub node_arguments: Vec<(usize, String)>,
+
     /// Replacements of `node_executable`, by node index.
     #[arg(skip)]
     pub node_executable_overrides: BTreeMap<usize, PathBuf>,
@@ -95,6 +99,7 @@ impl Default for DevnetOptions {
             explorer_directory: None,
             explorer_port: None,
             node_executable: None,
+            node_arguments: Vec::new(),
             node_executable_overrides: BTreeMap::new(),
             log_format: LogFormat::Json,
             has_partition_files: false,

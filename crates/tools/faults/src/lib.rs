@@ -12,6 +12,7 @@ mod cluster;
 mod expectations;
 mod group_threshold;
 mod late_purchases;
+mod lost_archives;
 mod node_log;
 mod options;
 mod probe;

@@ -11,6 +11,7 @@ use dervanta_load::Mix;
 use dervanta_plan::{GroupSize, count_tolerated_nodes};
 use dervanta_types::Parameters;
 
+use super::lost_archives::apply_history_source;
 use super::schedules::{Schedule, format_schedule_help, select_schedules};
 use super::turnover::{apply_turnover_defaults, count_spare_nodes};
 
@@ -154,6 +155,9 @@ impl FaultOptions {
             spare_node_count,
             ..DevnetOptions::default()
         };
+        if let Some(source) = setup.history_source {
+            apply_history_source(&mut options, source, node_count as usize);
+        }
         if is_turnover {
             apply_turnover_defaults(&mut options, node_count);
         }

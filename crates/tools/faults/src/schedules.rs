@@ -20,6 +20,8 @@ const SCHEDULES: &[(&str, &str)] = include_schedules![
     "pause",
     "old-data",
     "empty-data",
+    "lost-archives",
+    "published-history",
     "old-safety-log",
     "missing-safety-log",
     "lost-logs-recovery",

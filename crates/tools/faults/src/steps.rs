@@ -19,6 +19,9 @@ impl Runner {
             Step::Turnover(step) => self.execute_turnover_step(*step).await,
             Step::ExpectProgress(block_count) => self.expect_progress((*block_count).into()).await,
             Step::ExpectPruning => self.expect_pruning().await,
+            Step::ExpectWholeHistory(nodes) => {
+                self.expect_whole_history(&self.select_nodes(nodes)).await
+            }
             Step::ExpectPause => self.expect_pause().await,
             Step::ExpectResume(limit) => self.expect_resume(*limit).await,
             Step::ExpectReady => self.expect_ready().await,

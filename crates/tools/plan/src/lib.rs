@@ -21,7 +21,7 @@ pub use executor::{Executor, Machine};
 pub use link::LinkSettings;
 pub use nodes::{NodeSets, Nodes, Selector, count_tolerated_nodes};
 pub use phase::{Flood, Phase};
-pub use plan::{GroupSize, Plan, Setup};
+pub use plan::{GroupSize, HistorySource, Plan, Setup};
 pub use random::RandomFaults;
 pub use step::{ResumeLimit, Step, TurnoverStep};
 pub use stores::Store;

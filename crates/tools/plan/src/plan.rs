@@ -55,10 +55,22 @@ pub struct Setup {
     pub node_count: Option<u32>,
     /// Whether rounds are short and nodes prune early, so that a node that is behind needs a snapshot.
     pub short_retention: bool,
+    /// Where an archive finds the blocks that `short_retention` would prune.
+    pub history_source: Option<HistorySource>,
     /// Size of a group.
     pub group_size: Option<GroupSize>,
     /// Nodes that do not start with the others.
     pub absent: Option<Selector>,
+}
+
+/// A source of old blocks other than an archive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistorySource {
+    /// The pruning nodes, which have the default `--retained-bytes`.
+    Peers,
+    /// A history directory, to which a pruning node also publishes.
+    Store,
 }
 
 /// The size of a group, relative to the network.

@@ -62,6 +62,8 @@ pub enum Step {
     ExpectProgress(u16),
     /// The chain advances until only archive nodes hold the block that is next now.
     ExpectPruning,
+    /// Each node serves and proves every block from the first, with a receipt of each.
+    ExpectWholeHistory(Selector),
     /// No block becomes final for longer than the stall timeout.
     ExpectPause,
     /// A new transaction has a verified receipt within the limit after the last repair.
