@@ -43,11 +43,21 @@ impl Segment {
         Height((self.index + 1).saturating_mul(SEGMENT_HEIGHT_COUNT))
     }
 
-    /// A segment that lacks records has its own name, so that it never displaces a complete one.
-    pub fn format_name(self, chain_id: &ChainId, is_complete: bool) -> String {
+    /// Returns the name of the object that has every record.
+    pub fn format_name(self, chain_id: &ChainId) -> String {
+        self.format_name_with(chain_id, "segment")
+    }
+
+    /// Returns the names of the objects that lack records, in the order of their publication. Each
+    /// has a record that the earlier ones lack, which bounds their number.
+    pub fn iter_partial_names(self, chain_id: &ChainId) -> impl Iterator<Item = String> {
+        (1..=self.iter_records().count())
+            .map(move |number| self.format_name_with(chain_id, &format!("{number}.partial")))
+    }
+
+    fn format_name_with(self, chain_id: &ChainId, extension: &str) -> String {
         let (first, last) = (self.get_first_height().0, self.get_last_height().0);
         let directory_index = self.index / SEGMENTS_PER_DIRECTORY;
-        let extension = if is_complete { "segment" } else { "partial" };
         format!("{chain_id}/segments/{directory_index:06}/{first:012}-{last:012}.{extension}")
     }
 

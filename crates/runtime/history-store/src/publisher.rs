@@ -3,6 +3,7 @@
 //! An object is staged, fsynced and then linked under its name, so it is complete or absent, and is
 //! never overwritten. It counts as published once it has been read back and compared.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use dervanta_storage::{
@@ -120,21 +121,25 @@ impl Publisher {
     fn publish_segment(&self, chain: &impl PublishedChain, segment: Segment) -> Result<bool> {
         let records = Vec::from_iter(segment.iter_records());
         let read_local = |index: usize| chain.read_record(records[index].0, records[index].1);
-        let name = segment.format_name(&self.chain_id, true);
+        let (mut name, mut indices) =
+            (segment.format_name(&self.chain_id), BTreeSet::from_iter(0..records.len()));
         if !self.directory.join(&name).exists() {
             let staged = self.create_staged_file()?;
-            let present_count = write_records(&staged.file, records.len(), read_local)?;
-            let is_complete = present_count == records.len();
-            if present_count > 0 {
-                self.link_object(&staged, &segment.format_name(&self.chain_id, is_complete))?;
-            }
-            if !is_complete {
+            indices = write_records(&staged.file, records.len(), read_local)?;
+            if indices.len() == records.len() {
+                self.link_object(&staged, &name)?;
+            } else if let Some(partial_name) =
+                self.link_partial_object(&staged, segment, &indices)?
+            {
+                name = partial_name;
+            } else {
                 return Ok(false);
             }
         }
         // The publisher that linked the object may have been killed before this sync.
         self.directory.join(&name).get_parent().sync_directory()?;
-        for (index, &(height, kind)) in records.iter().enumerate() {
+        for &index in &indices {
+            let (height, kind) = records[index];
             let published = read_record(&self.directory, &name, index, MAX_HEIGHT_RECORD_BYTES)?;
             let is_correct = published.is_some_and(|published| {
                 read_local(index).is_none_or(|local| {
@@ -146,7 +151,31 @@ impl Publisher {
                 return Err(HistoryStoreError::reject_object(&name, cause));
             }
         }
-        Ok(true)
+        Ok(indices.len() == records.len())
+    }
+
+    /// Links `staged`, which has the records at `indices`, unless the store has all of those. Returns
+    /// its name.
+    fn link_partial_object(
+        &self,
+        staged: &StagedFile,
+        segment: Segment,
+        indices: &BTreeSet<usize>,
+    ) -> Result<Option<String>> {
+        loop {
+            let objects = self.open_store().list_partial_objects(segment)?;
+            let is_new = |index| objects.iter().all(|(_, published)| !published.contains(index));
+            let name = segment.iter_partial_names(&self.chain_id).nth(objects.len());
+            let Some(name) = name.filter(|_| indices.iter().any(is_new)) else {
+                if let Some((name, _)) = objects.first() {
+                    self.directory.join(name).get_parent().sync_directory()?;
+                }
+                return Ok(None);
+            };
+            if self.link_object(staged, &name)? {
+                return Ok(Some(name));
+            }
+        }
     }
 
     fn publish_snapshot(
@@ -168,7 +197,7 @@ impl Publisher {
                 None => Some(descriptor.clone()),
                 Some(chunk_index) => chain.read_snapshot_chunk(height, chunk_index),
             };
-            if write_records(&staged.file, 1 + chunk_count, read_local)? <= chunk_count {
+            if write_records(&staged.file, 1 + chunk_count, read_local)?.len() <= chunk_count {
                 return Ok(None);
             }
             self.link_object(&staged, &name)?;
@@ -195,7 +224,7 @@ impl Publisher {
         let snapshot_bytes = read_size_bytes(format_snapshot_name(&self.chain_id, last_height))?;
         let (mut segment, mut segment_bytes) = (Segment::from_height(last_height.get_next()), 0);
         while segment.get_last_height() < next_height.min(height) {
-            segment_bytes += read_size_bytes(segment.format_name(&self.chain_id, true))?;
+            segment_bytes += read_size_bytes(segment.format_name(&self.chain_id))?;
             if segment_bytes >= SEGMENT_TO_SNAPSHOT_RATIO * snapshot_bytes {
                 return Ok(true);
             }
@@ -239,14 +268,14 @@ impl Publisher {
         Ok(StagedFile::create(&self.position_path.with_added_extension("object"), FILE_MODE)?)
     }
 
-    /// Keeps the object that another publisher has linked meanwhile.
-    fn link_object(&self, staged: &StagedFile, name: &str) -> Result<()> {
+    /// Returns `false` if another publisher has linked `name` meanwhile, and keeps that object.
+    fn link_object(&self, staged: &StagedFile, name: &str) -> Result<bool> {
         let path = self.directory.join(name);
         staged.file.sync_data()?;
         create_directory(path.get_parent())?;
         match staged.file.get_storage_path().link_to(&path) {
             Err(error) if !path.exists() => Err(error.into()),
-            _ => Ok(path.get_parent().sync_directory()?),
+            result => Ok(path.get_parent().sync_directory().map(|()| result.is_ok())?),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Reads the unverified records of one chain from a store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dervanta_storage::StoragePath;
@@ -9,7 +10,7 @@ use tokio::runtime::Handle;
 
 use crate::error::{HistoryStoreError, Result};
 use crate::layout::{Segment, format_manifest_name, format_snapshot_name};
-use crate::record_file::read_record;
+use crate::record_file::{read_record, read_record_indices};
 use crate::{HttpSource, ObjectSource, RecordKind, StoreManifest};
 
 /// A manifest of this size lists over a million snapshots.
@@ -60,12 +61,46 @@ impl HistoryStore {
         let Some(index) = segment.iter_records().position(|record| record == (height, kind)) else {
             return Ok(None);
         };
-        let names =
-            [true, false].map(|is_complete| segment.format_name(&self.chain_id, is_complete));
-        (names
-            .iter()
-            .find_map(|name| read_record(&*self.source, name, index, max_bytes).transpose()))
-        .transpose()
+        let read_from = |name: &str| read_record(&*self.source, name, index, max_bytes);
+        if let Some(record) = read_from(&segment.format_name(&self.chain_id))? {
+            return Ok(Some(record));
+        }
+        let mut objects = self.list_partial_objects(segment)?.into_iter();
+        objects
+            .find(|(_, indices)| indices.contains(&index))
+            .map_or(Ok(None), |(name, _)| read_from(&name))
+    }
+
+    /// Returns the ascending heights of the published blocks in the segment of `height`.
+    pub fn list_block_heights(&self, height: Height) -> Result<Vec<Height>> {
+        let segment = Segment::from_height(height);
+        let (name, records) =
+            (segment.format_name(&self.chain_id), Vec::from_iter(segment.iter_records()));
+        let indices = match read_record_indices(&*self.source, &name, records.len())? {
+            Some(indices) => indices,
+            None => self
+                .list_partial_objects(segment)?
+                .into_iter()
+                .flat_map(|(_, indices)| indices)
+                .collect(),
+        };
+        let records = indices.into_iter().map(|index| records[index]);
+        Ok(records
+            .filter(|(_, kind)| *kind == RecordKind::Block)
+            .map(|(height, _)| height)
+            .collect())
+    }
+
+    /// Returns the name of each partial object of `segment`, with the indices of its records.
+    pub(crate) fn list_partial_objects(
+        &self,
+        segment: Segment,
+    ) -> Result<Vec<(String, BTreeSet<usize>)>> {
+        let read_object = |name: String| {
+            let indices = read_record_indices(&*self.source, &name, segment.iter_records().count());
+            Some(indices.transpose()?.map(|indices| (name, indices)))
+        };
+        segment.iter_partial_names(&self.chain_id).map_while(read_object).collect()
     }
 
     /// Returns what [`PublishedChain::describe_snapshot`](crate::PublishedChain::describe_snapshot)

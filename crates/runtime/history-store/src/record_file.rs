@@ -1,6 +1,7 @@
 //! The format of segments and snapshots: a table with one entry for each record, and then each
 //! record as one zstd frame with a checksum. Reading a record takes two range requests.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use dervanta_storage::{DataFile, MAX_HEIGHT_RECORD_BYTES};
@@ -18,18 +19,19 @@ const ENTRY_BYTES: usize = 4 + 4 + 8;
 const COMPRESSION_LEVEL: i32 = 1;
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
-/// Writes `record_count` records, and returns the number that `read_record` has supplied.
+/// Writes `record_count` records, and returns the indices of those that `read_record` has supplied.
 pub(crate) fn write_records(
     file: &DataFile,
     record_count: usize,
     read_record: impl Fn(usize) -> Option<Vec<u8>>,
-) -> Result<usize> {
+) -> Result<BTreeSet<usize>> {
     let mut compressor = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
     compressor.include_checksum(true).expect("zstd has this parameter");
-    let (mut table, mut offset, mut present_count) = (Vec::new(), record_count * ENTRY_BYTES, 0);
+    let (mut table, mut offset, mut indices) =
+        (Vec::new(), record_count * ENTRY_BYTES, BTreeSet::new());
     let mut buffer = Vec::new();
-    for record in (0..record_count).map(read_record) {
-        present_count += usize::from(record.is_some());
+    for (index, record) in (0..record_count).map(read_record).enumerate() {
+        indices.extend(record.is_some().then_some(index));
         let frame = record.map(|record| compressor.compress(&record).expect("the buffer suffices"));
         let frame = frame.unwrap_or_default();
         table.extend(ENTRY_TAG);
@@ -43,7 +45,7 @@ pub(crate) fn write_records(
         }
     }
     file.write_at(0, &table)?;
-    Ok(present_count)
+    Ok(indices)
 }
 
 /// Returns the record at `index` of the object `name`, or `None` if either is absent.
@@ -77,6 +79,21 @@ pub(crate) fn read_record(
         .and_then(|decoder| decoder.take(max_bytes as u64 + 1).read_to_end(&mut record))
         .map_err(|error| reject_record(&format!("is damaged: {error}")))?;
     if record.len() > max_bytes { Err(reject_size()) } else { Ok(Some(record)) }
+}
+
+/// Returns the indices of the records that the object `name` has, or `None` if it is absent.
+pub(crate) fn read_record_indices(
+    source: &dyn ObjectSource,
+    name: &str,
+    record_count: usize,
+) -> Result<Option<BTreeSet<usize>>> {
+    let Some(table) = source.read_range(name, 0, record_count * ENTRY_BYTES)? else {
+        return Ok(None);
+    };
+    let entries: Option<Vec<_>> = table.chunks(ENTRY_BYTES).map(parse_entry).collect();
+    let entries = (entries.filter(|entries| entries.len() == record_count))
+        .ok_or_else(|| HistoryStoreError::reject_object(name, "it has no table of format 1"))?;
+    Ok(Some((0..record_count).filter(|&index| entries[index].0 > 0).collect()))
 }
 
 fn parse_entry(entry: &[u8]) -> Option<(usize, u64)> {

@@ -160,6 +160,24 @@ fn lost_height_costs_only_its_own_records_until_it_is_repaired() {
 }
 
 #[test]
+fn publishers_that_lack_different_heights_publish_every_record_together() {
+    let directory = create_directory();
+    let store = HistoryStore::new(directory.clone(), CHAIN_ID);
+    for (name, lost_height, block_count, object_count) in
+        [("a", 7, 63, 2), ("b", 7, 63, 2), ("c", 9, 64, 3)]
+    {
+        publish_chain(&directory, name, &TestChain { lost_height: Some(lost_height), ..CHAIN })
+            .unwrap();
+        assert_eq!(store.list_block_heights(Height(1)).unwrap().len(), block_count);
+        assert_eq!(
+            get_first_segment(&directory).get_parent().list_directory().unwrap().len(),
+            object_count
+        );
+    }
+    check_store(&store);
+}
+
+#[test]
 fn reports_the_heights_that_the_node_skipped() {
     let directory = create_directory();
     publish_chain(&directory, "a", &CHAIN).unwrap();
