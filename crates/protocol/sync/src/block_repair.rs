@@ -1,6 +1,6 @@
 //! Fetches individual final blocks from any validator or seed: damaged ones, and the pinned one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use dervanta_transfer::{
@@ -77,20 +77,32 @@ impl BlockRepair {
     }
 
     /// Keeps the ascending `heights` requested, and returns complete blocks in batches. The highest
-    /// come first, because an old block is verified against its child.
+    /// come first, because an old block is verified against its child. `claims` name the peers to ask first.
     pub fn poll_blocks(
         &mut self,
         env: &mut Environment,
         verifier: &mut impl FinalityVerifier,
         heights: &[Height],
+        claims: &VecDeque<(ValidatorId, Height)>,
     ) -> Vec<FinalBlock> {
+        let end_height = self.end_height;
         let mut heights = self.select_heights(env.now, heights).to_vec();
+        if self.end_height != end_height {
+            // Its refusals of lost blocks have ranked each correct peer below the silent ones.
+            self.fetcher = BlockFetcher::new(NETWORK_DELAY, env.sample_seed());
+        }
         heights.retain(|height| !self.batch.contains_key(height));
         if self.batch.is_empty() {
             self.batch_deadline = env.now + MAX_BATCH_DELAY;
         }
         while self.collect_blocks(env, verifier, &mut heights) {}
-        let iter_sources = |_| env.iter_peers().map(|peer| SourcePeer { peer, is_solicited: true });
+        let iter_sources = |height| {
+            let is_claimed = claims.iter().any(|claim| claim.1 == height);
+            env.iter_peers().map(move |peer| SourcePeer {
+                peer,
+                is_solicited: !is_claimed || claims.contains(&(peer, height)),
+            })
+        };
         for (peer, request) in self.fetcher.poll_requests(env.now, iter_sources) {
             env.effects.push(Effect::RequestBlock(peer, request));
         }

@@ -171,6 +171,9 @@ impl Fetcher {
             (SyncMessage::ResultsChunk(id, chunk), _) => {
                 self.results_repair.handle_chunk(env, peer, id, chunk)
             }
+            (SyncMessage::LastBlock(Some(height)), _) => {
+                self.history_requests.handle_claim(env, peer, height)
+            }
             (SyncMessage::BlockProofs(proofs), _) => {
                 if let Some(blocks) = &mut self.proven_blocks {
                     blocks.handle_proofs(verifier, peer, &proofs);
@@ -194,10 +197,15 @@ impl Fetcher {
         self.block_repair.handle_response(&mut self.env, peer, response);
     }
 
-    /// Searches for a peer that answers one of `requests`, for history records and leaves.
+    /// Searches for a peer that answers one of `requests`.
     pub fn request_history(&mut self, now: Duration, requests: Vec<SyncRequest>) {
         self.env.now = now;
         self.history_requests.poll_requests(&mut self.env, requests);
+    }
+
+    /// Returns the unverified answers to [`SyncRequest::LastBlock`].
+    pub fn iter_claimed_heights(&self) -> impl Iterator<Item = Height> {
+        self.history_requests.claims.iter().map(|&(_, height)| height)
     }
 
     /// Keeps the block results of one of `digests` requested.
@@ -260,7 +268,12 @@ impl Fetcher {
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_block.map(|pinned_block| pinned_block.height));
         heights.sort_unstable();
-        for block in self.block_repair.poll_blocks(&mut self.env, verifier, &heights) {
+        for block in self.block_repair.poll_blocks(
+            &mut self.env,
+            verifier,
+            &heights,
+            &self.history_requests.claims,
+        ) {
             self.check_final_header(&block.block.header)?;
             self.env.effects.push(Effect::RepairBlock(block));
         }

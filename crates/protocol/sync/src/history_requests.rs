@@ -1,6 +1,9 @@
-//! Searches for a peer that has a missing history record or run of leaves.
+//! Searches for a peer that has a missing history record or run of leaves, or a block below a lost one.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
+
+use dervanta_types::{Height, ValidatorId};
 
 use crate::environment::Environment;
 use crate::message::SyncRequest;
@@ -12,12 +15,18 @@ const MAX_INTERVAL: Duration = Duration::from_secs(600);
 const INTERVAL_DIVISOR: u32 = 32;
 /// Few validators are archives, so each attempt asks several.
 const SAMPLE_SIZE: usize = 4;
+/// Each false claim can cost one turn of the block repair.
+const MAX_CLAIM_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct HistoryRequests {
     requests: Vec<SyncRequest>,
     change_time: Duration,
     last_attempt_time: Option<Duration>,
+    /// The peers that have yet to answer the last [`SyncRequest::LastBlock`].
+    pending_peers: BTreeSet<ValidatorId>,
+    /// Peers with the height of a block that they claim to store, the newest claim first.
+    pub claims: VecDeque<(ValidatorId, Height)>,
 }
 
 impl HistoryRequests {
@@ -36,8 +45,20 @@ impl HistoryRequests {
         self.last_attempt_time = Some(env.now);
         // Data that no peer holds must not delay the rest for ever.
         let request = self.requests[env.sample_seed() as usize % self.requests.len()];
-        for peer in env.sample_peers_with_seeds(SAMPLE_SIZE) {
-            env.send_request(peer, request);
+        let peers = env.sample_peers_with_seeds(SAMPLE_SIZE);
+        peers.iter().for_each(|&peer| env.send_request(peer, request));
+        if matches!(request, SyncRequest::LastBlock(_)) {
+            self.pending_peers = peers;
+        }
+    }
+
+    /// Records that `peer` claims the block of `height`, and requests the record that names it.
+    pub fn handle_claim(&mut self, env: &mut Environment, peer: ValidatorId, height: Height) {
+        if self.pending_peers.remove(&peer) {
+            self.claims.retain(|&claim| claim != (peer, height));
+            self.claims.push_front((peer, height));
+            self.claims.truncate(MAX_CLAIM_COUNT);
+            env.send_request(peer, SyncRequest::HistoryRecord(height));
         }
     }
 }

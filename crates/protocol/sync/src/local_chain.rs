@@ -31,6 +31,15 @@ pub trait LocalChain {
     /// Returns the ID of the final block of `height`, if the tip or a stored record names it.
     fn find_block_id(&self, height: Height) -> Option<BlockId>;
 
+    /// Returns the certificate with which to store `header`, if that is a final block below the tip.
+    fn find_stored_certificate(
+        &self,
+        header: &dervanta_types::Header,
+    ) -> Option<dervanta_types::Certificate> {
+        let child = self.load_final_block(header.height.get_next())?.block.header;
+        child.parent_certificate.clone().filter(|_| child.parent_id == header.compute_id())
+    }
+
     /// Returns whether the block of `height` is retained and not known to be damaged.
     fn has_block(&self, height: Height) -> bool;
 

@@ -42,6 +42,8 @@ pub enum SyncMessage {
         #[serde(deserialize_with = "deserialize_bounded_list::<MAX_BLOCK_PROOF_COUNT, _, _>")]
         Vec<BlockProof>,
     ),
+    /// Answers [`SyncRequest::LastBlock`]; `None` if the peer has no such block.
+    LastBlock(Option<Height>),
 }
 
 /// What a node asks of a peer's disk.
@@ -73,6 +75,8 @@ pub enum SyncRequest {
         /// Height of the requester's checkpoint, whose history root the proofs lead to.
         root_height: Height,
     },
+    /// The height of the last stored block up to a height.
+    LastBlock(Height),
 }
 
 /// Names one chunk of a snapshot or of a block's results.
@@ -141,6 +145,7 @@ impl SyncMessage {
             Self::ResultsChunk(..) => "results_chunk",
             Self::HistoryLeaves(_) => "history_leaves",
             Self::BlockProofs(_) => "block_proofs",
+            Self::LastBlock(_) => "last_block",
         }
     }
 }

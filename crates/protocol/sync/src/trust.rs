@@ -48,7 +48,7 @@ pub trait FinalityVerifier {
     /// block.
     fn get_target_height(&self) -> Option<Height>;
 
-    /// Returns the commit certificate of `header` that its stored child holds.
+    /// Returns the certificate with which to store `header`, if the local chain names that block.
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate>;
 
     /// Selects the root of trust for the responses to one survey, and returns its height.
@@ -226,7 +226,9 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         }
         // The parent's version selects the signature tag, and version 1 may outlast the tip.
         let is_tag_known = state.tip.version > 1 || height <= state.tip.height.get_next();
-        if !is_tag_known || !has_validator_set(&state.membership, height) {
+        // Below the tip, only hashes show that a block is an ancestor.
+        let is_unlinked = height < state.tip.height && self.chain.find_block_id(height).is_none();
+        if is_unlinked || !is_tag_known || !has_validator_set(&state.membership, height) {
             return FinalityVerdict::Unverifiable;
         }
         let set = self.validator_sets.load_set(&state.membership, height);
@@ -264,8 +266,7 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
     }
 
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
-        let child = self.chain.load_final_block(header.height.get_next())?.block.header;
-        child.parent_certificate.clone().filter(|_| child.parent_id == header.compute_id())
+        self.chain.find_stored_certificate(header)
     }
 
     fn select_root(&mut self) -> Height {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    FinalBlock, Height, LaneBatch, LaneBatchHeader, MAX_BATCH_BYTES, MAX_BATCH_COUNT,
+    Certificate, FinalBlock, Height, LaneBatch, LaneBatchHeader, MAX_BATCH_BYTES, MAX_BATCH_COUNT,
     MAX_LANE_BATCH_COUNT, ValidatorId,
 };
 
@@ -157,6 +157,13 @@ impl BlockFetcher {
                 },
                 FinalityVerdict::Unverifiable => {
                     self.candidates.insert(height, Candidate { needs_check: false, ..candidate });
+                }
+                // A correct node has no other certificate of the block below a lost one.
+                FinalityVerdict::Invalid
+                    if candidate.outline.certificate
+                        == Certificate::create_placeholder(&candidate.outline.header) =>
+                {
+                    self.scheduler.demote_peer(sender)
                 }
                 FinalityVerdict::Invalid => {
                     bans.push((sender, BanCause::InvalidBlockOutline(height)))

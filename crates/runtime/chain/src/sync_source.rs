@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use dervanta_state::State;
 use dervanta_sync::{HistoryLeaf, LocalChain};
-use dervanta_types::{BlockId, Certification, FinalBlock, Height, HistoryRecord, SnapshotManifest};
+use dervanta_types::{
+    BlockId, Certificate, Certification, FinalBlock, Header, Height, HistoryRecord,
+    SnapshotManifest,
+};
 
 use super::Chain;
 
@@ -36,6 +39,10 @@ impl LocalChain for Chain {
 
     fn find_block_id(&self, height: Height) -> Option<BlockId> {
         self.stored.find_block_id(height)
+    }
+
+    fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
+        self.stored.find_stored_certificate(header)
     }
 
     fn has_block(&self, height: Height) -> bool {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Message, Status};
-use dervanta_types::{Height, LaneSegment, ValidatorId};
+use dervanta_consensus::{Action, Message, Status};
+use dervanta_transfer::{BlockOutline, BlockPiece};
+use dervanta_types::{Certificate, Height, LaneSegment, ValidatorId};
 
 use crate::support::*;
 
@@ -35,4 +36,23 @@ fn node_that_waits_for_a_batch_starts_catch_up_once_a_peer_is_two_heights_ahead(
     let status = Status { height: Height(3), ..Status::default() };
     host.deliver_message(list_row_peers(local_id)[0], Message::Status(status));
     assert!(!host.poll_messages(Duration::ZERO, is_request).is_empty());
+}
+
+#[test]
+fn bans_the_sender_of_a_false_commit_certificate_but_not_of_a_placeholder() {
+    for is_placeholder in [false, true] {
+        let (mut host, peer) = (Host::new(ValidatorId(100)), list_row_peers(ValidatorId(100))[0]);
+        host.deliver_message(
+            peer,
+            Message::Status(Status { height: Height(50), ..Status::default() }),
+        );
+        host.poll_after(Duration::ZERO);
+        let header = dervanta_block_fixture::create_block(Height(1)).block.header;
+        let mut certificate = Certificate::create_placeholder(&header);
+        certificate.signers = (!is_placeholder).then_some(0).into_iter().collect();
+        let outline = Box::new(BlockOutline { header, certificate, lane_headers: Vec::new() });
+        host.deliver_message(peer, Message::BlockResponse(BlockPiece::Outline(outline, None)));
+        let is_ban = |action: &Action| matches!(action, Action::BanPeer { .. });
+        assert_eq!(host.poll_after(Duration::ZERO).iter().any(is_ban), !is_placeholder);
+    }
 }

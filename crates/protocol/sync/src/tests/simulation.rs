@@ -450,6 +450,7 @@ impl Simulation {
             SyncRequest::HistoryRecord(_)
             | SyncRequest::HistoryLeaves(_)
             | SyncRequest::BlockProofs { .. }
+            | SyncRequest::LastBlock(_)
             | SyncRequest::ResultsChunk(_) => SyncMessage::HistoryRecord(None),
         }
     }

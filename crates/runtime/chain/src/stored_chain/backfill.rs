@@ -2,7 +2,7 @@
 
 use dervanta_storage::{HeightLog, HeightSet};
 use dervanta_sync::PinnedBlock;
-use dervanta_types::{FinalBlock, Height};
+use dervanta_types::{Certificate, FinalBlock, Header, Height};
 
 use crate::store::{BlockLogs, HeightRecords, IMPORT_DIRECTORY_NAME, Link};
 use crate::{BlockArchive, ChainError, StoredChain};
@@ -14,11 +14,49 @@ impl StoredChain {
         let missing_heights = self.get_missing_block_heights();
         blocks.retain(|block| missing_heights.contains(&block.get_height().0));
         blocks.sort_by_key(FinalBlock::get_height);
-        self.store.write_old_blocks(&blocks)?;
+        self.write_old_blocks(&mut blocks)?;
         for height in blocks.iter().map(FinalBlock::get_height) {
             tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
         }
         Ok(())
+    }
+
+    /// Returns the certificate with which to store `header`, if that is a final block below the tip.
+    /// Without its child, only its history record names it, and the result is a placeholder.
+    pub(crate) fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
+        let (height, block_id) = (header.height, header.compute_id());
+        match self.store.logs.read_block(height.get_next()).map(|child| child.block.header) {
+            Some(child) => child.parent_certificate.clone().filter(|_| child.parent_id == block_id),
+            None => (height < self.get_height() && self.find_block_id(height) == Some(block_id))
+                .then(|| Certificate::create_placeholder(header)),
+        }
+    }
+
+    /// Stores the ascending `blocks`. A child's certificate replaces each placeholder in or below them.
+    fn write_old_blocks(&self, blocks: &mut [FinalBlock]) -> Result<(), ChainError> {
+        for index in 0..blocks.len() {
+            let FinalBlock { block, certificate } = &blocks[index];
+            if *certificate == Certificate::create_placeholder(&block.header) {
+                let child = blocks
+                    .get(index + 1)
+                    .filter(|child| child.get_height() == block.header.height.get_next());
+                blocks[index].certificate = (child
+                    .and_then(|child| child.block.header.parent_certificate.clone()))
+                .or_else(|| self.find_stored_certificate(&block.header))
+                .unwrap_or_else(|| certificate.clone());
+            }
+        }
+        for header in blocks.iter().map(|child| &child.block.header) {
+            if let Some(height) = header.height.get_previous()
+                && self.store.logs.blocks.is_intact(height.0)
+                && let Some(FinalBlock { block, certificate }) = self.store.logs.read_block(height)
+                && certificate == Certificate::create_placeholder(&block.header)
+                && let Some(certificate) = header.parent_certificate.clone()
+            {
+                self.store.write_old_blocks(&[FinalBlock { block, certificate }])?;
+            }
+        }
+        self.store.write_old_blocks(blocks)
     }
 
     /// Stores the history record and the block of `height` from an untrusted `archive`, each if it is
@@ -38,13 +76,11 @@ impl StoredChain {
             has_stored = self.repair_history_record(&record)?;
         }
         if self.is_missing(&logs.blocks, height)
-            && let Some(child) = logs.read_block(height.get_next()).map(|child| child.block.header)
-            && let Some(certificate) = child.parent_certificate.clone()
             && let Some(FinalBlock { block, .. }) = archive.read_block(height)
-            && block.header.compute_id() == child.parent_id
+            && let Some(certificate) = self.find_stored_certificate(&block.header)
             && block.is_body_consistent()
         {
-            let write_block = || self.store.write_old_blocks(&[FinalBlock { block, certificate }]);
+            let write_block = || self.write_old_blocks(&mut [FinalBlock { block, certificate }]);
             has_stored |= self.write_if_missing(&logs.blocks, height, write_block)?;
         }
         Ok(has_stored)

@@ -41,6 +41,19 @@ impl StoredChain {
         heights.into_iter().map(Height).collect()
     }
 
+    /// Returns the highest height up to `max_height` whose block is stored.
+    pub fn find_last_block_height(&self, max_height: Height) -> Option<Height> {
+        let max_height = max_height.min(self.head.get_height()).0;
+        let mut runs = self.store.logs.blocks.get_intact_heights().into_iter();
+        runs.rfind(|run| *run.start() <= max_height).map(|run| Height(max_height.min(*run.end())))
+    }
+
+    /// Returns whether the block of `height` is missing, and its history record is stored.
+    pub fn has_record_without_block(&self, height: Height) -> bool {
+        let logs = &self.store.logs;
+        self.is_missing(&logs.blocks, height) && logs.history.is_intact(height.0)
+    }
+
     /// Returns the stored block after the tip. Recovery keeps the blocks above a damaged one, and
     /// they can be executed once a peer has supplied that one.
     pub fn load_unexecuted_block(&self) -> Option<FinalBlock> {
@@ -65,14 +78,14 @@ impl StoredChain {
         self.get_missing_heights(&self.store.logs.results)
     }
 
-    /// Returns the heights with a missing record that peers or a replay can restore. Only an archive
+    /// Returns the missing heights of each log that peers or a replay can restore. Only an archive
     /// restores results.
-    pub fn get_restorable_heights(&self) -> HeightSet {
+    pub fn list_restorable_heights(&self) -> Vec<HeightSet> {
         let logs = &self.store.logs;
         let logs = [&logs.blocks, &logs.history]
             .into_iter()
             .chain(self.is_archive().then_some(&logs.results));
-        logs.flat_map(|log| self.get_missing_heights(log)).collect()
+        logs.map(|log| self.get_missing_heights(log)).collect()
     }
 
     pub(crate) fn get_missing_block_heights(&self) -> HeightSet {

@@ -1,6 +1,6 @@
 //! Takes from `history_urls` what the peers do not supply, and verifies it like a peer's data.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use dervanta_sync::{FinalityVerifier, PinnedBlock, TrustRoot};
 use dervanta_transfer::FinalityVerdict;
 use dervanta_types::{BlockId, Checkpoint, FinalBlock, Height};
 
+use super::history_search::HistorySearch;
 use super::history_source::HistorySource;
 use super::service::verify_snapshot;
 use crate::executor::Executor;
@@ -51,6 +52,8 @@ pub struct HistoryDownloader {
     peer_progress_time: Duration,
     /// The snapshots that were false or unreadable, each with the position of its source.
     rejected_snapshots: BTreeSet<(usize, Height)>,
+    /// By the position of their source.
+    searches: BTreeMap<usize, HistorySearch>,
 }
 
 impl HistoryDownloader {
@@ -72,6 +75,7 @@ impl HistoryDownloader {
             expected_height: chain.head.get_height(),
             peer_progress_time: Duration::ZERO,
             rejected_snapshots: BTreeSet::new(),
+            searches: BTreeMap::new(),
             chain,
         }
     }
@@ -84,7 +88,8 @@ impl HistoryDownloader {
         checkpoint: Option<Checkpoint>,
         free_bytes: u64,
     ) -> anyhow::Result<(Option<TipUpdate>, Duration)> {
-        let (has_backfilled, height) = (self.backfill_gaps()?, self.chain.head.get_height());
+        let has_backfilled = self.backfill_gaps()? || self.search_gaps(now)?;
+        let height = self.chain.head.get_height();
         if std::mem::replace(&mut self.expected_height, height) != height
             || self.chain.head.is_synced()
         {
@@ -121,6 +126,20 @@ impl HistoryDownloader {
             }
         }
         Ok(has_stored)
+    }
+
+    /// Splits the gaps at the blocks that a store has inside them. Returns whether a search continues.
+    fn search_gaps(&mut self, now: Duration) -> Result<bool, ChainError> {
+        let (stored, mut is_searching) = (&self.chain.stored, false);
+        for source in &self.sources {
+            let search = self.searches.entry(source.position).or_default();
+            let heights = search.search_segment(now, source, &stored.list_block_gaps());
+            is_searching |= heights.is_some();
+            for height in heights.unwrap_or_default() {
+                stored.backfill_height(source, height)?;
+            }
+        }
+        Ok(is_searching)
     }
 
     /// An archive needs every block anyway, so it takes a snapshot only if no store has the next one.

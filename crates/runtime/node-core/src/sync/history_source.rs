@@ -40,6 +40,11 @@ impl HistorySource {
         self.check_result(self.store.read_manifest())
     }
 
+    /// Returns `None` after a failed read.
+    pub fn list_block_heights(&self, height: Height) -> Option<Vec<Height>> {
+        self.check_result(self.store.list_block_heights(height))
+    }
+
     pub fn read_offer(&self, height: Height) -> Option<SnapshotOffer> {
         let bytes = self.check_result(self.store.read_snapshot_descriptor(height))??;
         self.check_result(decode_versioned(&bytes))

@@ -7,6 +7,7 @@ mod confirmation;
 mod driver;
 mod gaps;
 mod history_download;
+mod history_search;
 mod history_source;
 mod publication;
 mod results_cache;

@@ -23,10 +23,10 @@ pub const MIN_FREE_BYTES: u64 = 4 << 30;
 /// Drives a [`Publisher`], and makes pruning wait for it.
 pub struct HistoryPublisher {
     publisher: Publisher,
-    /// The heights whose records the node is restoring, with the time of their last change.
-    incomplete_heights: Option<(HeightSet, Duration)>,
-    /// The gaps that publication has passed. Each is published again once it is filled.
-    skipped_heights: HeightSet,
+    /// The heights that the node is restoring in each log, with the time of their last change.
+    incomplete_heights: Option<(Vec<HeightSet>, Duration)>,
+    /// The gaps of each log that publication has passed. They are published again as they fill.
+    skipped_heights: [HeightSet; 3],
     is_holding: bool,
 }
 
@@ -38,7 +38,7 @@ impl HistoryPublisher {
         Self {
             publisher,
             incomplete_heights: None,
-            skipped_heights: HeightSet::new(),
+            skipped_heights: Default::default(),
             is_holding: true,
         }
     }
@@ -104,19 +104,29 @@ impl HistoryPublisher {
         }
         // The tip's results may be unwritten. A snapshot's gap is known before it moves the tip.
         let mut end_height = chain.head.get_height().0;
-        let heights = chain.stored.get_restorable_heights();
+        let heights = chain.stored.list_restorable_heights();
         self.incomplete_heights.take_if(|(previous, _)| *previous != heights);
         let (heights, change_time) = &*self.incomplete_heights.get_or_insert((heights, now));
-        for gap in self.skipped_heights.clone().into_iter().filter(|gap| !heights.overlaps(gap)) {
-            self.publisher.rewind_to(Height(*gap.start()))?;
-            self.skipped_heights.remove(gap);
+        let is_stalled = now >= *change_time + REPAIR_TIMEOUT;
+        let all_heights = HeightSet::from_iter(heights.iter().flat_map(HeightSet::iter).cloned());
+        for (skipped_heights, heights) in self.skipped_heights.iter_mut().zip(heights) {
+            for gap in skipped_heights.clone() {
+                if (is_stalled || !all_heights.overlaps(&gap))
+                    && let Some(restored_heights) = heights.gaps(&gap).next()
+                {
+                    self.publisher.rewind_to(Height(*restored_heights.start()))?;
+                    skipped_heights.remove(gap);
+                }
+            }
         }
         let next_height = self.publisher.load_position()?;
-        for gap in heights.iter() {
-            if *gap.start() < next_height.0 {
-                self.skipped_heights.insert(gap.clone());
-            } else if now < *change_time + REPAIR_TIMEOUT {
-                end_height = end_height.min(*gap.start());
+        for (skipped_heights, heights) in self.skipped_heights.iter_mut().zip(heights) {
+            for gap in heights.iter() {
+                if is_stalled || *gap.start() < next_height.0 {
+                    skipped_heights.insert(gap.clone());
+                } else {
+                    end_height = end_height.min(*gap.start());
+                }
             }
         }
         let last_height = Height(end_height.saturating_sub(1));

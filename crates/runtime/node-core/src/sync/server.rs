@@ -85,6 +85,9 @@ impl Server {
             SyncRequest::BlockProofs { first_height, root_height } => {
                 SyncMessage::BlockProofs(prove_blocks(&*self.chain, first_height, root_height))
             }
+            SyncRequest::LastBlock(max_height) => {
+                SyncMessage::LastBlock(self.chain.stored.find_last_block_height(max_height))
+            }
             SyncRequest::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
             }

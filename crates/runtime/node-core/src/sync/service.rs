@@ -1,5 +1,6 @@
 //! Connects the fetcher and the server to the disk and the operator's checkpoints.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -146,10 +147,15 @@ impl SyncService {
             stored.list_repairable_history_heights().into_iter().map(SyncRequest::HistoryRecord);
         let leaves =
             stored.list_repairable_leaf_heights().into_iter().map(SyncRequest::HistoryLeaves);
-        self.fetcher.request_history(now, records.chain(leaves).collect());
+        let blocks = stored
+            .list_block_gaps()
+            .into_iter()
+            .map(|gap| SyncRequest::LastBlock(Height(*gap.end())));
+        self.fetcher.request_history(now, records.chain(leaves).chain(blocks).collect());
         self.fetcher.request_results(now, &stored.list_damaged_results());
         self.requests.update_neighbours(&local_state.validators, local_state.local_id);
-        let effects = self.fetcher.poll_effects(now, trust_root, local_state)?;
+        let effects =
+            self.fetcher.poll_effects(now, &mut self.checkpoints.trust_root, local_state)?;
         // A stored block verifies its neighbour, which may have arrived already.
         let has_stored = effects.iter().any(|effect| {
             matches!(
@@ -177,8 +183,14 @@ impl SyncService {
     }
 
     fn read_local_state(&self, seeds: Vec<ValidatorId>) -> LocalState {
-        let (is_synced, damaged_heights) =
-            (self.chain.head.is_synced(), self.chain.stored.get_damaged_heights());
+        let (is_synced, stored) = (self.chain.head.is_synced(), &self.chain.stored);
+        // Such a block splits its gap, whose lower part is then filled like any other.
+        let inner_heights = self
+            .fetcher
+            .iter_claimed_heights()
+            .filter(|&height| stored.has_record_without_block(height));
+        let damaged_heights =
+            Vec::from_iter(BTreeSet::from_iter(inner_heights.chain(stored.get_damaged_heights())));
         let state = self.chain.head.read_state();
         let height = state.tip.height;
         let validators = state.membership.get_validator_set(height.get_next()).clone();

@@ -108,6 +108,7 @@ impl Services {
             SyncRequest::HistoryRecord(_)
             | SyncRequest::HistoryLeaves(_)
             | SyncRequest::BlockProofs { .. }
+            | SyncRequest::LastBlock(_)
             | SyncRequest::ResultsChunk(_) => {
                 unreachable!("no record is damaged")
             }

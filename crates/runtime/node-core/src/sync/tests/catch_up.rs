@@ -5,10 +5,10 @@ use std::time::Duration;
 use dervanta_crypto::Hash;
 use dervanta_sync::PinnedBlock;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Checkpoint, Height, ValidatorId};
+use dervanta_types::{Certificate, Checkpoint, Height, ValidatorId};
 
 use super::tip_trust::{configure_checkpoint, start_sources};
-use super::trust::{Fixture, YEAR_MS};
+use super::trust::{Fixture, LOG_NAMES, YEAR_MS};
 use crate::key_setup::FileStore;
 use crate::sync::checkpoint_sources::CheckpointConfig;
 use crate::sync::service::{SyncConfig, SyncOutput, SyncService};
@@ -116,10 +116,7 @@ fn installs_the_snapshot_that_its_checkpoint_proves_and_backfills_by_hash() {
             fixture.write_snapshot();
             fixture.apply_block(get_unix_time_ms());
         }
-        let peer = peer.restart_node(|directory| {
-            let log = dervanta_storage::HeightLog::open(directory.join("history")).unwrap();
-            log.erase_records(4..=4).unwrap();
-        });
+        let peer = peer.lose_records(&["history"], 4..=4);
         let checkpoint = get_checkpoint(&peer);
         let block_id = peer.chain.stored.find_block_id(Height(20)).unwrap();
         let pinned_block = Some(PinnedBlock { height: Height(20), block_id });
@@ -132,4 +129,44 @@ fn installs_the_snapshot_that_its_checkpoint_proves_and_backfills_by_hash() {
         assert_eq!(nodes[0].chain.stored.get_manifest().get_fields().verified_block, pinned_block);
         assert_same_blocks(&nodes[0], &nodes[1]);
     }
+}
+
+/// Returns an archive that has synced from a peer that lost heights 20 to 22 and 41 to 80, and that peer.
+fn sync_across_lost_heights(log_names: &[&str]) -> [Fixture; 2] {
+    let [node, mut peer, forger] = create_nodes(150, true);
+    peer.write_snapshot();
+    peer.apply_block(get_unix_time_ms());
+    let peer = peer.lose_records(log_names, 20..=22).lose_records(log_names, 41..=80);
+    let checkpoints = configure_checkpoint(get_checkpoint(&peer));
+    let mut nodes = [node, peer, forger];
+    run_services(&mut nodes, checkpoints.clone());
+    run_services(&mut nodes, checkpoints);
+    let [node, peer, _] = nodes;
+    while node.chain.stored.recompute_records(&mut Vec::new()).unwrap() {}
+    [node, peer]
+}
+
+#[test]
+fn backfills_the_blocks_below_those_that_no_peer_has() {
+    for log_names in [&LOG_NAMES[..], &["blocks"]] {
+        let nodes = sync_across_lost_heights(log_names);
+        let [node, peer] = nodes.each_ref().map(|fixture| &fixture.chain.stored);
+        assert_eq!(node.list_block_gaps(), [20..=22, 41..=80]);
+        for height in (1..=151).map(Height) {
+            let mut expected = peer.load_final_block(height);
+            if let Some(block) = expected.as_mut().filter(|_| height.0 == 40) {
+                block.certificate = Certificate::create_placeholder(&block.block.header);
+            }
+            assert_eq!(node.load_final_block(height), expected, "height {height}");
+        }
+        assert!(node.read_results_record(Height(19)).is_some());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no results above a lost block")]
+fn known_issue_archive_restores_no_results_above_a_lost_block() {
+    let [results, expected] = sync_across_lost_heights(&LOG_NAMES)
+        .map(|node| node.chain.stored.read_results_record(Height(100)));
+    assert_eq!(results, Some(expected.unwrap()), "known issue: no results above a lost block");
 }

@@ -8,7 +8,7 @@ use dervanta_log_capture::capture_events;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height};
 
-use super::trust::{Fixture, YEAR_MS};
+use super::trust::{Fixture, LOG_NAMES, YEAR_MS};
 use crate::sync::history_download::{HistoryDownloader, TipUpdate};
 use crate::sync::publication::{HistoryPublisher, MIN_FREE_BYTES};
 
@@ -133,6 +133,37 @@ fn archive_publishes_its_gap_once_a_store_has_supplied_the_blocks() {
                 |node| open_store(node).read_record(height, kind, 1 << 20).unwrap().unwrap();
             assert_eq!(read_record(&node), read_record(&peer), "{kind:?} of height {height}");
         }
+    }
+}
+
+#[test]
+fn archive_takes_and_publishes_the_blocks_below_those_that_a_store_lacks() {
+    let origin = Fixture::new(YEAR_MS);
+    let [mut node, first_peer, second_peer] = [10..=190, 51..=150, 5..=6].map(|lost_heights| {
+        let mut archive = origin.create_peer();
+        extend_chain(&mut archive, 270, 0);
+        archive.lose_records(&LOG_NAMES, lost_heights)
+    });
+    let [mut publisher, ..] = [&node, &first_peer, &second_peer].map(|archive| {
+        let mut publisher = create_publisher(archive);
+        for seconds in [0, 120] {
+            publish_objects(&mut publisher, archive, seconds, MIN_FREE_BYTES);
+        }
+        publisher
+    });
+    download_history(&mut node, &[&first_peer], None);
+    assert_eq!(node.chain.stored.list_block_gaps(), [51..=150]);
+    for (seconds, expected_count) in [(121, 9), (241, 50)] {
+        publish_objects(&mut publisher, &node, seconds, MIN_FREE_BYTES);
+        assert_eq!(open_store(&node).list_block_heights(Height(1)).unwrap().len(), expected_count);
+    }
+
+    // Block 51 restores the certificate of block 50.
+    download_history(&mut node, &[&second_peer], None);
+    for height in (7..=270).map(Height) {
+        let [block, expected] =
+            [&node, &second_peer].map(|node| node.chain.stored.load_final_block(height).unwrap());
+        assert_eq!(block, expected, "height {height}");
     }
 }
 

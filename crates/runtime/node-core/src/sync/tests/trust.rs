@@ -28,6 +28,7 @@ use crate::sync::checkpoint_sources::{CheckpointConfig, CheckpointSources};
 use crate::sync::store_confirmation;
 
 pub const YEAR_MS: u64 = 365 * 86_400_000;
+pub const LOG_NAMES: [&str; 3] = ["blocks", "results", "history"];
 /// The validators of this height's epoch are not in the genesis state.
 const DISTANT_HEIGHT: Height = Height(500);
 
@@ -78,6 +79,18 @@ impl Fixture {
         edit_directory(&path);
         let (chain, writer) = open_data_directory(&genesis, &path, is_archive);
         Self { identities, genesis, chain, writer, directory }
+    }
+
+    /// Restarts the node without the records of `heights` in the logs `log_names`.
+    pub fn lose_records(self, log_names: &[&str], heights: std::ops::RangeInclusive<u64>) -> Self {
+        let node = self.restart_node(|directory| {
+            for name in log_names {
+                let log = dervanta_storage::HeightLog::open(directory.join(name)).unwrap();
+                log.erase_records(heights.clone()).unwrap();
+            }
+        });
+        node.chain.stored.find_lost_records();
+        node
     }
 
     /// Returns an empty archive of the same genesis.
