@@ -25,7 +25,20 @@ After an upgrade without any archive, every node lacks the early leaves for ever
 
 `compute_retention_plan` is a pure function of the segment sizes and of what readers hold. An explicit `retained_blocks` turns the default of 16 GiB off, because an operator who set it has sized the disk for it.
 
-A publisher's hold ends below 4 GiB of free space. The logs are pruned from their low end, so that loses the oldest unpublished blocks, and the publisher reports them.
+A publisher's hold first ended altogether below 4 GiB of free space. One missing byte then deleted every unpublished block beyond `retained_bytes`, which can be weeks. The options once the disk is full, by reasoning only:
+
+| Option | Loss | Verdict |
+| --- | --- | --- |
+| Keep the oldest, and drop from the middle | What exceeds the disk, less any blocks that peers still retain | The newest blocks must stay for recovery and for peers, so peers with default settings have nothing that this node lacks, and the loss is equal. A hole in a log also counts as damage, so backfill would fill the disk again, unless a new durable marker excluded it. |
+| **Prune the oldest, only as far as the disk needs** | What exceeds the disk | Chosen. It needs no state, and the node's range stays contiguous. |
+
+The free space and the alert's metric were updated after each step of the publisher. A write that blocks, as on a lost network file system, froze both, so the disk would have filled without an alert. Another thread now updates them.
+
+## Below a lost block
+
+Backfill verified each block against its child, and so stopped for good at a block that nobody had. A history record names its block, and the leaves verify any record, so only the position of the next stored block was missing. Probing 16 heights for each turn of 30 s would take a day for a hole of 46,000 heights. A peer now names its last block up to a height, and a store's tables are searched by segment.
+
+That block's commit certificate is in its lost child, and its validators are long forgotten. Keeping the sender's copy would let a faulty peer plant a false one, for which others would ban this node. The node stores one without signers instead, and replaces it if the child arrives. No proof for a client uses it.
 
 ## Reading a store
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use crate::NodeOptions;
 use crate::host::ThreadHost;
 
+const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Starts to publish, if `options` name a directory. Call it before the executor applies a block.
 pub(crate) fn start_publisher(
     options: &NodeOptions,
@@ -26,14 +28,19 @@ pub(crate) fn start_publisher(
     let name = identity.signing_key.get_public_key().to_string();
     let mut publisher = HistoryPublisher::new(&host.chain, directory.into(), &name);
     let (data_directory, origin) = (options.data_directory.clone(), Instant::now());
+    // A write to a network file system can block for hours, which must not fill the disk unnoticed.
+    host.spawn_thread("history-monitor", move |host| {
+        loop {
+            let stored = &host.chain.stored;
+            stored.set_free_bytes(read_free_bytes(&data_directory));
+            host.peers.metrics.unpublished_heights.set(stored.count_unpublished_heights() as i64);
+            sleep(MONITOR_INTERVAL);
+        }
+    })?;
     host.spawn_thread("history-writer", move |host| {
         lower_thread_priority(CLIENT_NICE_INCREMENT);
         loop {
-            let delay =
-                publisher.run_step(&host.chain, origin.elapsed(), read_free_bytes(&data_directory));
-            let height_count = publisher.count_unpublished_heights(&host.chain);
-            host.peers.metrics.unpublished_heights.set(height_count as i64);
-            sleep(delay);
+            sleep(publisher.run_step(&host.chain, origin.elapsed()));
         }
     })
 }

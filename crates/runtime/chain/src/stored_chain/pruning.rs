@@ -5,12 +5,16 @@ use dervanta_types::Height;
 use super::retention::{RetentionInputs, compute_retention_plan};
 use crate::{ChainError, StoredChain};
 
+/// Pruning removes unpublished records only to keep this much of the disk free.
+const MIN_FREE_BYTES: u64 = 4 << 30;
+
 /// What the readers of the store have asked pruning to keep.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RetentionHolds {
     /// The lowest height that a peer has fetched since the last pruning.
     leased_height: Option<Height>,
     unpublished_height: Option<Height>,
+    deficit_bytes: u64,
     /// The marketplace index has yet to store the blocks above this height.
     pub indexed_height: Option<Height>,
     /// The index serves the states from this height, whose proofs need their history records.
@@ -24,9 +28,23 @@ impl StoredChain {
         *leased_height = Some(leased_height.map_or(height, |other| other.min(height)));
     }
 
-    /// Makes pruning keep every record from `height`, whatever its size. `None` ends that.
-    pub fn set_unpublished_height(&self, height: Option<Height>) {
-        self.holds.lock().unpublished_height = height;
+    /// Makes pruning keep the records from `height`, beyond `retained_bytes`.
+    pub fn set_unpublished_height(&self, height: Height) {
+        self.holds.lock().unpublished_height = Some(height);
+    }
+
+    /// Returns the number of final heights from that of [`Self::set_unpublished_height`].
+    pub fn count_unpublished_heights(&self) -> u64 {
+        let end_height = self.get_height().get_next();
+        self.holds
+            .lock()
+            .unpublished_height
+            .map_or(0, |height| end_height.0.saturating_sub(height.0))
+    }
+
+    /// Records the free space of the data directory, which limits the unpublished records.
+    pub fn set_free_bytes(&self, free_bytes: u64) {
+        self.holds.lock().deficit_bytes = MIN_FREE_BYTES.saturating_sub(free_bytes);
     }
 
     /// Removes what the node no longer needs, after it has written the snapshot of `snapshot_height`.
@@ -42,6 +60,7 @@ impl StoredChain {
             replay_bases: self.list_replay_bases(),
             leased_height,
             unpublished_height: holds.unpublished_height,
+            deficit_bytes: holds.deficit_bytes,
             is_archive: self.is_archive(),
             retained_block_count: self.options.retained_block_count,
             retained_bytes: self.options.retained_bytes,
@@ -59,7 +78,19 @@ impl StoredChain {
         for height in plan.removed_snapshots {
             store.snapshots.remove_snapshot(height.0)?;
         }
-        (plan.first_retained_height)
-            .map_or(Ok(()), |height| store.prune_before(height, holds.min_provable_height))
+        let Some(height) = plan.first_retained_height else { return Ok(()) };
+        let unpublished_height =
+            holds.unpublished_height.map(|height| height.max(self.get_first_block_height()));
+        store.prune_before(height, holds.min_provable_height)?;
+        let end_height = self.get_first_block_height();
+        if let Some(first_height) = unpublished_height.filter(|&height| height < end_height) {
+            tracing::warn!(
+                event = "unpublished_blocks_pruned",
+                first_height = first_height.0,
+                last_height = end_height.0 - 1,
+                "pruned unpublished blocks, because data_directory is nearly full"
+            );
+        }
+        Ok(())
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct RetentionInputs {
     pub leased_height: Option<Height>,
     /// The lowest block that the node has yet to publish.
     pub unpublished_height: Option<Height>,
+    /// The space that the disk lacks. The oldest unpublished segments are removed to free it.
+    pub deficit_bytes: u64,
     pub is_archive: bool,
     pub retained_block_count: u64,
     pub retained_bytes: u64,
@@ -59,6 +61,16 @@ pub(super) fn compute_retention_plan(inputs: &RetentionInputs) -> RetentionPlan 
             let all_segments = [&inputs.block_segments[..], &inputs.other_segments].concat();
             let max_leased_bytes = LEASED_SIZE_FACTOR * inputs.newest_snapshot_bytes;
             let lease_limit = find_suffix_within(inputs.block_segments.clone(), max_leased_bytes);
+            let stored_bytes: u64 = all_segments.iter().map(|segment| segment.1).sum();
+            let unpublished_height = match inputs.deficit_bytes {
+                0 => inputs.unpublished_height,
+                bytes => (inputs.unpublished_height)
+                    .zip(find_suffix_within(
+                        all_segments.clone(),
+                        stored_bytes.saturating_sub(bytes),
+                    ))
+                    .map(|(height, limit)| height.max(limit)),
+            };
             let bounds = [
                 Some(oldest_height),
                 Some(Height(
@@ -67,7 +79,7 @@ pub(super) fn compute_retention_plan(inputs: &RetentionInputs) -> RetentionPlan 
                 find_suffix_within(all_segments, inputs.retained_bytes),
                 inputs.leased_height.zip(lease_limit).map(|(height, limit)| height.max(limit)),
                 inputs.index_base,
-                inputs.unpublished_height,
+                unpublished_height,
             ];
             bounds.into_iter().flatten().min()
         }
@@ -128,6 +140,16 @@ mod tests {
         for (height, expected) in [(650, 650), (5, 601)] {
             let plan = compute_plan(|inputs| inputs.leased_height = Some(Height(height)));
             assert_eq!(plan.1, Some(expected));
+        }
+    }
+
+    #[test]
+    fn removes_only_as_many_unpublished_segments_as_the_disk_needs() {
+        for (deficit_bytes, expected) in [(0, 7), (1, 101), (100, 101), (250, 301), (5000, 900)] {
+            let plan = compute_plan(|inputs| {
+                (inputs.unpublished_height, inputs.deficit_bytes) = (Some(Height(7)), deficit_bytes)
+            });
+            assert_eq!(plan.1, Some(expected), "deficit_bytes {deficit_bytes}");
         }
     }
 

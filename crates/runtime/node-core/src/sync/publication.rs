@@ -17,8 +17,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Objects are immutable, so publication waits at a gap until its repair has stalled for this long.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
-/// With less free space in the data directory, pruning no longer keeps the unpublished records.
-pub const MIN_FREE_BYTES: u64 = 4 << 30;
 
 /// Drives a [`Publisher`], and makes pruning wait for it.
 pub struct HistoryPublisher {
@@ -27,47 +25,20 @@ pub struct HistoryPublisher {
     incomplete_heights: Option<(Vec<HeightSet>, Duration)>,
     /// The gaps of each log that publication has passed. They are published again as they fill.
     skipped_heights: [HeightSet; 3],
-    is_holding: bool,
 }
 
 impl HistoryPublisher {
     /// Call it before `chain` can prune. `name` must differ between the publishers of `directory`.
     pub fn new(chain: &Chain, directory: StoragePath, name: &str) -> Self {
         let publisher = Publisher::new(directory, chain.head.get_genesis().chain_id, name);
-        chain.stored.set_unpublished_height(Some(publisher.get_unpublished_height()));
-        Self {
-            publisher,
-            incomplete_heights: None,
-            skipped_heights: Default::default(),
-            is_holding: true,
-        }
+        chain.stored.set_unpublished_height(publisher.get_unpublished_height());
+        Self { publisher, incomplete_heights: None, skipped_heights: Default::default() }
     }
 
-    /// Returns the number of final heights of `chain` above the last published segment.
-    pub fn count_unpublished_heights(&self, chain: &Chain) -> u64 {
-        chain
-            .head
-            .get_height()
-            .get_next()
-            .0
-            .saturating_sub(self.publisher.get_unpublished_height().0)
-    }
-
-    /// Publishes at most one object, and returns the delay until the next step. `free_bytes` is the
-    /// free space of the data directory.
-    pub fn run_step(&mut self, chain: &Chain, now: Duration, free_bytes: u64) -> Duration {
+    /// Publishes at most one object, and returns the delay until the next step.
+    pub fn run_step(&mut self, chain: &Chain, now: Duration) -> Duration {
         let result = self.publish_object(chain, now);
-        let (height, is_holding) =
-            (self.publisher.get_unpublished_height(), free_bytes >= MIN_FREE_BYTES);
-        chain.stored.set_unpublished_height(is_holding.then_some(height));
-        if std::mem::replace(&mut self.is_holding, is_holding)
-            && !is_holding
-            && !chain.stored.is_archive()
-        {
-            let message =
-                "data_directory is nearly full, so pruning no longer waits for publication";
-            warn!(event = "history_hold_released", height = height.0, free_bytes, message);
-        }
+        chain.stored.set_unpublished_height(self.publisher.get_unpublished_height());
         match result {
             Ok(None) => return POLL_INTERVAL,
             Ok(Some(Publication::Segment(heights))) => {

@@ -10,19 +10,14 @@ use dervanta_types::{Checkpoint, Height};
 
 use super::trust::{Fixture, LOG_NAMES, YEAR_MS};
 use crate::sync::history_download::{HistoryDownloader, TipUpdate};
-use crate::sync::publication::{HistoryPublisher, MIN_FREE_BYTES};
+use crate::sync::publication::HistoryPublisher;
 
 fn create_publisher(node: &Fixture) -> HistoryPublisher {
     HistoryPublisher::new(&node.chain, node.get_path("history").into(), "test")
 }
 
-fn publish_objects(
-    publisher: &mut HistoryPublisher,
-    node: &Fixture,
-    seconds: u64,
-    free_bytes: u64,
-) {
-    while publisher.run_step(&node.chain, Duration::from_secs(seconds), free_bytes).is_zero() {}
+fn publish_objects(publisher: &mut HistoryPublisher, node: &Fixture, seconds: u64) {
+    while publisher.run_step(&node.chain, Duration::from_secs(seconds)).is_zero() {}
 }
 
 fn open_store(node: &Fixture) -> HistoryStore {
@@ -47,7 +42,7 @@ fn publish_chain(node: &Fixture, offset_ms: u64) -> (Fixture, Checkpoint) {
     let mut publisher = create_publisher(&archive);
     let checkpoints = [75, 100, 135].map(|height| {
         extend_chain(&mut archive, height, offset_ms);
-        publish_objects(&mut publisher, &archive, 0, MIN_FREE_BYTES);
+        publish_objects(&mut publisher, &archive, 0);
         archive.chain.head.read_state().create_checkpoint()
     });
     (archive, checkpoints[1])
@@ -117,8 +112,8 @@ fn archive_publishes_its_gap_once_a_store_has_supplied_the_blocks() {
 
     let mut publisher = create_publisher(&node);
     for (seconds, expected_count) in [(0, 131), (119, 131), (120, 3)] {
-        publish_objects(&mut publisher, &node, seconds, MIN_FREE_BYTES);
-        assert_eq!(publisher.count_unpublished_heights(&node.chain), expected_count);
+        publish_objects(&mut publisher, &node, seconds);
+        assert_eq!(node.chain.stored.count_unpublished_heights(), expected_count);
     }
     // Only peers have the blocks above the last segment.
     for height in [130, 129].map(Height) {
@@ -126,7 +121,7 @@ fn archive_publishes_its_gap_once_a_store_has_supplied_the_blocks() {
     }
     download_history(&mut node, &[&peer], None);
     assert!(node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
-    publish_objects(&mut publisher, &node, 121, MIN_FREE_BYTES);
+    publish_objects(&mut publisher, &node, 121);
     for kind in [RecordKind::Block, RecordKind::Results, RecordKind::HistoryRecord] {
         for height in (1..=128).map(Height) {
             let read_record =
@@ -147,14 +142,14 @@ fn archive_takes_and_publishes_the_blocks_below_those_that_a_store_lacks() {
     let [mut publisher, ..] = [&node, &first_peer, &second_peer].map(|archive| {
         let mut publisher = create_publisher(archive);
         for seconds in [0, 120] {
-            publish_objects(&mut publisher, archive, seconds, MIN_FREE_BYTES);
+            publish_objects(&mut publisher, archive, seconds);
         }
         publisher
     });
     download_history(&mut node, &[&first_peer], None);
     assert_eq!(node.chain.stored.list_block_gaps(), [51..=150]);
     for (seconds, expected_count) in [(121, 9), (241, 50)] {
-        publish_objects(&mut publisher, &node, seconds, MIN_FREE_BYTES);
+        publish_objects(&mut publisher, &node, seconds);
         assert_eq!(open_store(&node).list_block_heights(Height(1)).unwrap().len(), expected_count);
     }
 
@@ -172,8 +167,9 @@ fn pruning_waits_for_a_failing_directory_while_the_disk_has_space() {
     let mut node = Fixture::new(0);
     fs::write(node.get_path("history"), []).unwrap();
     let mut publisher = create_publisher(&node);
-    for (free_bytes, expected_height) in [(MIN_FREE_BYTES, 1), (MIN_FREE_BYTES - 1, 129)] {
-        let events = capture_events(|| publish_objects(&mut publisher, &node, 0, free_bytes));
+    for (free_bytes, expected_height) in [(4 << 30, 1), (4 << 30, 1), (0, 193)] {
+        node.chain.stored.set_free_bytes(free_bytes);
+        let events = capture_events(|| publish_objects(&mut publisher, &node, 0));
         assert_eq!(events.last().unwrap()["event"], "history_publication_failed");
         for _ in 0..70 {
             node.apply_block(get_unix_time_ms());
@@ -181,4 +177,15 @@ fn pruning_waits_for_a_failing_directory_while_the_disk_has_space() {
         }
         assert_eq!(node.chain.stored.get_first_block_height(), Height(expected_height));
     }
+}
+
+#[test]
+fn nearly_full_disk_costs_only_the_oldest_unpublished_segment() {
+    let mut node = Fixture::new(YEAR_MS);
+    let _blocked_publisher = create_publisher(&node);
+    extend_chain(&mut node, 190, 0);
+    node.chain.stored.set_free_bytes((4 << 30) - 1);
+    extend_chain(&mut node, 200, 0);
+    assert_eq!(node.chain.stored.get_first_block_height(), Height(33));
+    assert_eq!(node.chain.stored.count_unpublished_heights(), 200);
 }
