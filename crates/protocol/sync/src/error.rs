@@ -43,11 +43,6 @@ pub enum CheckpointError {
     )]
     HistoryMismatch { height: Height, origin: CheckpointSource },
     #[error(
-        "cannot compare the pinned block of --checkpoint with the local chain, which has no block \
-         ID of height {height}; restart with the text of `dervanta checkpoint` in its place"
-    )]
-    Incomparable { height: Height },
-    #[error(
         "the local state of height {} is older than evidence_period, so its validators could \
          forge a chain; pass a current --checkpoint, --checkpoint-file or --checkpoint-url. If the \
          chain is paused at that height, run `dervanta confirm-checkpoint --checkpoint {tip}` instead",

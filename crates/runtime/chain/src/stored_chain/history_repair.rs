@@ -49,12 +49,17 @@ impl StoredChain {
         list_last_heights(self.store.leaves.get_missing_heights())
     }
 
+    /// Returns whether the node's leaves show that `record` is the true one of its height.
+    pub fn verify_history_record(&self, record: &HistoryRecord) -> bool {
+        self.find_history_root(record.get_height()) == Some(record.compute_root())
+    }
+
     /// Stores an untrusted `record` if it is the true one of a missing height, and returns whether
     /// it is.
     pub fn repair_history_record(&self, record: &HistoryRecord) -> Result<bool, ChainError> {
         let (height, log) = (record.get_height(), &self.store.logs.history);
         let is_repair = self.is_missing(log, height)
-            && self.find_history_root(height) == Some(record.compute_root())
+            && self.verify_history_record(record)
             && self.write_if_missing(log, height, || self.store.write_history_record(record))?;
         if is_repair {
             tracing::info!(

@@ -9,7 +9,7 @@ use dervanta_storage::StoragePath;
 use dervanta_sync::{
     CheckpointError, CheckpointSource, LocalChain, PauseStatement, PinnedBlock, TrustRoot,
 };
-use dervanta_types::{Checkpoint, GenesisHeader, Height, ValidatorId};
+use dervanta_types::{Checkpoint, GenesisHeader, Height, HistoryBlock, HistoryRecord, ValidatorId};
 use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
@@ -73,8 +73,12 @@ impl CheckpointSources {
         self.poll_checkpoints()?;
         let state = self.chain.head.read_state();
         let height = state.tip.height;
-        if let Some(block) = self.pending_block.filter(|block| block.height <= height) {
-            return Err(CheckpointError::Incomparable { height: block.height }.into());
+        if let Some(height) = self.get_uncompared_height() {
+            warn!(
+                event = "checkpoint_uncompared",
+                height = height.0,
+                "the pinned block of --checkpoint is compared once a peer supplies its history record"
+            );
         }
         for (checkpoint, origin) in self.trust_root.get_pending_checkpoints() {
             if checkpoint.height <= height {
@@ -144,6 +148,24 @@ impl CheckpointSources {
             Some(block) => self.store_verified_block(block),
             None => Ok(()),
         }
+    }
+
+    /// Returns the height of the pinned block, if the tip has passed it without a comparison.
+    pub fn get_uncompared_height(&self) -> Option<Height> {
+        Some(self.pending_block?.height).filter(|&height| height <= self.chain.head.get_height())
+    }
+
+    /// Compares the pinned block with a peer's `record`, if that is the true one of its height.
+    pub fn handle_history_record(&mut self, record: &HistoryRecord) -> Result<()> {
+        if let Some(block) = self.pending_block.filter(|block| block.height == record.get_height())
+            && let HistoryBlock::Recorded(recorded) = record.entry.block
+            && self.chain.stored.verify_history_record(record)
+        {
+            block.check_block(block.height, recorded.block_id)?;
+            self.pending_block = None;
+            self.store_verified_block(block)?;
+        }
+        Ok(())
     }
 
     fn get_genesis(&self) -> &GenesisHeader {

@@ -143,8 +143,11 @@ impl SyncService {
             self.outputs.push(SyncOutput::DownloadCheckpoint);
         }
         let stored = &self.chain.stored;
-        let records =
-            stored.list_repairable_history_heights().into_iter().map(SyncRequest::HistoryRecord);
+        let records = stored
+            .list_repairable_history_heights()
+            .into_iter()
+            .chain(self.checkpoints.get_uncompared_height())
+            .map(SyncRequest::HistoryRecord);
         let leaves =
             stored.list_repairable_leaf_heights().into_iter().map(SyncRequest::HistoryLeaves);
         let blocks = stored
@@ -225,6 +228,7 @@ impl SyncService {
                 self.outputs.push(SyncOutput::DeliverDealing(peer, dealing));
             }
             PeerMessage::Sync(SyncMessage::HistoryRecord(Some(record))) => {
+                self.checkpoints.handle_history_record(&record)?;
                 self.repair_history(peer, &record)?
             }
             PeerMessage::Sync(SyncMessage::HistoryLeaves(Some(run))) => {

@@ -75,20 +75,35 @@ fn compares_a_checkpoint_once_a_peer_supplies_its_leaf() {
 }
 
 #[test]
-fn accepts_a_pinned_block_at_a_pruned_height_only_if_it_has_verified_it() {
+fn compares_a_pinned_block_at_a_pruned_height_with_a_peers_true_record() {
     let (mut fixture, _, block) = create_node(0);
     let false_block = PinnedBlock { block_id: BlockId([1; 32]), ..block };
     let error = start_sources(&fixture, configure_pin(false_block)).err();
     assert!(matches!(error, Some(CheckpointError::Contradicted { .. })), "{error:?}");
     start_sources(&fixture, configure_pin(block)).unwrap();
 
+    let record = fixture.chain.stored.read_history_record(Height(1)).unwrap();
+    let forged_record = create_node(0).0.chain.stored.read_history_record(Height(1)).unwrap();
     fixture.prune_tip();
     let fixture = fixture.restart_node(|_| {});
-    start_sources(&fixture, configure_pin(block)).unwrap();
     assert_eq!(
-        start_sources(&fixture, configure_pin(false_block)).err(),
-        Some(CheckpointError::Incomparable { height: Height(1) })
+        start_sources(&fixture, configure_pin(block)).unwrap().get_uncompared_height(),
+        None
     );
+    let error = start_sources(&fixture, configure_pin(false_block))
+        .unwrap()
+        .handle_history_record(&record)
+        .unwrap_err()
+        .downcast()
+        .unwrap();
+    assert!(matches!(error, CheckpointError::Contradicted { .. }), "{error:?}");
+
+    let fixture = fixture.restart_node(|path| fs::remove_file(path.join("manifest")).unwrap());
+    let mut sources = start_sources(&fixture, configure_pin(block)).unwrap();
+    for (record, expected) in [(forged_record, Some(Height(1))), (record, None)] {
+        sources.handle_history_record(&record).unwrap();
+        assert_eq!(sources.get_uncompared_height(), expected);
+    }
 }
 
 #[test]
