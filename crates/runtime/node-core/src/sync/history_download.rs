@@ -171,11 +171,12 @@ impl HistoryDownloader {
 
     fn fetch_block(&mut self, source_index: usize) -> Option<FinalBlock> {
         let (source, height) = (&self.sources[source_index], self.expected_height.get_next());
+        let FinalBlock { block, certificate } = source.read_block(height)?;
+        // The tip can expire during that read.
         let proven_id = match self.chain.head.may_follow_chain() {
             true => None,
             false => Some(self.prove_block_id(source, height)?),
         };
-        let FinalBlock { block, certificate } = source.read_block(height)?;
         if proven_id.is_none_or(|block_id| block_id == block.header.compute_id())
             && self.verifier.verify_certificate(&block.header, &certificate)
                 == FinalityVerdict::Proven
