@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Action, Message, Status};
+use dervanta_consensus::{Action, Artifact, Message, Status};
 use dervanta_transfer::{BlockOutline, BlockPiece};
-use dervanta_types::{Certificate, Height, LaneSegment, ValidatorId};
+use dervanta_types::{Certificate, Height, LaneSegment, ValidatorId, VoteKind};
 
 use crate::support::*;
 
@@ -54,5 +54,22 @@ fn bans_the_sender_of_a_false_commit_certificate_but_not_of_a_placeholder() {
         host.deliver_message(peer, Message::BlockResponse(BlockPiece::Outline(outline, None)));
         let is_ban = |action: &Action| matches!(action, Action::BanPeer { .. });
         assert_eq!(host.poll_after(Duration::ZERO).iter().any(is_ban), !is_placeholder);
+    }
+}
+
+/// A block from a checkpoint's proof or from a history store bypasses the replica.
+#[test]
+fn height_is_live_only_if_the_replica_has_decided_its_parent() {
+    for is_decided in [false, true] {
+        let mut host = Host::new(ValidatorId(100));
+        if is_decided {
+            let block_id = host.deliver_proposal(0, |_| {});
+            host.deliver_artifact(Artifact::Certificate(create_certificate(VoteKind::Commit(
+                block_id,
+            ))));
+        }
+        host.poll_after(ROUND_INTERVAL);
+        host.finish_execution();
+        assert_eq!(host.get_progress().is_live, is_decided);
     }
 }
