@@ -20,6 +20,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Applies instead during the download of a peer's snapshot, which faulty peers can prolong.
 const PEER_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// A source that does not answer costs two timeouts for each height.
+const FAILURE_COST: Duration = Duration::from_secs(20);
+/// Each slower source gets about this fraction of the time.
+const COST_DECAY_DIVISOR: u32 = 16;
 
 /// What the host passes to the executor before the next step.
 pub enum TipUpdate {
@@ -43,6 +47,8 @@ impl TipUpdate {
 pub struct HistoryDownloader {
     chain: Arc<Chain>,
     sources: Vec<HistorySource>,
+    /// The position of the only source that the last step needed, and the start of that step.
+    measurement: Option<(usize, Duration)>,
     verifier: TrustRoot<Chain>,
     pinned_block: Option<PinnedBlock>,
     /// It stays until the tip reaches it, because a store lacks the newest heights.
@@ -70,6 +76,7 @@ impl HistoryDownloader {
         Self {
             sources: sources.collect(),
             verifier: TrustRoot::new(chain.clone(), chain.head.get_genesis().header.clone()),
+            measurement: None,
             pinned_block,
             checkpoint: None,
             expected_height: chain.head.get_height(),
@@ -88,7 +95,8 @@ impl HistoryDownloader {
         checkpoint: Option<Checkpoint>,
         free_bytes: u64,
     ) -> anyhow::Result<(Option<TipUpdate>, Duration)> {
-        let has_backfilled = self.backfill_gaps()? || self.search_gaps(now)?;
+        self.sort_sources(now);
+        let has_backfilled = self.backfill_gaps(now)? || self.search_gaps(now)?;
         let height = self.chain.head.get_height();
         if std::mem::replace(&mut self.expected_height, height) != height
             || self.chain.head.is_synced()
@@ -103,23 +111,43 @@ impl HistoryDownloader {
             .get_snapshot_progress()
             .map_or(STALL_TIMEOUT, |_| PEER_DOWNLOAD_TIMEOUT);
         let update = match now >= self.peer_progress_time + timeout {
-            true => self.fetch_update(free_bytes)?,
+            true => self.fetch_update(now, free_bytes)?,
             false => None,
         };
         let delay = if has_backfilled || update.is_some() { Duration::ZERO } else { POLL_INTERVAL };
         Ok((update, delay))
     }
 
-    fn backfill_gaps(&mut self) -> Result<bool, ChainError> {
-        let (stored, mut has_stored) = (&self.chain.stored, false);
+    /// The fastest source goes first. The others' costs decay, so that each is measured again.
+    fn sort_sources(&mut self, now: Duration) {
+        if let Some((position, start_time)) = self.measurement.take() {
+            for source in &mut self.sources {
+                source.cost = match source.position == position {
+                    true => now - start_time,
+                    false => source.cost.saturating_sub((now - start_time) / COST_DECAY_DIVISOR),
+                };
+            }
+        }
+        self.sources.sort_by_key(|source| source.cost);
+    }
+
+    /// Records that the source at `index` has supplied what the earlier ones lacked, in the step that
+    /// started at `now`.
+    fn record_success(&mut self, now: Duration, index: usize) {
+        self.sources[..index].iter_mut().for_each(|source| source.cost = FAILURE_COST);
+        self.sources[index].cost = Duration::ZERO;
+        self.measurement = (index == 0).then(|| (self.sources[0].position, now));
+    }
+
+    fn backfill_gaps(&mut self, now: Duration) -> Result<bool, ChainError> {
+        let (stored, mut has_stored) = (self.chain.stored.clone(), false);
         let block_heights = stored.list_block_gaps().into_iter().map(|gap| Height(*gap.end()));
         for height in
             BTreeSet::from_iter(block_heights.chain(stored.list_repairable_history_heights()))
         {
             for index in 0..self.sources.len() {
                 if stored.backfill_height(&self.sources[index], height)? {
-                    // The sources that have failed go last.
-                    self.sources.rotate_left(index);
+                    self.record_success(now, index);
                     has_stored = true;
                     break;
                 }
@@ -143,7 +171,11 @@ impl HistoryDownloader {
     }
 
     /// An archive needs every block anyway, so it takes a snapshot only if no store has the next one.
-    fn fetch_update(&mut self, free_bytes: u64) -> anyhow::Result<Option<TipUpdate>> {
+    fn fetch_update(
+        &mut self,
+        now: Duration,
+        free_bytes: u64,
+    ) -> anyhow::Result<Option<TipUpdate>> {
         let is_archive = self.chain.stored.is_archive();
         for is_block in [is_archive, !is_archive] {
             for index in 0..self.sources.len() {
@@ -156,7 +188,7 @@ impl HistoryDownloader {
                     }),
                 };
                 if let Some((height, update)) = update {
-                    self.sources.rotate_left(index);
+                    self.record_success(now, index);
                     self.expected_height = height;
                     return Ok(Some(update));
                 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::time::Duration;
 
 use dervanta_chain::BlockArchive;
 use dervanta_history_store::{HistoryStore, RecordKind, StoreManifest};
@@ -23,13 +24,15 @@ pub(super) struct HistorySource {
     store: HistoryStore,
     /// The position among `history_urls`, from 1. The log omits a URL, which may hold a password.
     pub position: usize,
+    /// The estimated duration of a step with this source.
+    pub cost: Duration,
     /// The leaves of the last valid path, most of which the path of the next height shares.
     path_leaves: RefCell<BTreeMap<Height, HistoryLeaf>>,
 }
 
 impl HistorySource {
     pub fn new(store: HistoryStore, position: usize) -> Self {
-        Self { store, position, path_leaves: RefCell::default() }
+        Self { store, position, cost: Duration::ZERO, path_leaves: RefCell::default() }
     }
 
     pub fn report_failure(&self, error: impl Display) {

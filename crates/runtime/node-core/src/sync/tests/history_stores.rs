@@ -1,10 +1,13 @@
 //! Publication to a directory, and nodes that have no other source than true and forged stores.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use dervanta_history_store::{HistoryStore, RecordKind};
+use dervanta_history_store::{HistoryStore, HistoryStoreError, ObjectSource, RecordKind};
 use dervanta_log_capture::capture_events;
+use dervanta_storage::StoragePath;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height};
 
@@ -21,10 +24,7 @@ fn publish_objects(publisher: &mut HistoryPublisher, node: &Fixture, seconds: u6
 }
 
 fn open_store(node: &Fixture) -> HistoryStore {
-    HistoryStore::new(
-        dervanta_storage::StoragePath::from(node.get_path("history")),
-        node.genesis.chain_id,
-    )
+    HistoryStore::new(StoragePath::from(node.get_path("history")), node.genesis.chain_id)
 }
 
 /// Applies blocks up to `last_height`, each `offset_ms` after its round's start, with their snapshots.
@@ -188,4 +188,47 @@ fn nearly_full_disk_costs_only_the_oldest_unpublished_segment() {
     extend_chain(&mut node, 200, 0);
     assert_eq!(node.chain.stored.get_first_block_height(), Height(33));
     assert_eq!(node.chain.stored.count_unpublished_heights(), 200);
+}
+
+/// Each read adds `latency_ms` to the virtual time.
+struct DelayedSource {
+    directory: StoragePath,
+    latency_ms: u64,
+    time_ms: Arc<AtomicU64>,
+}
+
+impl ObjectSource for DelayedSource {
+    fn read_range(
+        &self,
+        name: &str,
+        offset: u64,
+        size_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, HistoryStoreError> {
+        self.time_ms.fetch_add(self.latency_ms, Ordering::Relaxed);
+        self.directory.read_range(name, offset, size_bytes)
+    }
+}
+
+#[test]
+fn slow_store_supplies_only_one_height_beside_a_fast_one() {
+    let mut node = Fixture::with_options(YEAR_MS, true);
+    let (peer, _) = publish_chain(&node, 0);
+    extend_chain(&mut node, 135, 0);
+    let (node, time_ms) = (node.lose_records(&["blocks"], 2..=101), Arc::new(AtomicU64::new(0)));
+    let stores = [900, 1].map(|latency_ms| {
+        let source = DelayedSource {
+            directory: peer.get_path("history").into(),
+            latency_ms,
+            time_ms: time_ms.clone(),
+        };
+        HistoryStore::new(source, node.genesis.chain_id)
+    });
+    let mut downloader = HistoryDownloader::new(node.chain.clone(), stores.into(), None);
+    for _ in 0..100 {
+        downloader
+            .run_step(Duration::from_millis(time_ms.load(Ordering::Relaxed)), None, 0)
+            .unwrap();
+    }
+    assert_eq!(node.chain.stored.list_block_gaps(), []);
+    assert_eq!(time_ms.load(Ordering::Relaxed), 2 * 900 + 2 * 99);
 }
