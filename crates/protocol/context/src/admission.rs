@@ -56,7 +56,26 @@ fn create_account_admission(
         {
             (Payer::LARGE_CLASS, fee, 0)
         }
-        _ => (Payer::PLAIN_CLASS, fee, 0),
+        Operation::CreateAccount { .. }
+        | Operation::Transfer { .. }
+        | Operation::MintItem { .. }
+        | Operation::TransferItem { .. }
+        | Operation::ListItem { .. }
+        | Operation::CancelListing { .. }
+        | Operation::BuyItem { .. }
+        | Operation::CreateDraw(_)
+        | Operation::BuyTickets { .. }
+        | Operation::CancelDraw { .. }
+        | Operation::Exit { .. }
+        | Operation::Withdraw { .. }
+        | Operation::BurnItem { .. }
+        | Operation::ChangeKey { .. }
+        | Operation::SetRecoveryKey { .. }
+        | Operation::RecoverAccount { .. }
+        | Operation::CreateCollection(_)
+        | Operation::MintEditions { .. }
+        | Operation::CreateDrawWithRules { .. }
+        | Operation::BuyTicketsWithTotal { .. } => (Payer::PLAIN_CLASS, fee, 0),
     };
     let payer = Payer { class, index: payer.0, group_id: None };
     let needs_verification = matches!(class, BOND_CLASS | ACCOUNT_EVIDENCE_CLASS);

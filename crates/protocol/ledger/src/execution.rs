@@ -249,7 +249,23 @@ impl Ledger {
                 | Operation::ListItem { item, .. }
                 | Operation::CancelListing { item }
                 | Operation::BuyItem { item, .. } => items.push(item.0),
-                _ => {}
+                Operation::CreateAccount { .. }
+                | Operation::MintItem { .. }
+                | Operation::CreateDraw(_)
+                | Operation::BuyTickets { .. }
+                | Operation::CancelDraw { .. }
+                | Operation::Bond(_)
+                | Operation::Exit { .. }
+                | Operation::Withdraw { .. }
+                | Operation::SubmitEvidence(_)
+                | Operation::BurnItem { .. }
+                | Operation::ChangeKey { .. }
+                | Operation::SetRecoveryKey { .. }
+                | Operation::RecoverAccount { .. }
+                | Operation::CreateCollection(_)
+                | Operation::MintEditions { .. }
+                | Operation::CreateDrawWithRules { .. }
+                | Operation::BuyTicketsWithTotal { .. } => {}
             }
         }
         self.items.prefetch_rows(&items);

@@ -32,7 +32,26 @@ impl PreviousSequences {
             }
             Operation::TransferItem { item, recipient } => Some((item, recipient)),
             Operation::BuyItem { item, .. } => Some((item, signer)),
-            _ => None,
+            Operation::CreateAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::MintItem { .. }
+            | Operation::ListItem { .. }
+            | Operation::CancelListing { .. }
+            | Operation::CreateDraw(_)
+            | Operation::BuyTickets { .. }
+            | Operation::CancelDraw { .. }
+            | Operation::Bond(_)
+            | Operation::Exit { .. }
+            | Operation::Withdraw { .. }
+            | Operation::SubmitEvidence(_)
+            | Operation::BurnItem { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::SetRecoveryKey { .. }
+            | Operation::RecoverAccount { .. }
+            | Operation::CreateCollection(_)
+            | Operation::MintEditions { .. }
+            | Operation::CreateDrawWithRules { .. }
+            | Operation::BuyTicketsWithTotal { .. } => None,
         };
         let previous_row = item_move.and_then(|(item, _)| ledger.items.get_row(item.0));
         let created = ledger.apply_operation(scope, body, signer, operation)?;

@@ -84,7 +84,27 @@ impl State {
                 // The offender could be registered before the entry executes.
                 Err(failure) => require(evidence.offender < self.registry.get_next_id(), failure),
             },
-            _ => Ok(()),
+            Operation::CreateAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::MintItem { .. }
+            | Operation::TransferItem { .. }
+            | Operation::ListItem { .. }
+            | Operation::CancelListing { .. }
+            | Operation::BuyItem { .. }
+            | Operation::CreateDraw(_)
+            | Operation::BuyTickets { .. }
+            | Operation::CancelDraw { .. }
+            | Operation::Bond(_)
+            | Operation::Exit { .. }
+            | Operation::Withdraw { .. }
+            | Operation::BurnItem { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::SetRecoveryKey { .. }
+            | Operation::RecoverAccount { .. }
+            | Operation::CreateCollection(_)
+            | Operation::MintEditions { .. }
+            | Operation::CreateDrawWithRules { .. }
+            | Operation::BuyTicketsWithTotal { .. } => Ok(()),
         }
     }
 

@@ -142,7 +142,20 @@ impl Operation {
             Self::CreateCollection(terms) => terms.get_record_bytes(),
             Self::CreateDraw(terms) => terms.get_record_bytes(&[]),
             Self::CreateDrawWithRules { terms, rules } => terms.get_record_bytes(rules),
-            _ => 0,
+            Self::Transfer { .. }
+            | Self::TransferItem { .. }
+            | Self::ListItem { .. }
+            | Self::CancelListing { .. }
+            | Self::BuyItem { .. }
+            | Self::BuyTickets { .. }
+            | Self::CancelDraw { .. }
+            | Self::Bond(_)
+            | Self::Exit { .. }
+            | Self::Withdraw { .. }
+            | Self::SubmitEvidence(_)
+            | Self::BurnItem { .. }
+            | Self::RecoverAccount { .. }
+            | Self::BuyTicketsWithTotal { .. } => 0,
         }
     }
 }

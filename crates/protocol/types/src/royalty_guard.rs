@@ -67,7 +67,25 @@ impl RoyaltyGuard {
                     self.payments.extend((price.0 > 0).then_some((seller, collection)));
                 }
             }
-            _ => {}
+            Operation::CreateAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::MintItem { .. }
+            | Operation::CancelListing { .. }
+            | Operation::CreateDraw(_)
+            | Operation::BuyTickets { .. }
+            | Operation::CancelDraw { .. }
+            | Operation::Bond(_)
+            | Operation::Exit { .. }
+            | Operation::Withdraw { .. }
+            | Operation::SubmitEvidence(_)
+            | Operation::BurnItem { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::SetRecoveryKey { .. }
+            | Operation::RecoverAccount { .. }
+            | Operation::CreateCollection(_)
+            | Operation::MintEditions { .. }
+            | Operation::CreateDrawWithRules { .. }
+            | Operation::BuyTicketsWithTotal { .. } => {}
         }
         for prize in operation.get_draw_terms().iter().flat_map(|(terms, _)| &terms.prizes) {
             if let Prize::Item(item) = *prize {

@@ -167,10 +167,29 @@ fn iter_key_steps(body: &TransactionBody) -> impl Iterator<Item = (AccountId, Op
         RecoverAccount { account, .. } if step.reference_mask == 0 => {
             Some((account, step.operation))
         }
-        ChangeKey { .. } | SetRecoveryKey { .. } => {
+        Operation::ChangeKey { .. } | SetRecoveryKey { .. } => {
             Some((body.get_signer(step.signer_index)?.get_account()?, step.operation))
         }
-        _ => None,
+        Operation::CreateAccount { .. }
+        | Operation::Transfer { .. }
+        | Operation::MintItem { .. }
+        | Operation::TransferItem { .. }
+        | Operation::ListItem { .. }
+        | Operation::CancelListing { .. }
+        | Operation::BuyItem { .. }
+        | Operation::CreateDraw(_)
+        | Operation::BuyTickets { .. }
+        | Operation::CancelDraw { .. }
+        | Operation::Bond(_)
+        | Operation::Exit { .. }
+        | Operation::Withdraw { .. }
+        | Operation::SubmitEvidence(_)
+        | Operation::BurnItem { .. }
+        | Operation::RecoverAccount { .. }
+        | Operation::CreateCollection(_)
+        | Operation::MintEditions { .. }
+        | Operation::CreateDrawWithRules { .. }
+        | Operation::BuyTicketsWithTotal { .. } => None,
     })
 }
 

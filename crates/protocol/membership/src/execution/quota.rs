@@ -114,7 +114,26 @@ impl Quotas {
                 Operation::SubmitEvidence(evidence) => {
                     self.account_evidence.record_inclusion(evidence, source_index);
                 }
-                _ => {}
+                Operation::CreateAccount { .. }
+                | Operation::Transfer { .. }
+                | Operation::MintItem { .. }
+                | Operation::TransferItem { .. }
+                | Operation::ListItem { .. }
+                | Operation::CancelListing { .. }
+                | Operation::BuyItem { .. }
+                | Operation::CreateDraw(_)
+                | Operation::BuyTickets { .. }
+                | Operation::CancelDraw { .. }
+                | Operation::Exit { .. }
+                | Operation::Withdraw { .. }
+                | Operation::BurnItem { .. }
+                | Operation::ChangeKey { .. }
+                | Operation::SetRecoveryKey { .. }
+                | Operation::RecoverAccount { .. }
+                | Operation::CreateCollection(_)
+                | Operation::MintEditions { .. }
+                | Operation::CreateDrawWithRules { .. }
+                | Operation::BuyTicketsWithTotal { .. } => {}
             }
         }
     }

@@ -205,7 +205,24 @@ impl TransactionBody {
             CancelDraw { .. } | MintEditions { count: 2.., .. } if index < entries.len() => {
                 return Err(FormError::BulkOperationNotLast);
             }
-            _ => {}
+            CreateAccount { .. }
+            | Transfer { .. }
+            | MintItem { .. }
+            | TransferItem { .. }
+            | ListItem { .. }
+            | CancelListing { .. }
+            | BuyItem { .. }
+            | CreateDraw(_)
+            | BuyTickets { .. }
+            | CancelDraw { .. }
+            | BurnItem { .. }
+            | ChangeKey { .. }
+            | SetRecoveryKey { .. }
+            | RecoverAccount { .. }
+            | CreateCollection(_)
+            | MintEditions { .. }
+            | CreateDrawWithRules { .. }
+            | BuyTicketsWithTotal { .. } => {}
         }
         let Some(entry) = entries[..index].last() else { return Ok(()) };
         let iter_earlier = || self.iter_operations().take(index);

@@ -99,7 +99,13 @@ impl Operation {
                 check_width("collection", collection.0, ID_BIT_COUNT)?;
                 check_count("count", *count, MAX_MINT_COUNT)
             }
-            _ => Ok(()),
+            Self::CreateAccount { .. }
+            | Self::Transfer { .. }
+            | Self::Bond(_)
+            | Self::Exit { .. }
+            | Self::Withdraw { .. }
+            | Self::SubmitEvidence(_)
+            | Self::SetRecoveryKey { .. } => Ok(()),
         }
     }
 }

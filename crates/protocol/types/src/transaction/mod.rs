@@ -130,7 +130,28 @@ impl TransactionBody {
             {
                 Err(FormError::NewKeyNotCosigner)
             }
-            _ => Ok(()),
+            Operation::CreateAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::MintItem { .. }
+            | Operation::TransferItem { .. }
+            | Operation::ListItem { .. }
+            | Operation::CancelListing { .. }
+            | Operation::BuyItem { .. }
+            | Operation::CreateDraw(_)
+            | Operation::BuyTickets { .. }
+            | Operation::CancelDraw { .. }
+            | Operation::Bond(_)
+            | Operation::Exit { .. }
+            | Operation::Withdraw { .. }
+            | Operation::SubmitEvidence(_)
+            | Operation::BurnItem { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::SetRecoveryKey { .. }
+            | Operation::RecoverAccount { .. }
+            | Operation::CreateCollection(_)
+            | Operation::MintEditions { .. }
+            | Operation::CreateDrawWithRules { .. }
+            | Operation::BuyTicketsWithTotal { .. } => Ok(()),
         }
     }
 }

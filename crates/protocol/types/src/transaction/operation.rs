@@ -176,7 +176,26 @@ impl Operation {
         match *self {
             Self::BuyTickets { draw, ticket_count }
             | Self::BuyTicketsWithTotal { draw, ticket_count, .. } => Some((draw, ticket_count)),
-            _ => None,
+            Self::CreateAccount { .. }
+            | Self::Transfer { .. }
+            | Self::MintItem { .. }
+            | Self::TransferItem { .. }
+            | Self::ListItem { .. }
+            | Self::CancelListing { .. }
+            | Self::BuyItem { .. }
+            | Self::CreateDraw(_)
+            | Self::CancelDraw { .. }
+            | Self::Bond(_)
+            | Self::Exit { .. }
+            | Self::Withdraw { .. }
+            | Self::SubmitEvidence(_)
+            | Self::BurnItem { .. }
+            | Self::ChangeKey { .. }
+            | Self::SetRecoveryKey { .. }
+            | Self::RecoverAccount { .. }
+            | Self::CreateCollection(_)
+            | Self::MintEditions { .. }
+            | Self::CreateDrawWithRules { .. } => None,
         }
     }
 
@@ -185,7 +204,26 @@ impl Operation {
         match self {
             Self::CreateDraw(terms) => Some((terms, &[])),
             Self::CreateDrawWithRules { terms, rules } => Some((terms, rules)),
-            _ => None,
+            Self::CreateAccount { .. }
+            | Self::Transfer { .. }
+            | Self::MintItem { .. }
+            | Self::TransferItem { .. }
+            | Self::ListItem { .. }
+            | Self::CancelListing { .. }
+            | Self::BuyItem { .. }
+            | Self::BuyTickets { .. }
+            | Self::CancelDraw { .. }
+            | Self::Bond(_)
+            | Self::Exit { .. }
+            | Self::Withdraw { .. }
+            | Self::SubmitEvidence(_)
+            | Self::BurnItem { .. }
+            | Self::ChangeKey { .. }
+            | Self::SetRecoveryKey { .. }
+            | Self::RecoverAccount { .. }
+            | Self::CreateCollection(_)
+            | Self::MintEditions { .. }
+            | Self::BuyTicketsWithTotal { .. } => None,
         }
     }
 
@@ -195,7 +233,25 @@ impl Operation {
             Self::CreateAccount { public_key, .. }
             | Self::ChangeKey { public_key }
             | Self::RecoverAccount { public_key, .. } => Some(public_key),
-            _ => None,
+            Self::Transfer { .. }
+            | Self::MintItem { .. }
+            | Self::TransferItem { .. }
+            | Self::ListItem { .. }
+            | Self::CancelListing { .. }
+            | Self::BuyItem { .. }
+            | Self::CreateDraw(_)
+            | Self::BuyTickets { .. }
+            | Self::CancelDraw { .. }
+            | Self::Bond(_)
+            | Self::Exit { .. }
+            | Self::Withdraw { .. }
+            | Self::SubmitEvidence(_)
+            | Self::BurnItem { .. }
+            | Self::SetRecoveryKey { .. }
+            | Self::CreateCollection(_)
+            | Self::MintEditions { .. }
+            | Self::CreateDrawWithRules { .. }
+            | Self::BuyTicketsWithTotal { .. } => None,
         }
     }
 }

@@ -101,7 +101,15 @@ fn list_id_fields(operation: &mut Operation) -> Vec<IdField<'_>> {
             });
             fields.collect()
         }
-        _ => Vec::new(),
+        CreateAccount { .. }
+        | MintItem { .. }
+        | Bond(_)
+        | Exit { .. }
+        | Withdraw { .. }
+        | SubmitEvidence(_)
+        | ChangeKey { .. }
+        | SetRecoveryKey { .. }
+        | CreateCollection(_) => Vec::new(),
     }
 }
 
@@ -184,7 +192,22 @@ impl GroupOperation {
             MintItem { .. } | MintEditions { .. } => Some(Created::Item(ItemId(0))),
             CreateDraw(_) | CreateDrawWithRules { .. } => Some(Created::Draw(DrawId(0))),
             CreateCollection(_) => Some(Created::Collection(CollectionId(0))),
-            _ => None,
+            Transfer { .. }
+            | TransferItem { .. }
+            | ListItem { .. }
+            | CancelListing { .. }
+            | BuyItem { .. }
+            | BuyTickets { .. }
+            | CancelDraw { .. }
+            | Bond(_)
+            | Exit { .. }
+            | Withdraw { .. }
+            | SubmitEvidence(_)
+            | BurnItem { .. }
+            | ChangeKey { .. }
+            | SetRecoveryKey { .. }
+            | RecoverAccount { .. }
+            | BuyTicketsWithTotal { .. } => None,
         });
         result.map(drop)
     }

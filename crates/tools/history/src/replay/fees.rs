@@ -95,7 +95,27 @@ impl Model {
     fn measure_purchases(&self, body: &TransactionBody) -> u64 {
         let default_bytes = body.iter_operations().fold(10, |bytes, operation| match operation {
             Operation::CreateDrawWithRules { rules, .. } => measure_purchase(rules).max(bytes),
-            _ => bytes,
+            Operation::CreateAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::MintItem { .. }
+            | Operation::TransferItem { .. }
+            | Operation::ListItem { .. }
+            | Operation::CancelListing { .. }
+            | Operation::BuyItem { .. }
+            | Operation::CreateDraw(_)
+            | Operation::BuyTickets { .. }
+            | Operation::CancelDraw { .. }
+            | Operation::Bond(_)
+            | Operation::Exit { .. }
+            | Operation::Withdraw { .. }
+            | Operation::SubmitEvidence(_)
+            | Operation::BurnItem { .. }
+            | Operation::ChangeKey { .. }
+            | Operation::SetRecoveryKey { .. }
+            | Operation::RecoverAccount { .. }
+            | Operation::CreateCollection(_)
+            | Operation::MintEditions { .. }
+            | Operation::BuyTicketsWithTotal { .. } => bytes,
         });
         let masks = [0]
             .into_iter()

@@ -88,12 +88,48 @@ impl Model {
                 Operation::RecoverAccount { account, public_key } => {
                     _ = accounts_by_key.insert(public_key, account)
                 }
-                _ => {}
+                Operation::Transfer { .. }
+                | Operation::MintItem { .. }
+                | Operation::TransferItem { .. }
+                | Operation::ListItem { .. }
+                | Operation::CancelListing { .. }
+                | Operation::BuyItem { .. }
+                | Operation::CreateDraw(_)
+                | Operation::BuyTickets { .. }
+                | Operation::CancelDraw { .. }
+                | Operation::Bond(_)
+                | Operation::Exit { .. }
+                | Operation::Withdraw { .. }
+                | Operation::SubmitEvidence(_)
+                | Operation::BurnItem { .. }
+                | Operation::SetRecoveryKey { .. }
+                | Operation::CreateCollection(_)
+                | Operation::MintEditions { .. }
+                | Operation::CreateDrawWithRules { .. }
+                | Operation::BuyTicketsWithTotal { .. } => {}
             }
             let key_holder = match operation {
                 Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. } => Some(signer),
                 Operation::RecoverAccount { account, .. } => Some(account),
-                _ => None,
+                Operation::CreateAccount { .. }
+                | Operation::Transfer { .. }
+                | Operation::MintItem { .. }
+                | Operation::TransferItem { .. }
+                | Operation::ListItem { .. }
+                | Operation::CancelListing { .. }
+                | Operation::BuyItem { .. }
+                | Operation::CreateDraw(_)
+                | Operation::BuyTickets { .. }
+                | Operation::CancelDraw { .. }
+                | Operation::Bond(_)
+                | Operation::Exit { .. }
+                | Operation::Withdraw { .. }
+                | Operation::SubmitEvidence(_)
+                | Operation::BurnItem { .. }
+                | Operation::CreateCollection(_)
+                | Operation::MintEditions { .. }
+                | Operation::CreateDrawWithRules { .. }
+                | Operation::BuyTicketsWithTotal { .. } => None,
             };
             let copy_history = |id| (id, self.key_histories.get(&id).cloned().unwrap_or_default());
             old_histories.extend(key_holder.map(copy_history));
@@ -146,6 +182,14 @@ fn replace_references(operation: &mut Operation, mut reference_mask: u32, create
                 }
             }
         }
-        _ => {}
+        CreateAccount { .. }
+        | MintItem { .. }
+        | Bond(_)
+        | Exit { .. }
+        | Withdraw { .. }
+        | SubmitEvidence(_)
+        | ChangeKey { .. }
+        | SetRecoveryKey { .. }
+        | CreateCollection(_) => {}
     }
 }

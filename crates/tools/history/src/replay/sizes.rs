@@ -45,6 +45,19 @@ pub(super) fn measure_operation(operation: &Operation) -> u64 {
         }
         Operation::CreateDraw(terms) => measure_draw(terms, &[]),
         Operation::CreateDrawWithRules { terms, rules } => measure_draw(terms, rules),
-        _ => 0,
+        Operation::Transfer { .. }
+        | Operation::TransferItem { .. }
+        | Operation::ListItem { .. }
+        | Operation::CancelListing { .. }
+        | Operation::BuyItem { .. }
+        | Operation::BuyTickets { .. }
+        | Operation::CancelDraw { .. }
+        | Operation::Bond(_)
+        | Operation::Exit { .. }
+        | Operation::Withdraw { .. }
+        | Operation::SubmitEvidence(_)
+        | Operation::BurnItem { .. }
+        | Operation::RecoverAccount { .. }
+        | Operation::BuyTicketsWithTotal { .. } => 0,
     }
 }
