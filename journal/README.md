@@ -2,6 +2,32 @@
 
 Each entry records one decision as it was made, with its options, numbers and failures. Its paths and figures are those of that time. The [manual](../docs/README.md) describes the present.
 
+## Protocol version 4
+
+- [version-4-formats](version-4-formats.md): Extending transactions, headers and summaries without a second decoder.
+- [version-4-activation](version-4-activation.md): Activation by a coordinated restart, and `dervanta upgrade`.
+- [record-versions](record-versions.md): Record versions replace signing times.
+- [own-listings-in-typescript](own-listings-in-typescript.md): Which of its own listings a TypeScript call accepts.
+- [channels](channels.md): Payouts in order and exactly once.
+- [confirmed-time](confirmed-time.md): Why the ledger holds jumps of time, and nodes no longer judge clock steps.
+- [safety-log-identity](safety-log-identity.md): Why a rolled-back validator counts as faulty.
+- [weights](weights.md): One weight for atomic groups in queues, lanes and blocks.
+- [tickets-pay-for-state](tickets-pay-for-state.md): Why purchases pay for the ticket list, and a draw has no deposit.
+- [closing-in-turns](closing-in-turns.md): How creators share a block's closing budget.
+- [verified-store](verified-store.md): A store that holds only verified blocks.
+- [history-leaves](history-leaves.md): Permanent history leaves, retention by bytes, and reading a store.
+- [history-segments](history-segments.md): The format of a history store.
+- [complete-history-answers](complete-history-answers.md): Answering a history request completely or not at all.
+- [certified-heights](certified-heights.md): Showing clients only certified heights, and proving a replaced chain.
+- [chain-parts](chain-parts.md): Splitting the chain and the API's backend into types with one job each.
+- [slow-disk-reads](slow-disk-reads.md): Why a slow disk read delays only its own request.
+- [block-effects](block-effects.md): Recording a block's effects once, with its cost and gain.
+- [partial-ledger](partial-ledger.md): Prechecks and effects that run the ledger's code.
+- [lowest-odds](lowest-odds.md): Why a purchase shows its lowest odds.
+- [outdated-confirmations](outdated-confirmations.md): What a confirmation in the explorer is bound to.
+- [generated-api-types](generated-api-types.md): TypeScript's unverified types from the OpenAPI document.
+- [distant-dual-stack-hosts](distant-dual-stack-hosts.md): Node.js 20 could not reach a distant host with two addresses.
+
 ## Consensus
 
 - [finality-rule](finality-rule.md): Why all validators vote to make a block final.

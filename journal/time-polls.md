@@ -17,7 +17,7 @@ Only a final block could confirm a forward step, and no such block becomes final
 
 ## Fix
 
-A node that starts with a correct clock is never ahead, because a pause only makes it lose time. Its time is thus a lower bound on the true time, like a final timestamp. A validator that ignores a forward step [asks the others](../docs/spec/protocol.md#time-polls), and takes the time that a third of them have reached as such a bound. A delay only lowers a report, so the poll needs no nonce and no assumption about delays.
+A node that starts with a correct clock is never ahead, because a pause only makes it lose time. Its time is thus a lower bound on the true time, like a final timestamp. A validator that ignores a forward step asks the others, and takes the time that a third of them have reached as such a bound. A delay only lowers a report, so the poll needs no nonce and no assumption about delays.
 
 Both workarounds are gone, with the rule that undid a confirmed step. The filter has 8 fields instead of 13, and consensus judges timestamps by one clock again.
 
