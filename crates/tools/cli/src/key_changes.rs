@@ -167,7 +167,7 @@ fn iter_key_steps(body: &TransactionBody) -> impl Iterator<Item = (AccountId, Op
         RecoverAccount { account, .. } if step.reference_mask == 0 => {
             Some((account, step.operation))
         }
-        Operation::ChangeKey { .. } | SetRecoveryKey { .. } => {
+        ChangeKey { .. } | SetRecoveryKey { .. } => {
             Some((body.get_signer(step.signer_index)?.get_account()?, step.operation))
         }
         Operation::CreateAccount { .. }
@@ -185,7 +185,7 @@ fn iter_key_steps(body: &TransactionBody) -> impl Iterator<Item = (AccountId, Op
         | Operation::Withdraw { .. }
         | Operation::SubmitEvidence(_)
         | Operation::BurnItem { .. }
-        | Operation::RecoverAccount { .. }
+        | RecoverAccount { .. }
         | Operation::CreateCollection(_)
         | Operation::MintEditions { .. }
         | Operation::CreateDrawWithRules { .. }
