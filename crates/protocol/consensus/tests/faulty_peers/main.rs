@@ -16,3 +16,4 @@ mod split_view;
 mod stall;
 mod subscriptions;
 mod support;
+mod surcharges;
