@@ -55,7 +55,8 @@ use self::store::Store;
 pub use self::store::{BlockArchive, Manifest, ManifestFile};
 pub use self::stored_chain::{HistoryReader, SnapshotLeases, StoredChain, VerifiedSnapshot};
 pub use self::upgrade::{
-    PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, needs_upgrade, prepare_upgrade,
+    PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, has_node_data, needs_upgrade,
+    prepare_upgrade,
 };
 pub use self::verification::EntryVerifier;
 pub use self::writer::ChainWriter;

@@ -70,6 +70,17 @@ pub fn needs_upgrade(
     })
 }
 
+/// Returns whether a node of any release has used `data_directory`, and changes no file.
+pub fn has_node_data(
+    genesis: &Genesis,
+    data_directory: impl Into<StoragePath>,
+) -> Result<bool, ChainError> {
+    let directory = data_directory.into();
+    Ok(read_directory_version(&directory, &genesis.chain_id)?.is_some()
+        || directory.join(LEAF_DIRECTORY_NAME).exists()
+        || needs_upgrade(genesis, directory)?)
+}
+
 /// Fails if [`needs_upgrade`] holds.
 pub fn check_upgrade(
     genesis: &Genesis,

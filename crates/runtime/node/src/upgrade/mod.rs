@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{UpgradeReport, UpgradeTrust, needs_upgrade, prepare_upgrade};
+use dervanta_chain::{UpgradeReport, UpgradeTrust, has_node_data, needs_upgrade, prepare_upgrade};
 use dervanta_storage::{DirectoryLock, StoragePath};
 use dervanta_types::clock::get_unix_time_ms;
 
@@ -59,7 +59,14 @@ fn upgrade_files(
     data_directory: &StoragePath,
     options: &UpgradeOptions,
 ) -> Result<UpgradeReport> {
-    ensure!(data_directory.exists() || options.is_log_confirmed, "{data_directory} does not exist");
+    if !options.is_log_confirmed {
+        ensure!(data_directory.exists(), "{data_directory} does not exist");
+        ensure!(
+            has_node_data(genesis, data_directory)?,
+            "{data_directory} holds no data of a node; check data_directory and its mount. A node \
+             without data needs no upgrade"
+        );
+    }
     let upgrade = prepare_upgrade(genesis, data_directory, &options.trust, get_unix_time_ms())?;
     // The log comes first, because the node starts as soon as its data directory is current.
     if options.is_log_confirmed || needs_upgrade(genesis, data_directory)? {

@@ -37,6 +37,10 @@ fn node_changes_no_file_until_the_command_has_run() {
         workspace.assert_failure(&format!("upgrade {flags}"), "the node must be stopped");
         drop(lock);
         workspace.assert_failure(&format!("upgrade {flags}-typo"), "data-typo does not exist");
+        for suffix in ["/..", "/../keys"] {
+            workspace
+                .assert_failure(&format!("upgrade {flags}{suffix}"), "holds no data of a node");
+        }
         assert_eq!(read_write_times(&workspace.get_path("devnet")), write_times);
 
         for _ in 0..2 {
