@@ -22,6 +22,7 @@ use crate::support::Workspace;
 
 const NODE_COUNT: u32 = 8;
 const SURVIVOR_COUNT: usize = 4;
+const MAX_DEVNET_COUNT: usize = 16;
 const ACCOUNT_COUNT: u32 = 10;
 const PUBLIC_SEED: &str = "8f2c61d07b9a4e35a1c6f0d39e7b5248";
 const OPEN_DRAW: DrawId = DrawId(1);
@@ -363,8 +364,8 @@ async fn new_chain_pays_the_winners_that_the_previous_chain_served() {
 }
 
 /// Sells out draw 0, and writes a data directory whose last block is the first in which that draw
-/// satisfies `is_last_block`. That block has no state certificate. Also returns the ID and the expiry
-/// of the purchase.
+/// satisfies `is_last_block`. Its parent has a state certificate, and it has none. Also returns the ID
+/// and the expiry of the purchase.
 async fn write_uncertified_chain(
     workspace: &Workspace,
     is_last_block: impl Fn(&Draw) -> bool,
@@ -374,23 +375,35 @@ async fn write_uncertified_chain(
         (1, Operation::BuyTickets { draw: DrawId(0), ticket_count: 5 }),
         (3, Operation::BurnItem { item: ItemId(3) }),
     ];
-    let (devnet, transactions) = run_previous_chain(workspace, operations).await;
-    let (chain, mut writer) = open_previous_chain(workspace, NODE_COUNT as usize);
-    while !chain
-        .head
-        .read_state()
-        .ledger
-        .get_draw(DrawId(0))
-        .is_some_and(|draw| is_last_block(&draw))
-    {
-        writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
+    for _ in 0..MAX_DEVNET_COUNT {
+        let (devnet, transactions) = run_previous_chain(workspace, operations.clone()).await;
+        let (chain, mut writer) = open_previous_chain(workspace, NODE_COUNT as usize);
+        while !chain
+            .head
+            .read_state()
+            .ledger
+            .get_draw(DrawId(0))
+            .is_some_and(|draw| is_last_block(&draw))
+        {
+            writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
+        }
+        // A proposer does not wait for its parent's state signature, so a busy devnet can omit it.
+        if chain.head.get_visible_height().get_next() != chain.head.get_height() {
+            let block = chain.stored.load_final_block(chain.head.get_height()).unwrap().block;
+            assert_eq!(block.header.parent_state_signature, None);
+            drop((writer, chain, devnet));
+            std::fs::remove_dir_all(workspace.get_path("old")).unwrap();
+            eprintln!("the last header certifies no parent, so another devnet starts");
+            continue;
+        }
+        // A relaunch needs the beacon that decides a closed draw.
+        if chain.head.read_state().ledger.iter_closed_draws().next().is_some() {
+            let header = read_next_block(&devnet, &chain).block.header;
+            chain.head.publish_beacon(header.height, header.beacon).unwrap();
+        }
+        return (devnet, chain.head.read_state(), transactions[1]);
     }
-    // A relaunch needs the beacon that decides a closed draw.
-    if chain.head.read_state().ledger.iter_closed_draws().next().is_some() {
-        let header = read_next_block(&devnet, &chain).block.header;
-        chain.head.publish_beacon(header.height, header.beacon).unwrap();
-    }
-    (devnet, chain.head.read_state(), transactions[1])
+    panic!("the last header certified no parent in {MAX_DEVNET_COUNT} devnets");
 }
 
 /// Serves the directory of [`write_uncertified_chain`], and returns the process and a client's flags.
