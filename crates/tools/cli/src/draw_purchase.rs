@@ -78,7 +78,11 @@ impl PurchaseArguments {
         )?;
         // The quote reuses the state that proved the draw.
         let quote = client.get_quote().await?;
-        if !draw.is_active(&quote.parameters, quote.timestamp_ms) {
+        let is_active = |time_ms| draw.is_active(&quote.parameters, time_ms);
+        // Between the two times the sales may only be suspended, which the precheck reports.
+        if !is_active(quote.timestamp_ms)
+            && !is_active(client.get_state().await?.value.get_confirmed_time_ms())
+        {
             let failure = PredictedFailure::for_inactive_draw(id, &draw, quote.height);
             return report_precheck(options, Err(ClientError::WouldFail(failure)));
         }

@@ -329,7 +329,12 @@ impl Checker {
             Observation::Status(_) | Observation::Block(_) => {}
             Observation::Beacon(beacon) => {
                 let lead_ms = timestamp_ms.saturating_sub(sample.end_ms);
-                if lead_ms > CLOCK_TOLERANCE_MS {
+                // A later block with a lower timestamp shows that the quorum's clocks were ahead.
+                let mut later_timestamps_ms =
+                    (height.0..).map_while(|later| model.get_timestamp_ms(Height(later)));
+                if later_timestamps_ms
+                    .all(|time_ms| time_ms.saturating_sub(sample.end_ms) > CLOCK_TOLERANCE_MS)
+                {
                     let detail = format!(
                         "beacon {} was public {lead_ms} ms before block {height}",
                         beacon.height

@@ -250,6 +250,17 @@ fn flags_invalid_conflicting_and_early_beacons() {
 }
 
 #[test]
+fn accepts_the_beacon_after_a_future_timestamp_that_has_fallen() {
+    assert_violations(&[], |history| {
+        for delay_ms in [900_000, 10_000] {
+            history.chain.execute_block(BLOCK_TIME_MS + delay_ms, &[]);
+        }
+        history.now_ms += 10_000;
+        history.record_beacon(3);
+    });
+}
+
+#[test]
 fn flags_stale_and_regressing_reads() {
     assert_violations(&[StaleAnswer, StaleAnswer], |history| {
         history.now_ms += 17_000;
