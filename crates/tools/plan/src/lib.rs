@@ -6,6 +6,7 @@
 
 mod churn;
 mod conditions;
+mod duration;
 mod executor;
 mod link;
 mod nodes;

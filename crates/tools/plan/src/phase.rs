@@ -23,7 +23,8 @@ pub struct Phase {
     /// Unique name, of ASCII letters, digits, `-` and `_`.
     pub name: String,
     /// Length of the phase. Without one, it ends with its last step.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "crate::duration::deserialize_optional_duration")]
     pub duration: Option<Duration>,
     /// Joins plus exits in an hour.
     #[serde(default)]

@@ -19,7 +19,8 @@ const MAX_FRACTION: f64 = 0.25;
 #[serde(deny_unknown_fields)]
 pub struct RandomFaults {
     /// Length of a cycle. Its fault lasts for 10% to 50% of that.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "crate::duration::deserialize_duration")]
     pub interval: Duration,
     /// The behaviours of a fault in which the minority lies. Without them, no node lies.
     pub behaviours: Option<String>,

@@ -70,6 +70,8 @@ fn rejects_invalid_values_by_name() {
         ("\"crash\"", "\"churn\"", "two phases have the name"),
         ("\"crash\"", "\"<b>\"", "ASCII letters"),
         ("90s", "0s", "duration is 0ns"),
+        ("90s", "10M", "the unit `M` is ambiguous"),
+        ("action = \"honest\"", "random = { interval = \"1M\" }", "the unit `M` is ambiguous"),
         ("0.5", "nan", "the fraction is NaN"),
         ("= 200 }", "= 99999 }", "churn_per_hour is 99999"),
         ("kill", "stop", "unknown variant `stop`"),
