@@ -14,6 +14,7 @@ class Batch:
     id: bytes
     entries: bytes
     check_height: int
+    is_in_lane: bool
 
 
 def read_integer(stream: BytesIO) -> int:
@@ -58,7 +59,7 @@ def read_segment(stream: BytesIO, segment: Json) -> list[Batch]:
         )
         stream.read(64)  # No block ID covers the signature.
         entries = read_entries(stream, sizes % 2**32, entries_hash)
-        batches.append(Batch(batch_id, entries, check_height))
+        batches.append(Batch(batch_id, entries, check_height, is_in_lane=True))
     if batches[-1].id.hex() != segment["tip_id"]:
         raise ProofError(f"segment {segment} ends with batch {batches[-1].id.hex()}")
     return batches
@@ -73,7 +74,7 @@ def parse_body(header: Json, body: bytes) -> list[Batch]:
     for reference in header["batches"]:
         batch_id = bytes.fromhex(reference["id"])
         entries = read_entries(stream, reference["size_bytes"], batch_id)
-        proposer_batches.append(Batch(batch_id, entries, header["height"] - 1))
+        proposer_batches.append(Batch(batch_id, entries, header["height"] - 1, is_in_lane=False))
     batch_count = sum(segment["batch_count"] for segment in header["lanes"])
     read_expected(stream, encode_integer(batch_count), "count of lane batches")
     segments = deque(read_segment(stream, segment) for segment in header["lanes"])

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from audit import encoding
 from audit.blocks import parse_body
 from audit.chain_time import BlockTime
+from audit.channel_order import BlockEntry, defer_early_entries
 from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts, is_group_signature
 from audit.encoding import Json
 from audit.items import BURNED_ITEM
@@ -192,11 +193,14 @@ class Chain:
     ) -> BlockResults:
         height = response["height"]
         body = bytes.fromhex(self._reference["bodies"][height - 1])
-        entries = [
-            (transaction, batch.check_height)
-            for batch in parse_body(response["header"], body)
-            for transaction in find_transactions(batch.entries, self._transactions)
-        ]
+        lane_entries: list[BlockEntry] = []
+        proposer_entries: list[BlockEntry] = []
+        for batch in parse_body(response["header"], body):
+            (lane_entries if batch.is_in_lane else proposer_entries).extend(
+                (transaction, batch.check_height)
+                for transaction in find_transactions(batch.entries, self._transactions)
+            )
+        entries = defer_early_entries(lane_entries) + proposer_entries
         randomness = bytes.fromhex(beacon["randomness"])
         results = self.ledger.execute_block(response, time.closing_time_ms, randomness, entries)
         expected_roots = {

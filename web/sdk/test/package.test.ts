@@ -8,7 +8,7 @@ import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
-import { decodeTransaction, formatTransaction } from '../src/index.js';
+import { formatTransaction } from '../src/index.js';
 import { describeDraw, startFixture } from './support/fixture.js';
 import { type ProxyHandler, startProxy } from './support/proxy.js';
 
@@ -72,14 +72,16 @@ test('delivers the prize of each loot box, and sells none beyond the supply', as
 });
 
 /** Runs the game through proxies, and kills it once a node holds only the first 300 rewards. */
-async function runGameUntilMidPayout() {
-  let transactions: string[] = [];
+async function runGameUntilMidPayout(): Promise<string> {
   let [output, isKillScheduled] = ['', false];
   const handleSubmission: ProxyHandler = async ({ url, body, forward }) => {
     if (!body.includes(Buffer.from('Season reward').toString('hex'))) return forward();
     if (!isKillScheduled) {
       isKillScheduled = true;
-      transactions = (JSON.parse(body) as { transactions: string[] }).transactions.slice(0, 300);
+      const transactions = (JSON.parse(body) as { transactions: string[] }).transactions.slice(
+        0,
+        300,
+      );
       await fetch(nodeUrl + url, {
         method: 'POST',
         body: JSON.stringify({ transactions }),
@@ -105,7 +107,7 @@ async function runGameUntilMidPayout() {
   game.stdout.setEncoding('utf8').on('data', (text: string) => (output += text));
   const exit = once(game, 'close');
   expect(await exit, output).toEqual([null, 'SIGKILL']);
-  return { firstOutput: output, sentRewards: transactions.map(decodeTransaction) };
+  return output;
 }
 
 test(
@@ -119,15 +121,9 @@ test(
         rows.filter(({ cause }) => cause === 'transfer').map(({ amount }) => amount),
       );
 
-    const { firstOutput, sentRewards } = await runGameUntilMidPayout();
+    const firstOutput = await runGameUntilMidPayout();
     expect(firstOutput).not.toContain('Paid');
-    // Two lanes can reorder a request. Only an early number may then fail.
-    const results = await client.sendTransactions(sentRewards);
-    const earlyResults = results.filter(
-      (result) => result.status === 'failed' && result.failure === 'channel_number_early',
-    );
-    expect(results[0]?.status).toBe('applied');
-    expect((await listRewards()).flat()).toHaveLength(300 - earlyResults.length);
+    await vi.waitFor(async () => expect((await listRewards()).flat().length).toBe(300), 60_000);
 
     const output = await runProgram(
       process.execPath,

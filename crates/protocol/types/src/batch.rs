@@ -7,8 +7,9 @@ use dervanta_crypto::hash_parts;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::channel_order::ChannelEntry;
 use crate::encoding::{DecodeError, encode, get_encoded_size};
-use crate::{BatchId, BatchReference, ChainId, Entry, Operation, Transaction, TransactionId};
+use crate::{BatchId, BatchReference, ChainId, Entry, Operation, TransactionId};
 
 /// The unit in which a body is published, fetched and verified: the encoding of a list of entries.
 ///
@@ -20,13 +21,14 @@ pub struct Batch {
     offsets: Box<[u32]>,
     /// The offsets of the entries that [`Self::iter_membership_entries`] returns.
     membership_offsets: Box<[u32]>,
+    channel_entries: Box<[ChannelEntry]>,
     transaction_count: usize,
     surcharge: u32,
     entry_ids: OnceLock<(ChainId, Box<[TransactionId]>)>,
 }
 
 impl Batch {
-    /// Encodes `entries`, which are in execution order.
+    /// Encodes `entries`.
     pub fn from_entries(entries: &[Entry]) -> Self {
         Self::from_bytes(&encode(entries)).expect("encoded entries can be decoded")
     }
@@ -37,13 +39,14 @@ impl Batch {
         let (entry_count, mut remainder) = postcard::take_from_bytes::<usize>(bytes)?;
         let (mut offsets, mut membership_offsets, mut transaction_count) = (vec![], vec![], 0);
         let mut canonical_bytes = get_encoded_size(&entry_count);
-        let mut surcharge = 0;
+        let (mut surcharge, mut channel_entries) = (0, Vec::new());
         for _ in 0..entry_count {
             let offset = (bytes.len() - remainder.len()) as u32;
             let entry: Entry;
             (entry, remainder) = postcard::take_from_bytes(remainder)?;
             canonical_bytes += get_encoded_size(&entry);
             surcharge += entry.get_surcharge();
+            channel_entries.extend(ChannelEntry::from_entry(&entry, offsets.len()));
             offsets.push(offset);
             membership_offsets.extend(concerns_membership(&entry).then_some(offset));
             transaction_count += usize::from(matches!(entry, Entry::Account(_)));
@@ -58,6 +61,7 @@ impl Batch {
             bytes: bytes.into(),
             offsets: offsets.into(),
             membership_offsets: membership_offsets.into(),
+            channel_entries: channel_entries.into(),
             transaction_count,
             surcharge: u32::try_from(surcharge).unwrap_or(u32::MAX),
             entry_ids: OnceLock::new(),
@@ -116,7 +120,7 @@ impl Batch {
         ids
     }
 
-    /// Decodes the entries, in execution order.
+    /// Decodes the entries.
     pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = Entry> {
         self.offsets.iter().map(|&offset| self.decode_entry(offset))
     }
@@ -126,13 +130,13 @@ impl Batch {
         self.membership_offsets.iter().map(|&offset| self.decode_entry(offset))
     }
 
-    /// Decodes the account transactions, and returns each with its ID.
-    pub fn iter_identified_transactions(
-        &self,
-        chain_id: &ChainId,
-    ) -> impl Iterator<Item = (TransactionId, Transaction)> {
-        let entries = self.get_entry_ids(chain_id).iter().zip(self.iter_entries());
-        entries.filter_map(|(&id, entry)| Some((id, entry.into_transaction()?)))
+    /// Returns the entries that have a channel number, with their indices as positions.
+    pub(crate) fn get_channel_entries(&self) -> &[ChannelEntry] {
+        &self.channel_entries
+    }
+
+    pub(crate) fn decode_entry_at(&self, index: usize) -> Entry {
+        self.decode_entry(self.offsets[index])
     }
 
     fn decode_entry(&self, offset: u32) -> Entry {
@@ -182,7 +186,7 @@ mod tests {
     use dervanta_crypto::Ed25519Signature;
 
     use super::*;
-    use crate::{AccountId, Amount, Height, TransactionBody};
+    use crate::{AccountId, Amount, Height, Transaction, TransactionBody};
 
     #[test]
     fn refuses_an_integer_that_is_longer_than_necessary() {

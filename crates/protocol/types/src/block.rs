@@ -7,6 +7,7 @@ use dervanta_crypto::{BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::channel_order::defer_early_entries;
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
     Batch, BatchReference, BlockId, Certificate, ChainId, CheckedTransaction, Entry, Height,
@@ -115,11 +116,11 @@ impl Block {
         segments.map_while(move |segment| batches.split_off(..segment.batch_count as usize))
     }
 
-    /// Returns each batch in execution order, with the height against which it was verified.
+    /// Returns each batch in block order, with the height against which it was verified.
     ///
     /// The segments contribute one batch each in turn, and the first turn rotates with the height.
     /// The proposer's own batches come last, so it cannot execute ahead of what it has seen.
-    pub fn iter_batches(&self) -> impl Iterator<Item = (Height, &Batch)> {
+    fn iter_batches(&self) -> impl Iterator<Item = (Height, &Batch)> {
         let mut segments: Vec<_> = self.iter_segments().collect();
         let first_index = self.header.height.0.checked_rem(segments.len() as u64).unwrap_or(0);
         segments.rotate_left(first_index as usize);
@@ -132,9 +133,27 @@ impl Block {
             .chain(self.batches.iter().map(move |batch| (parent_height, &**batch)))
     }
 
+    /// Returns the check height, the batch and the index there of every entry, in execution order.
+    fn list_entry_locations(&self) -> Vec<(Height, &Batch, usize)> {
+        let entry_count = self.iter_batches().map(|(_, batch)| batch.count_entries()).sum();
+        let (mut locations, mut channel_entries) = (Vec::with_capacity(entry_count), Vec::new());
+        for (batch_index, (check_height, batch)) in self.iter_batches().enumerate() {
+            // The proposer could otherwise defer a lane's entry, with a copy of a used number.
+            if batch_index < self.lane_batches.len() {
+                let entries = batch.get_channel_entries().iter();
+                channel_entries.extend(entries.map(|entry| entry.add_offset(locations.len())));
+            }
+            locations.extend((0..batch.count_entries()).map(|index| (check_height, batch, index)));
+        }
+        defer_early_entries(&mut locations, channel_entries);
+        locations
+    }
+
     /// Decodes every entry, in execution order.
     pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
-        self.iter_batches().flat_map(|(_, batch)| batch.iter_entries())
+        self.list_entry_locations()
+            .into_iter()
+            .map(|(_, batch, index)| batch.decode_entry_at(index))
     }
 
     /// Returns the number of account transactions.
@@ -152,10 +171,11 @@ impl Block {
         &self,
         chain_id: &ChainId,
     ) -> impl ExactSizeIterator<Item = CheckedTransaction> {
-        let mut transactions = self.iter_batches().flat_map(|(check_height, batch)| {
-            let transactions = batch.iter_identified_transactions(chain_id);
-            transactions.map(move |(id, Transaction { body, .. })| CheckedTransaction {
-                id,
+        let locations = self.list_entry_locations().into_iter();
+        let mut transactions = locations.filter_map(|(check_height, batch, index)| {
+            let Transaction { body, .. } = batch.decode_entry_at(index).into_transaction()?;
+            Some(CheckedTransaction {
+                id: batch.get_entry_ids(chain_id)[index],
                 check_height,
                 body,
             })

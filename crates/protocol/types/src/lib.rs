@@ -13,6 +13,7 @@ mod block;
 mod bond;
 mod certificate;
 mod chain_time;
+mod channel_order;
 mod channels;
 mod checkpoint;
 pub mod clock;

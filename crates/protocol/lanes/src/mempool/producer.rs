@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::{
-    Batch, Entry, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch,
-    LaneBatchHeader, LaneBatchId, Term, TermId, ValidatorId,
+    Batch, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch, LaneBatchHeader,
+    LaneBatchId, Term, TermId, ValidatorId,
 };
 
 use super::LIST_PREFIX_BYTES;
@@ -78,7 +78,6 @@ impl Lane {
             free_bytes -= weight;
             entries.push(entry);
         }
-        sort_channel_entries(&mut entries);
         let payload = Batch::from_entries(&entries);
         let header = LaneBatchHeader {
             term: term.id,
@@ -96,25 +95,6 @@ impl Lane {
             .keys
             .sign_payload(LANE_BATCH_NAMESPACE, &self.tip_id.compute_payload(&env.chain_id));
         Some(Arc::new(LaneBatch { header, signature, payload }))
-    }
-}
-
-/// Sorts the entries of each channel by number, within the positions that they hold. Different
-/// requests and relays can deliver them in any order, and an early one would fail.
-fn sort_channel_entries(entries: &mut [Entry]) {
-    let mut channels: BTreeMap<_, Vec<(u64, usize)>> = BTreeMap::new();
-    for (position, entry) in entries.iter().enumerate() {
-        if let Entry::Account(transaction) = entry
-            && let Some((channel, number)) = transaction.body.get_channel_number()
-        {
-            channels.entry(channel).or_default().push((number, position));
-        }
-    }
-    for mut members in channels.into_values().filter(|members| !members.is_sorted()) {
-        let positions = Vec::from_iter(members.iter().map(|&(_, position)| position));
-        members.sort_unstable();
-        let sorted = Vec::from_iter(members.iter().map(|&(_, position)| entries[position].clone()));
-        positions.into_iter().zip(sorted).for_each(|(position, entry)| entries[position] = entry);
     }
 }
 

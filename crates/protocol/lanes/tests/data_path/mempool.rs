@@ -65,22 +65,6 @@ fn retries_keep_the_order_of_each_sender() {
 }
 
 #[test]
-fn producer_sorts_a_channel_within_the_positions_of_its_entries() {
-    let create_numbered_entry = |(sender, number): (u32, u64)| {
-        let transaction = create_entry(sender, 0, 200).into_transaction().unwrap();
-        let key = PreconditionKey::Channel(AccountId(sender), ChannelId(0));
-        let body = transaction.body.with_preconditions([Precondition::new(key, number)]);
-        Entry::Account(Transaction { body, ..transaction })
-    };
-    let mut network = Network::start(20);
-    let entries = [(2, 7), (1, 1), (2, 5), (1, 0), (2, 6)].map(create_numbered_entry);
-    forward_to_producer(&mut network, entries.to_vec());
-    network.run_for(2 * ROUND_INTERVAL);
-    let expected = [2, 3, 4, 1, 0].map(|index| entries[index].compute_id(&CHAIN_ID));
-    assert_eq!(network.final_batches.concat(), expected);
-}
-
-#[test]
 fn includes_the_heartbeats_of_a_validator_that_stays_four_heights_behind() {
     let mut network = Network::start(20);
     let node = network.list_non_producers()[0];
