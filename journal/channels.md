@@ -48,4 +48,10 @@ A third rule was there from the start: a producer queues a channel's entries in 
 | `--wan`, before them | 8.1 to 14.1 s | 12.1 to 13.7 s | 5,222 to 6,929 |
 | `--wan`, after them | 9.1 to 12.5 s | 10.1 to 11.1 s | 5,433 to 7,079 |
 
-Every run with `--wan` still paid more than the minimum, also without a kill. I did not separate early numbers from a rise of the price.
+Every run with `--wan` still paid more than the minimum, also without a kill. [The block order](channel-order-in-a-block.md) was the cause.
+
+## A list that has stopped
+
+A list of 2,011 payouts had an unknown recipient at number 10. Three runs of the command paid 3,128 coins of fees, since each sent a full window behind that payout. The TypeScript sender paid 1,128. The Rust sender now also predicts its first transaction, and sends it alone if it would fail. The first run still pays for the rest of its window.
+
+Two concurrent workers pay each winner once, but each pays all fees: 10,128 coins for 5,000 payouts in both SDKs.

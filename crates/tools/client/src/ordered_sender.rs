@@ -67,11 +67,14 @@ impl Client {
             if progress_time.elapsed() >= timeout {
                 return Err(ClientError::ChannelTimeout { channel, number, timeout });
             }
-            let transactions =
+            let mut transactions =
                 sender.sign_window(start_index, window_length, account.value.balance).await?;
             // Otherwise a wrong key or an empty account would show only at the expiry.
             if !has_progress || transactions.len() == 1 {
                 self.precheck_first_send(&transactions[0], false).await?;
+                // After a failure of the first transaction, all others would pay a fee too.
+                let prediction = self.predict_failure(&transactions[0].body).await?;
+                transactions.truncate(prediction.map_or(window_length, |_| 1));
             }
             executions = sender.send_window(transactions).await;
         }

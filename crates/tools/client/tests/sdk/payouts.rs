@@ -112,6 +112,21 @@ async fn stops_at_a_payout_that_fails_and_continues_with_its_replacement() {
 }
 
 #[tokio::test]
+async fn repeated_call_pays_one_fee_for_the_payout_that_stopped_the_list() {
+    let (chain, mut payouts) = (start_arranged_chain(|_| ()), build_payouts([1; 200]));
+    let operation = Operation::Transfer { recipient: AccountId(999_999), amount: Amount(1) };
+    payouts[1] = TransactionBuilder::new(TREASURY, operation);
+    let (channel, failure) = (POSITION.channel, Failure::UnknownAccount);
+    let mut balances = Vec::new();
+    for _ in 0..2 {
+        let (result, _) = send_payouts(&chain, &payouts).await;
+        assert_eq!(result, Err(ClientError::ChannelStopped { channel, number: 1, failure }));
+        balances.push(chain.lock().ledger.get_account(TREASURY).unwrap().balance.0);
+    }
+    assert_eq!(balances[0] - balances[1], 1);
+}
+
+#[tokio::test]
 async fn sends_nothing_after_the_payout_that_empties_the_account() {
     let chain = start_arranged_chain(|_| ());
     let amounts = [INITIAL_BALANCE - 500, 1_000].into_iter().chain([1; 900]);
