@@ -27,7 +27,7 @@ import {
   U32,
   U53,
 } from './schema/codec.js';
-import { TRANSACTION_ENTRY, type TransactionEntry } from './schema/marketplace.js';
+import { BLOCK_ENTRY, type BlockEntry } from './schema/marketplace.js';
 import {
   BLOCK,
   type Block,
@@ -65,7 +65,7 @@ export type ChainEvent = { id: string; height: number } & (
   | { type: 'beacon'; beacon: VerifiedBeacon }
   | { type: 'block'; unverifiedBlock: Block }
   | { type: 'draw'; unverifiedChange: DrawChange }
-  | { type: 'transaction'; unverifiedTransaction: TransactionEntry }
+  | { type: 'transaction'; unverifiedTransaction: BlockEntry }
   | { type: 'balance'; unverifiedRow: StatementRow }
 );
 
@@ -236,7 +236,7 @@ export class EventStream {
         type: 'transaction',
         id,
         height,
-        unverifiedTransaction: parseData(TRANSACTION_ENTRY),
+        unverifiedTransaction: parseData(BLOCK_ENTRY),
       };
     }
     switch (position.index) {

@@ -85,7 +85,13 @@ export type {
   Owner,
 } from './schema/ledger.js';
 export type { Created, Failure, GroupOutcome, Outcome } from './schema/outcome.js';
-export type { HistoryEntry, TransactionEntry, WithId } from './schema/marketplace.js';
+export type {
+  BlockEntry,
+  HistoryEntry,
+  OtherEntry,
+  TransactionEntry,
+  WithId,
+} from './schema/marketplace.js';
 export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
 export {

@@ -30,6 +30,8 @@ import { COLLECTION, type Collection } from './schema/collection.js';
 import { DRAW, type Draw, type DrawStatus, type Purchase } from './schema/draw.js';
 import { ACCOUNT, type Account, ITEM, type Item } from './schema/ledger.js';
 import {
+  BLOCK_ENTRY,
+  type BlockEntry,
   defineWithId,
   HISTORY_ENTRY,
   type HistoryEntry,
@@ -181,10 +183,10 @@ export class UnverifiedReader {
   }
 
   /** Lists the transactions of the block at `height`. */
-  listBlockTransactions(height: number, options: ListOptions = {}): PagedList<TransactionEntry> {
+  listBlockTransactions(height: number, options: ListOptions = {}): PagedList<BlockEntry> {
     checkOptions(options, { limit: true });
     const path = `blocks/${checkArgument('height', U53, height)}/transactions`;
-    return this.#createList(TRANSACTION_ENTRY, { path }, options);
+    return this.#createList(BLOCK_ENTRY, { path }, options);
   }
 
   /** Lists the accounts whose key is `publicKey`. */

@@ -1,7 +1,7 @@
 import { expect, test } from 'vitest';
 
 import { DIAGNOSIS } from '../src/schema/api.js';
-import { HISTORY_ENTRY } from '../src/schema/marketplace.js';
+import { BLOCK_ENTRY, HISTORY_ENTRY } from '../src/schema/marketplace.js';
 
 test('reads the names that a later release has added to unverified fields', () => {
   const json = {
@@ -38,4 +38,11 @@ test('a history lists an entry of a later release as other', () => {
   ])
     expect(HISTORY_ENTRY.parse({ ...entry, ...change })).toEqual({ kind: 'other', height: 5, id });
   expect(() => HISTORY_ENTRY.parse({ ...entry, sender: -1 })).toThrow('sender');
+});
+
+test('a block or an event has a transaction of a later release as other', () => {
+  const id = '07'.repeat(32);
+  const body = { sender: 0, expiry: 9, salt: 0, operation: { added: {} } };
+  const entry = { id, height: 5, outcome: { applied: 'nothing' }, ...body };
+  expect(BLOCK_ENTRY.parse(entry)).toEqual({ kind: 'other', height: 5, id });
 });

@@ -54,9 +54,10 @@ describe.concurrent('operations', () => {
     ]);
     const entry = await unverified.getTransaction(result.id);
     expect(entry).toMatchObject({ sender: id, operation: TRANSFER, height: result.height });
-    expect(await collectElements(unverified.listBlockTransactions(result.height))).toContainEqual(
-      entry,
-    );
+    expect(await collectElements(unverified.listBlockTransactions(result.height))).toContainEqual({
+      kind: 'transaction',
+      ...entry,
+    });
     expect(await collectElements(unverified.listAccountHistory(id))).toContainEqual({
       kind: 'transaction',
       ...entry,

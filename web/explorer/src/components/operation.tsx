@@ -1,10 +1,10 @@
 import {
+  type BlockEntry,
   describeBody,
   type Failure,
   type Outcome,
   type StepOperation,
   type TransactionBody,
-  type TransactionEntry,
 } from '@dervanta/sdk';
 
 import {
@@ -270,7 +270,16 @@ export function OutcomeBadge({ outcome }: { outcome: Outcome }) {
 }
 
 /** One row of a list of transactions. */
-export function TransactionRow({ entry }: { entry: TransactionEntry }) {
+export function TransactionRow({ entry }: { entry: BlockEntry }) {
+  if (entry.kind === 'other')
+    return (
+      <li>
+        <p>
+          An entry in <IndexLink kind="block" index={entry.height} /> that this version of the site
+          cannot show
+        </p>
+      </li>
+    );
   return (
     <li>
       <div>

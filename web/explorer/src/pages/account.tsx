@@ -187,16 +187,7 @@ function renderTicketRow(account: number, entry: TicketEntry) {
 }
 
 function renderHistoryRow(entry: HistoryEntry) {
-  if (entry.kind === 'transaction') return <TransactionRow key={entry.id} entry={entry} />;
-  if (entry.kind === 'other')
-    return (
-      <li key={entry.id}>
-        <p>
-          An entry in <IndexLink kind="block" index={entry.height} /> that this version of the site
-          cannot show
-        </p>
-      </li>
-    );
+  if (entry.kind !== 'prize') return <TransactionRow key={entry.id} entry={entry} />;
   return (
     <li key={`${entry.draw}/${entry.ticket}`}>
       <div>

@@ -47,25 +47,41 @@ export const TRANSACTION_ENTRY: Parser<TransactionEntry> = {
   parse: (json) => ({ ...INCLUSION.parse(json), ...TRANSACTION_BODY.parse(json) }),
 };
 
-/** A transaction that concerns an account, a prize that it won, or an entry of a later release. */
-export type HistoryEntry =
-  | ({ kind: 'transaction' } & TransactionEntry)
-  | ({ kind: 'prize' } & PrizeEntry)
-  | { kind: 'other'; height: number; id: Hex | null };
+/** An entry with a kind, an operation or an outcome that a later release has added. */
+export interface OtherEntry {
+  kind: 'other';
+  height: number;
+  id: Hex | null;
+}
+
+/** A transaction in a block's list or in an event. */
+export type BlockEntry = ({ kind: 'transaction' } & TransactionEntry) | OtherEntry;
+
+/** A transaction that concerns an account, or a prize that it won. */
+export type HistoryEntry = BlockEntry | ({ kind: 'prize' } & PrizeEntry);
 
 const ENTRY_KIND = defineRecord({ kind: defineEnum(['transaction', 'prize']) });
 const OTHER_ENTRY = defineRecord({ height: U53, id: defineOptional(HASH) });
 
-export const HISTORY_ENTRY: Parser<HistoryEntry> = {
-  parse(json) {
-    try {
-      const { kind } = ENTRY_KIND.parse(json);
-      return kind === 'prize'
-        ? { kind, ...PRIZE_ENTRY.parse(json) }
-        : { kind, ...TRANSACTION_ENTRY.parse(json) };
-    } catch (error) {
-      if (!isUnknownName(error)) throw error;
-      return { kind: 'other', ...OTHER_ENTRY.parse(json) };
-    }
-  },
-};
+function defineOpenEntry<T>(parse: Parser<T>['parse']): Parser<T | OtherEntry> {
+  return {
+    parse(json) {
+      try {
+        return parse(json);
+      } catch (error) {
+        if (!isUnknownName(error)) throw error;
+        return { kind: 'other', ...OTHER_ENTRY.parse(json) };
+      }
+    },
+  };
+}
+
+export const BLOCK_ENTRY = defineOpenEntry<BlockEntry>((json) => ({
+  kind: 'transaction',
+  ...TRANSACTION_ENTRY.parse(json),
+}));
+
+export const HISTORY_ENTRY = defineOpenEntry<HistoryEntry>((json) => {
+  const { kind } = ENTRY_KIND.parse(json);
+  return kind === 'prize' ? { kind, ...PRIZE_ENTRY.parse(json) } : BLOCK_ENTRY.parse(json);
+});
