@@ -76,6 +76,20 @@ fn cancellation_and_each_change_of_owner_revoke_a_listing_and_a_swap_for_good() 
 }
 
 #[test]
+#[should_panic(expected = "known issue: a transfer without a version applies")]
+fn known_issue_transfer_without_a_version_applies_after_the_item_returns() {
+    let mut fixture = Fixture::new();
+    let delayed = build_transaction(0, 1_000, 0, build_item_transfer(0, 1));
+    let operations = [(0, build_item_transfer(0, 2)), (2, build_item_transfer(0, 0))];
+    assert_eq!(fixture.execute_operations(&operations), [APPLIED; 2]);
+    assert_ne!(
+        fixture.execute_transactions(&[delayed]),
+        [APPLIED],
+        "known issue: a transfer without a version applies"
+    );
+}
+
+#[test]
 fn later_transaction_of_a_signer_prevails_in_either_order_of_arrival() {
     let listing = sign_operation(&[0], build_listing(0, 1));
     for (operation, expected_price) in

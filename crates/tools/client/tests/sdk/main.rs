@@ -7,6 +7,7 @@ mod effects;
 mod load_balancer;
 mod marketplace;
 mod ordering;
+mod outbox;
 mod payouts;
 mod precheck;
 mod quote;
