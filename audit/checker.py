@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from audit import history_checks, invariant_checks
 from audit.chain import Chain, UnknownHeightError, ViolationError
 from audit.crypto import ProofError
-from audit.lists import LIST_ROUTES
+from audit.lists import RECORD_LIST_ROUTES
 from audit.record import Exchange, Record
-from audit.response_checks import RECORD_ROUTES, STATE_ROUTES, ResponseChecks
+from audit.response_checks import ACCOUNT_TREE_ROUTES, RECORD_ROUTES, STATE_ROUTES, ResponseChecks
 from audit.statement_checks import check_statements
 
 # Besides ProofError, these result from a response that lacks the documented structure.
@@ -44,6 +44,9 @@ RESPONSE_RULES = {
     "records": ResponseRule(
         ResponseChecks.check_record, RECORD_ROUTES, includes_byzantine_nodes=True
     ),
+    "account trees": ResponseRule(
+        ResponseChecks.check_account_tree, ACCOUNT_TREE_ROUTES, includes_byzantine_nodes=True
+    ),
     "past balances": ResponseRule(
         ResponseChecks.check_balances, ("balances",), includes_byzantine_nodes=True
     ),
@@ -56,12 +59,16 @@ RESPONSE_RULES = {
     ),
     "winners": ResponseRule(ResponseChecks.check_winners, ("draws/N/winners",)),
     "events": ResponseRule(ResponseChecks.check_events, ("events",)),
-    "list pages": ResponseRule(ResponseChecks.check_list_page, LIST_ROUTES),
+    "list pages": ResponseRule(ResponseChecks.check_list_page, RECORD_LIST_ROUTES),
     "bonds": ResponseRule(ResponseChecks.check_bonds, ("validators",)),
     "errors": ResponseRule(ResponseChecks.check_error, None, status=None),
 }
 HISTORY_CHECKS: dict[str, Callable[[Record, Chain], Iterator[str]]] = {
     "read order": history_checks.check_read_order,
+    "visible heights": history_checks.check_visible_heights,
+    "confirmed time": history_checks.check_confirmed_time,
+    "history pages": history_checks.check_history_pages,
+    "history refusals": history_checks.check_history_refusals,
     "outcome stability": history_checks.check_outcome_stability,
     "beacon release": history_checks.check_beacon_release,
     "pauses": history_checks.check_pauses,
@@ -70,6 +77,8 @@ HISTORY_CHECKS: dict[str, Callable[[Record, Chain], Iterator[str]]] = {
     "bans": history_checks.check_bans,
     "signer keys": invariant_checks.check_signer_keys,
     "recovery keys": invariant_checks.check_recovery_keys,
+    "channel order": invariant_checks.check_channel_order,
+    "signing order": invariant_checks.check_signing_order,
     "supply caps": invariant_checks.check_supply_caps,
     "draw rules": invariant_checks.check_draw_rules,
     "coin conservation": invariant_checks.check_coin_conservation,

@@ -33,6 +33,20 @@ def compute_root(leaves: Iterable[bytes]) -> Json:
     return {"leaf_count": leaf_count, "hash": (level[0] if level else bytes(32)).hex()}
 
 
+def compute_sparse_root(leaves: dict[int, bytes], empty_leaf: bytes, depth: int) -> Json:
+    """Returns the root of 2^`depth` leaves, which are `empty_leaf` at all other indices."""
+    level = {index: hash_bytes(b"\0" + leaf) for index, leaf in leaves.items()}
+    empty = hash_bytes(b"\0" + empty_leaf)
+    for _ in range(depth):
+        pairs = {
+            index // 2: level.get(index & ~1, empty) + level.get(index | 1, empty)
+            for index in level
+        }
+        level = {index: hash_bytes(b"\1" + pair) for index, pair in pairs.items()}
+        empty = hash_bytes(b"\1" + empty + empty)
+    return {"leaf_count": 2**depth, "hash": level.get(0, empty).hex()}
+
+
 def verify_leaf(proof: Json, encode_leaf: Encoder, root: Json) -> int:
     """Verifies a leaf proof under `root`, and returns the leaf's index."""
     leaf_index: int = proof["path"]["leaf_index"]

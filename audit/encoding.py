@@ -1,7 +1,7 @@
 """Encoders from the API's JSON values to the binary records of docs/spec/encoding.md."""
 
 from collections.abc import Callable
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 Json: TypeAlias = Any
 Encoder: TypeAlias = Callable[[Json], bytes]
@@ -238,6 +238,25 @@ TABLE_LEAVES = {
     "draws": define_list(DRAW),
 }
 RECORDS_PER_LEAF = {"accounts": 8, "items": 16, "collections": 1, "draws": 1}
+KEY_HISTORY = define_record(
+    recovery_version=INTEGER,
+    replaced_keys=define_list(define_record(key_prefix=BYTES, last_height=INTEGER)),
+)
+CHANNELS = define_record(channels=define_list(define_record(channel=INTEGER, next_number=INTEGER)))
+
+
+class AccountTree(NamedTuple):
+    root_kind: int
+    encode_leaf: Encoder
+    default_record: Json
+
+
+ACCOUNT_TREES = {
+    "key-history": AccountTree(
+        0, define_list(KEY_HISTORY), {"recovery_version": "0", "replaced_keys": []}
+    ),
+    "channels": AccountTree(1, define_list(CHANNELS), {"channels": []}),
+}
 
 HISTORY_ENTRY = define_record(
     block=define_variants(

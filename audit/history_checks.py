@@ -2,17 +2,21 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 
 from audit import proofs
-from audit.chain import Chain, ViolationError, require_equal, require_fields
+from audit.chain import Chain, UnknownHeightError, ViolationError, require_equal, require_fields
+from audit.cluster import ARCHIVE_NODES
 from audit.crypto import ProofError
 from audit.encoding import Json
+from audit.lists import HISTORY_LIST_ROUTES, INDEX_HISTORY_ROUTES, compute_list
 from audit.record import BAN_MESSAGE, Exchange, Record
 from audit.response_checks import STATE_ROUTES, is_current_read
 
 # A node polls its partition file, and can still process messages that it had received.
 FAULT_ONSET_MS = 1500
 VERIFICATION_FAILURE_EXIT_CODE = 5
+MIN_PROVABLE_HEIGHT_COUNT = 32
 
 
 def select_answers(record: Record, *routes: str) -> list[Exchange]:
@@ -63,6 +67,84 @@ def check_read_order(record: Record, _: Chain) -> Iterator[str]:
         for reads in (*sequences, current_reads):
             bounds = [(read, read.response["height"]) for read in reads]
             yield from find_regressions(bounds, bounds)
+
+
+def get_provable_height(exchange: Exchange) -> int | None:
+    """Returns the upper bound that `exchange` gives for the heights that its node proves."""
+    if exchange.status in (0, 429):
+        return None
+    if exchange.target == "state?allow_stale=true":
+        state = exchange.response.get("state")
+        return int(state["certificate"]["statement"]["height"]) if state else 0
+    if exchange.route == "history/blocks/N" and not exchange.query and exchange.status != 200:
+        is_old = exchange.index <= exchange.response["height"] - MIN_PROVABLE_HEIGHT_COUNT
+        return None if exchange.status == 410 and is_old else exchange.index - 1
+    return None
+
+
+def check_visible_heights(record: Record, _: Chain) -> Iterator[str]:
+    """Once a process has stated a height, it proves that height, also in a pause."""
+    routes = ("status", "receipts", "transactions", "accounts/N/statement", *STATE_ROUTES)
+    exchanges = group_by_process(record.exchanges)
+    for process_index, answers in group_by_process(select_answers(record, *routes)).items():
+        heights = ((each, get_provable_height(each)) for each in exchanges[process_index])
+        yield from find_regressions(
+            ((answer, answer.response["height"]) for answer in answers),
+            ((exchange, height) for exchange, height in heights if height is not None),
+        )
+
+
+def check_confirmed_time(record: Record, chain: Chain) -> Iterator[str]:
+    """The confirmed times of the served states rise by at least a round interval for each height."""
+    summaries = (each.response["state"]["summary"] for each in select_answers(record, "state"))
+    times = {
+        (each["ledger"]["height"], each["extension"]["confirmed_time_ms"]) for each in summaries
+    }
+    for (height, time_ms), (next_height, next_time_ms) in pairwise(sorted(times)):
+        min_time_ms = time_ms + (next_height - height) * chain.parameters["round_interval_ms"]
+        if next_time_ms < min_time_ms:
+            yield f"confirmed_time_ms of height {next_height} is {next_time_ms}, below {min_time_ms}"
+
+
+def check_history_refusals(record: Record, _: Chain) -> Iterator[str]:
+    """An index refuses a history only if it lacks a requested height, and an archive lacks none."""
+    for exchange in record.exchanges:
+        is_refusal = exchange.status == 410 and exchange.route in INDEX_HISTORY_ROUTES
+        if not is_refusal or exchange.node in record.byzantine_nodes:
+            continue
+        from_height = int(exchange.query.get("from_height", 1))
+        if exchange.route == "balances":
+            from_height = exchange.request["height"] + 1
+        if exchange.node in ARCHIVE_NODES:
+            yield f"{exchange}: an archive answered {exchange.response}"
+        elif from_height >= exchange.response.get("first_height", 0):
+            yield f"{exchange}: first_height is not above {from_height} in {exchange.response}"
+
+
+def check_history_pages(record: Record, chain: Chain) -> Iterator[str]:
+    """The pages of a traversal hold each entry from the requested height once, on any nodes."""
+    # By route, index, from_height and cursor, the number of entries that follow the cursor.
+    remaining_counts: dict[tuple[str, int, int, str], int] = {}
+    for exchange in select_answers(record, *HISTORY_LIST_ROUTES):
+        page, query = exchange.response, exchange.query
+        from_height = int(query.get("from_height", 1))
+        traversal = exchange.route, exchange.index, from_height
+        try:
+            require_equal("first_height", page["first_height"], from_height)
+            entries = compute_list(exchange, chain)
+            if "cursor" in query:
+                if (count := remaining_counts.get((*traversal, query["cursor"]))) is None:
+                    continue  # The preceding page is a violation, or above the reference tip.
+                entries = entries[max(0, len(entries) - count) :]
+            require_equal("the page", page["entries"], entries[: int(query["limit"])])
+            remaining_count = len(entries) - len(page["entries"])
+            if page["next_cursor"] is None:
+                require_equal("the number of entries after the last page", remaining_count, 0)
+            else:
+                remaining_counts[*traversal, page["next_cursor"]] = remaining_count
+        except ViolationError as error:
+            if not (record.has_timeout and isinstance(error, UnknownHeightError)):
+                yield f"{exchange}: {error}"
 
 
 def check_outcome_stability(record: Record, _: Chain) -> Iterator[str]:

@@ -13,6 +13,7 @@ from audit.draws import compute_revenue, index_rules, sum_prize_coins
 from audit.encoding import Json, split_variant
 from audit.groups import KEY_OPERATIONS, get_key_holder, resolve_operation
 from audit.history_checks import select_answers
+from audit.preconditions import list_channel_numbers
 from audit.record import Record
 from audit.transactions import Transaction
 
@@ -69,6 +70,53 @@ def check_recovery_keys(record: Record, chain: Chain) -> Iterator[str]:
         if (key or operation.name == "recover_account") and key not in transaction.signer_keys:
             yield f"{operation.name} in {transaction.id} lacks the recovery key of account {account_id}"
         recovery_keys[account_id] = operation.fields.get("recovery_key", key)
+
+
+def check_channel_order(record: Record, chain: Chain) -> Iterator[str]:
+    """The applied numbers of each channel are 0, 1, 2 and so on."""
+    next_numbers: Counter[tuple[int, int]] = Counter()
+    for transaction in list_executed_transactions(record, chain):
+        if "applied" not in chain.receipts[transaction.id][2]["outcome"]:
+            continue
+        for fields in list_channel_numbers(transaction):
+            channel, number = (fields["account"], fields["channel"]), fields["number"]
+            if number != (expected := next_numbers[channel]):
+                yield f"{transaction.id} applied number {number} of {channel}, expected {expected}"
+            next_numbers[channel] = number + 1
+
+
+def list_ordered_changes(record: Record, chain: Chain) -> Iterator[tuple[str, Transaction]]:
+    """Yields the record and the transaction of each applied operation that promises an order."""
+    names = ("list_item", "cancel_listing", "transfer_item", "set_recovery_key", "recover_account")
+    for _, transaction, sender, name, fields, _ in find_operations(record, chain, *names):
+        if "item" not in fields:
+            yield f"account {fields.get('account', sender)}", transaction
+        elif name != "transfer_item" or transaction.operations[1:]:
+            yield f"item {fields['item']}", transaction
+
+
+def check_signing_order(record: Record, chain: Chain) -> Iterator[str]:
+    """The listings, cancellations, swaps and recoveries of a record apply in order of signing,
+    which is the order of the workload's salts."""
+    previous: dict[str, Transaction] = {}
+    for name, transaction in list_ordered_changes(record, chain):
+        if transaction.salt < previous.get(name, transaction).salt:
+            yield f"{transaction.id} changed {name} after {previous[name].id}, which was signed later"
+        previous[name] = transaction
+
+
+def count_superseded_listings(record: Record, chain: Chain) -> int:
+    """Counts the listings that executed after an applied change that their sender signed later."""
+    latest: dict[int, Transaction] = {}
+    count = 0
+    for transaction in list_executed_transactions(record, chain):
+        name, fields = split_variant(transaction.operation)
+        if name in ("list_item", "cancel_listing") and transaction.preconditions:
+            other = latest.get(fields["item"], transaction)
+            count += other.sender == transaction.sender and other.salt > transaction.salt
+            if "applied" in chain.receipts[transaction.id][2]["outcome"]:
+                latest[fields["item"]] = transaction
+    return count
 
 
 def check_supply_caps(record: Record, chain: Chain) -> Iterator[str]:

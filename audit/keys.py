@@ -9,14 +9,29 @@ def get_key_change(state: State, account_id: int) -> Json:
     return state.get_account(account_id)["key_change"] or {"height": 0, "recovery_key": None}
 
 
+def get_key_history(state: State, account_id: int) -> Json:
+    replaced_keys = [
+        {"key_prefix": key[:16], "last_height": last_height}
+        for account, key, last_height in state.replaced_keys
+        if account == account_id
+    ]
+    version = state.get_recovery_version(account_id)
+    return {"recovery_version": version, "replaced_keys": replaced_keys[-16:]}
+
+
+def index_key_histories(state: State) -> dict[int, Json]:
+    accounts = {each[0] for each in state.replaced_keys} | dict(state.recovery_versions).keys()
+    return {account: get_key_history(state, account) for account in accounts}
+
+
 def replace_key(state: State, account_id: int, public_key: str) -> None:
     old_key = state.accounts[account_id]["public_key"]
     if state.version >= 3 and public_key != old_key:
         max_distance = max(-(-86_400_000 // state.round_interval_ms), 60)
-        for _, key, height in [each for each in state.replaced_keys if each[0] == account_id][-16:]:
-            has_expired = state.height > height + max_distance
-            fail_unless(has_expired or key[:16] != public_key[:16], "weak_public_key")
-        state.replaced_keys.append((account_id, old_key, state.height))
+        for key in get_key_history(state, account_id)["replaced_keys"]:
+            has_expired = state.height > key["last_height"]
+            fail_unless(has_expired or key["key_prefix"] != public_key[:16], "weak_public_key")
+        state.replaced_keys.append((account_id, old_key, state.height + max_distance))
     key_change = get_key_change(state, account_id) | {"height": state.height}
     changes = {"public_key": public_key, "key_change": key_change}
     state.accounts[account_id] = state.accounts[account_id] | changes

@@ -69,6 +69,10 @@ class Ledger(State):
 
     def _store_state(self) -> None:
         self.results.tables = {name: list(records) for name, records in self.tables.items()}
+        self.results.account_trees = {
+            "key-history": keys.index_key_histories(self),
+            "channels": preconditions.index_channels(self),
+        }
         self.results.removed_draws = frozenset(self.removed_draws)
         self.results.burned = self._burned
 

@@ -8,6 +8,7 @@ from audit.record import Exchange
 RECORD_LIST_ROUTES = ("listings", "accounts", "accounts/N/items", "collections/N/items")
 HISTORY_LIST_ROUTES = ("accounts/N/tickets", "items/N/trades")
 LIST_ROUTES = (*RECORD_LIST_ROUTES, *HISTORY_LIST_ROUTES)
+INDEX_HISTORY_ROUTES = (*HISTORY_LIST_ROUTES, "accounts/N/statement", "balances")
 
 
 def is_in_collection(item: Json, collection_id: int) -> bool:

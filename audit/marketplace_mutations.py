@@ -13,8 +13,9 @@ from audit.checker import CHAIN_CHECK
 from audit.draws import index_rules
 from audit.encoding import Json
 from audit.history_checks import select_answers
-from audit.invariant_checks import find_operations, list_executed_transactions
+from audit.invariant_checks import find_operations, list_executed_transactions, list_ordered_changes
 from audit.mutations import Mutation, change_response, change_value, corrupt_value, find_answer
+from audit.preconditions import list_channel_numbers
 from audit.record import BAN_MESSAGE, Exchange, Record
 from audit.transactions import Transaction
 from audit.workload import UNKNOWN_ID
@@ -89,6 +90,29 @@ def plant_key_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
     yield Mutation("recovery by another key", "recovery keys", "lacks the recovery key", changed)
     changed = replace(record, byzantine_nodes=[], log_counts={BAN_MESSAGE: 1})
     yield Mutation("ban of a correct relay", "bans", "1 bans", changed)
+
+
+def plant_order_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
+    payments = (
+        each.transaction
+        for each in find_operations(record, chain, "transfer")
+        if any(fields["number"] == 1 for fields in list_channel_numbers(each.transaction))
+    )
+    payment = get_first(payments, "payment with channel number 1")
+    for name, number in (("repeated", 0), ("skipped", 2)):
+        path = "extensions.0.preconditions.0.channel.number"
+        changed = change_transaction(record, payment, path, number)
+        yield Mutation(f"{name} channel number", "channel order", "expected 1", changed)
+
+    changes = list(list_ordered_changes(record, chain))
+    first_changes = dict(reversed(changes))
+    for kind in ("item", "account"):
+        candidates = (
+            each for name, each in changes if name.startswith(kind) and each != first_changes[name]
+        )
+        transaction = get_first(candidates, f"second change of an {kind}")
+        changed = change_transaction(record, transaction, "salt", 0)
+        yield Mutation(f"delayed change of an {kind}", "signing order", f"changed {kind}", changed)
 
 
 def plant_collection_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
@@ -211,6 +235,7 @@ def generate_marketplace_mutations(record: Record, chain: Chain) -> Iterator[Mut
     """Raises LookupError if the record lacks a case that a mutation changes."""
     yield from plant_group_violations(record, chain)
     yield from plant_key_violations(record, chain)
+    yield from plant_order_violations(record, chain)
     yield from plant_collection_violations(record, chain)
     yield from plant_draw_violations(record, chain)
     yield from plant_statement_violations(record)

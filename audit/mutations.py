@@ -92,8 +92,13 @@ RESPONSE_CORRUPTIONS = [
     ("past balances", "balances", "summary.ledger.height", "does not hash"),
     ("past balances", "balances", "proofs.0.leaf.0.balance", "does not lead"),
     ("past balances", "balances", "proofs", "have 1 proofs"),
-    ("list pages", "accounts/N/tickets", "entries.0.won_coins", "the page"),
-    ("list pages", "items/N/trades", "entries.0.owner", "the page"),
+    ("history pages", "accounts/N/tickets", "entries.0.won_coins", "the page"),
+    ("history pages", "items/N/trades", "entries.0.owner", "the page"),
+    ("history pages", "items/N/trades", "first_height", "first_height is"),
+    ("account trees", "accounts/N/channels", "channels.0.next_number", "channels of"),
+    ("account trees", "accounts/N/channels", "proof.record.leaf", "does not lead"),
+    ("account trees", "accounts/N/key-history", "recovery_version", "recovery_version of"),
+    ("account trees", "accounts/N/key-history", "proof.record.leaf", "does not lead"),
     ("ticket proofs", "draws/N/ticket-proof", "proof.leaves", "leaf indices"),
     ("ticket proofs", "draws/N/ticket-proof", "proof.leaves.0.leaf.first_ticket", "does not lead"),
     ("coin conservation", "state", "state.summary.ledger.bonds.forfeited", "the supply is"),
@@ -111,7 +116,11 @@ REFERENCE_CORRUPTIONS = [
 
 def corrupt_responses(record: Record) -> Iterator[Mutation]:
     def corrupt_response(route: str, path: str) -> Record:
-        exchange = find_answer(record, route, lambda each: has_value(each.response, path))
+        exchange = find_answer(
+            record,
+            route,
+            lambda each: "cursor" not in each.query and has_value(each.response, path),
+        )
         response = change_value(exchange.response, path, corrupt_value)
         return replace(record, exchanges=[replace(exchange, response=response)])
 
@@ -153,6 +162,39 @@ def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     status = find_answer(record, "status", is_current_read)
     changed = change_response(status, "height", len(chain.blocks))
     yield create_mutation("lost final block", "blocks", "above the tip", changed)
+
+    error = {"height": status.response["height"], "first_height": 1}
+    for target, http_status in [
+        ("state?allow_stale=true", 503),
+        (f"history/blocks/{error['height']}", 404),
+        (f"history/blocks/{error['height']}", 410),
+    ]:
+        changed = replace(
+            delay_exchange(status, 60_000), target=target, status=http_status, response=error
+        )
+        yield create_mutation(
+            f"{http_status} for {target}", "visible heights", "is below", status, changed
+        )
+
+    state = find_answer(record, "state")
+    earlier = find_answer(
+        record, "state", lambda each: each.response["height"] < state.response["height"]
+    )
+    time_ms = earlier.response["state"]["summary"]["extension"]["confirmed_time_ms"]
+    changed = change_response(state, "state.summary.extension.confirmed_time_ms", time_ms)
+    yield create_mutation("constant confirmed time", "confirmed time", "below", earlier, changed)
+
+    page = find_answer(
+        record,
+        "items/N/trades",
+        lambda each: "cursor" not in each.query and each.response["next_cursor"],
+    )
+    changed = change_response(page, "next_cursor", None)
+    yield create_mutation("truncated history", "history pages", "after the last page", changed)
+    changed = replace(page, node=2, status=410, response=error)
+    yield create_mutation("refusal of retained heights", "history refusals", "not above", changed)
+    changed = replace(changed, node=0)
+    yield create_mutation("refusal by an archive", "history refusals", "an archive", changed)
 
     submission = find_answer(record, "transactions", has_applied_result)
     changed = change_response(submission, "results.0.status", "expired")

@@ -56,6 +56,14 @@ def check_preconditions(state: State, body: Body) -> None:
     fail_unless(list_required_records(body) <= stated_records, "precondition_required")
 
 
+def index_channels(state: State) -> dict[int, Json]:
+    records: dict[int, Json] = {}
+    for (account, channel), number in sorted(state.channel_numbers.items()):
+        channels = records.setdefault(account, {"channels": []})["channels"]
+        channels.append({"channel": channel, "next_number": number})
+    return records
+
+
 def advance_channels(state: State, body: Body) -> None:
     for fields in list_channel_numbers(body):
         state.channel_numbers[fields["account"], fields["channel"]] += 1

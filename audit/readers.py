@@ -9,6 +9,7 @@ from audit.encoding import Json
 from audit.workload import GENESIS_ACCOUNT_COUNT, UNKNOWN_ID, Workload, format_receipt_request
 
 MAX_PAGE_SIZE = 200
+MAX_HISTORY_PAGE_COUNT = 4
 EVENT_TOPIC_FILTERS = ("beacon,block,draw", "block", "draw")
 # The target, the request body, and the expected status and error code.
 MALFORMED_REQUESTS: list[tuple[str, Json, int, str]] = [
@@ -50,7 +51,8 @@ class Readers:
             self._workload.repeat_action(1, partial(self._read_receipts, node))
         self._workload.repeat_action(0.4, self._read_recent_statement)
         self._workload.repeat_action(0.4, self._read_balances)
-        self._workload.repeat_action(0.2, self._read_list)
+        self._workload.repeat_action(0.6, self._read_listings)
+        self._workload.repeat_action(0.3, self._traverse_history)
         self._workload.repeat_action(0.5, self._send_malformed_request)
         for topics in EVENT_TOPIC_FILTERS:
             tasks.create_task(self._follow_events(cluster.correct_nodes, f"topics={topics}"))
@@ -58,7 +60,8 @@ class Readers:
         tasks.create_task(self._follow_events(cluster.correct_indexed_nodes, query))
 
     async def _read_tip(self, node: int) -> None:
-        """Requests a beacon that may not exist yet, and then the status that must permit it."""
+        """Requests a beacon that may not exist yet, the status that must permit it, and then a
+        proof of the status's height."""
         workload = self._workload
         await self._client.fetch_json(
             node, f"beacons/{workload.height + self._random.randint(1, 3)}"
@@ -66,13 +69,19 @@ class Readers:
         status = await self._client.fetch_json(node, "status")
         if status and node in workload.cluster.correct_nodes:
             workload.height = max(workload.height, status["height"])
+            targets = ["state?allow_stale=true", f"history/blocks/{status['height'] or 1}"]
+            await self._client.fetch_json(node, self._random.choice(targets))
 
     async def _read_state(self, node: int) -> None:
         workload, random = self._workload, self._random
         account, draw = f"accounts/{workload.choose_account()}", f"draws/{workload.choose_draw()}"
         record_paths = [account, draw, f"items/{workload.choose_item()}"]
         collection = f"collections/{workload.choose_collection()}"
-        record_paths.append(collection)
+        record_paths += [
+            collection,
+            f"accounts/{random.randrange(2 * GENESIS_ACCOUNT_COUNT)}/channels",
+            f"accounts/{workload.choose_key_holder()}/key-history",
+        ]
         paths = [*record_paths, *record_paths, f"{draw}/tickets"]
         paths += ["state", "state", "validators", "groups"]
         table = random.choice(["accounts", "items", "collections", "draws"])
@@ -102,17 +111,29 @@ class Readers:
             query["from_height"] = max(1, workload.height - random.randrange(20))
         await read_statement(workload, workload.cluster.correct_indexed_nodes, account_id, query)
 
-    async def _read_list(self) -> None:
+    async def _read_listings(self) -> None:
         workload, random = self._workload, self._random
         filters = [f"collection={workload.choose_collection()}", "min_price=10", "max_price=77"]
         listings = f"listings?sort=price_{random.choice(['ascending', 'descending'])}"
-        targets = [
+        target = "&".join([listings, *random.sample(filters, random.randint(0, 2))])
+        await self._client.fetch_json(random.choice(workload.cluster.correct_indexed_nodes), target)
+
+    async def _traverse_history(self) -> None:
+        """Requests each page of one history from a random node."""
+        workload, random = self._workload, self._random
+        paths = [
             f"accounts/{random.randrange(workload.account_count)}/tickets",
-            f"items/{random.randrange(workload.item_count)}/trades",
-            "&".join([listings, *random.sample(filters, random.randint(0, 2))]),
+            f"items/{random.randrange(random.choice([8, workload.item_count]))}/trades",
         ]
-        node = random.choice(workload.cluster.correct_indexed_nodes)
-        await self._client.fetch_json(node, random.choice(targets))
+        path, query = random.choice(paths), {"limit": random.choice([5, 50])}
+        if random.random() < 0.5:
+            query["from_height"] = random.randint(1, max(1, workload.height))
+        for _ in range(MAX_HISTORY_PAGE_COUNT):
+            node = random.choice(workload.cluster.correct_indexed_nodes)
+            page = await self._client.fetch_json(node, f"{path}?{urlencode(query)}")
+            if not page or page["next_cursor"] is None:
+                return
+            query["cursor"] = page["next_cursor"]
 
     async def _read_balances(self) -> None:
         workload, random = self._workload, self._random

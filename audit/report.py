@@ -13,7 +13,11 @@ from audit.checker import CHAIN_CHECK, CHECK_NAMES, run_check
 from audit.crypto import ProofError
 from audit.encoding import split_variant
 from audit.history_checks import select_answers
-from audit.invariant_checks import find_operations, list_executed_transactions
+from audit.invariant_checks import (
+    count_superseded_listings,
+    find_operations,
+    list_executed_transactions,
+)
 from audit.marketplace_mutations import generate_marketplace_mutations
 from audit.mutations import generate_mutations
 from audit.record import Record, load_record
@@ -63,6 +67,8 @@ def count_marketplace_cases(record: Record, chain: Chain) -> dict[str, int]:
         "sponsored": sum(each.group["payer_index"] > 0 for each in executed),
         "key changes": len(list(find_operations(record, chain, "change_key"))),
         "recoveries": len(list(find_operations(record, chain, "recover_account"))),
+        "superseded listings": count_superseded_listings(record, chain),
+        "applied channel numbers": chain.ledger.channel_numbers.total(),
         "stale entries": sum(block.results.stale_entry_count for block in chain.blocks),
         "royalties": causes["royalty"],
         "refunded purchases": causes["ticket_refund"],

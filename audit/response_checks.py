@@ -11,13 +11,22 @@ from audit.chain import Chain, get_leaf, require_equal, require_fields, require_
 from audit.crypto import ProofError, hash_parts, verify_leaf
 from audit.encoding import Json, split_variant
 from audit.items import BURNED_ITEM
-from audit.lists import LIST_ROUTES, compute_list
+from audit.lists import INDEX_HISTORY_ROUTES, LIST_ROUTES, compute_list
 from audit.readers import MALFORMED_REQUESTS
 from audit.record import Exchange, Record
 from audit.winners import split_ticket_list
 
 RECORD_ROUTES = ("accounts/N", "items/N", "collections/N", "draws/N")
-STATE_ROUTES = (*RECORD_ROUTES, *LIST_ROUTES, "state", "draws/N/tickets", "validators", "groups")
+ACCOUNT_TREE_ROUTES = tuple(f"accounts/N/{name}" for name in encoding.ACCOUNT_TREES)
+STATE_ROUTES = (
+    *RECORD_ROUTES,
+    *ACCOUNT_TREE_ROUTES,
+    *LIST_ROUTES,
+    "state",
+    "draws/N/tickets",
+    "validators",
+    "groups",
+)
 DEFAULT_PAGE_SIZE = 50
 CLOCK_ERROR_MS = 20  # Between the recorder's system clock and a node's own time.
 
@@ -32,6 +41,10 @@ def is_current_read(exchange: Exchange) -> bool:
     if exchange.route == "status":
         return bool(exchange.response["synced"])
     return exchange.route in STATE_ROUTES and exchange.query.get("allow_stale") != "true"
+
+
+def index_roots(summary: Json) -> Json:
+    return {each["kind"]: each["root"] for each in summary["extension"]["roots"]}
 
 
 class ResponseChecks:
@@ -54,6 +67,8 @@ class ResponseChecks:
         if block.time.version >= 4:
             expected_time = {"confirmed_time_ms": block.time.confirmed_time_ms}
             require_fields(name, state["summary"]["extension"], expected_time)
+            roots = index_roots(state["summary"])
+            require_fields(f"the root kinds of {name}", roots, block.results.account_roots)
         return state["summary"]
 
     def check_beacon(self, exchange: Exchange) -> None:
@@ -142,6 +157,26 @@ class ResponseChecks:
             require_fields(name, response, results.tables[table][index])
             is_removed = table == "draws" and index in results.removed_draws
             require_true(proof or is_removed or "proof" not in exchange.query, "proof is missing")
+
+    def check_account_tree(self, exchange: Exchange) -> None:
+        response, name, index = exchange.response, exchange.route.split("/")[-1], exchange.index
+        tree = encoding.ACCOUNT_TREES[name]
+
+        def get_record() -> Json:
+            return self._chain.get_block(response["height"]).results.account_trees[name].get(index)
+
+        if proof := response.get("proof"):
+            summary = self._check_state(proof["state"])
+            if summary["ledger"]["height"] != response["height"]:
+                raise ProofError(f"the proof is of height {summary['ledger']['height']}")
+            root = index_roots(summary)[tree.root_kind]
+            if verify_leaf(proof["record"], tree.encode_leaf, root) != index:
+                raise ProofError(f"the leaf is not that of account {index}")
+            expected = [record] if (record := get_record()) else []
+            require_equal("the proven leaf", proof["record"]["leaf"], expected)
+        if self._is_correct(exchange):
+            require_fields(f"the {name} record", response, get_record() or tree.default_record)
+            require_true(proof or "proof" not in exchange.query, "proof is missing")
 
     def check_balances(self, exchange: Exchange) -> None:
         summary = exchange.response["summary"]
@@ -250,6 +285,9 @@ class ResponseChecks:
             require_equal("the HTTP status", exchange.status, 200)
         if exchange.status != 200:
             field_names = sorted(exchange.response)
+            if exchange.status == 410 and exchange.route in INDEX_HISTORY_ROUTES:
+                require_true("first_height" in field_names, "an index's 410 has no first_height")
+                field_names.remove("first_height")
             require_equal("the list of error fields", field_names, ["code", "height", "message"])
             require_true(exchange.status != 500, f"HTTP status 500 with {exchange.response}")
         for target, request, status, code in MALFORMED_REQUESTS:

@@ -4,11 +4,12 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 from audit.chain_time import TimeRules
-from audit.crypto import hash_parts
-from audit.encoding import Json, encode_integer
+from audit.crypto import compute_sparse_root, hash_parts
+from audit.encoding import ACCOUNT_TREES, Json, encode_integer
 
 PPM = 1_000_000
 
@@ -47,8 +48,20 @@ class BlockResults:
     draw_changes: list[Json] = field(default_factory=list)
     finished_draws: list[Json] = field(default_factory=list)
     tables: dict[str, list[Json]] = field(default_factory=dict)
+    # By the name of the tree and the account, each record that differs from the default.
+    account_trees: dict[str, dict[int, Json]] = field(default_factory=dict)
     removed_draws: frozenset[int] = frozenset()
     burned: int = 0
+
+    @cached_property
+    def account_roots(self) -> Json:
+        """The root of each account tree, by its kind."""
+        roots = {}
+        for name, tree in ACCOUNT_TREES.items():
+            records = self.account_trees[name]
+            leaves = {account: tree.encode_leaf([record]) for account, record in records.items()}
+            roots[tree.root_kind] = compute_sparse_root(leaves, tree.encode_leaf([]), 32)
+        return roots
 
 
 class State:
@@ -70,7 +83,7 @@ class State:
         self.removed_draws: set[int] = set()
         self.height = self.timestamp_ms = self.closing_time_ms = self.version = 0
         self.round_interval_ms: int = parameters["round_interval_ms"]
-        # By account, each replaced key with its height, and each recovery version.
+        # By account, each replaced key with its `last_height`, and each recovery version.
         self.replaced_keys: list[tuple[int, str, int]] = []
         self.recovery_versions: list[tuple[int, str]] = []
         self.channel_numbers: Counter[tuple[int, int]] = Counter()  # By account and channel.

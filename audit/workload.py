@@ -73,6 +73,7 @@ class Workload:
     def start_writers(self) -> None:
         self.repeat_action(0.1, self._send_transfers_and_purchases)
         self.repeat_action(0.05, self._trade_item)
+        self.repeat_action(0.2, lambda: self._trade_item(self.random.uniform(0.5, 3)))
         self.repeat_action(0.5, self._send_numbered_payments)
         self.repeat_action(0.8, self._create_records)
         self.repeat_action(0.25, self._resend_transactions)
@@ -184,6 +185,11 @@ class Workload:
     def choose_account(self) -> int:
         return self.random.choice(self.funded_accounts)
 
+    def choose_key_holder(self) -> int:
+        """Prefers the accounts whose keys change."""
+        accounts = [account for kind, account in self.known_versions if kind == "recovery"]
+        return self.random.choice([*accounts, self.choose_account()])
+
     def choose_item(self) -> int:
         """Prefers a few contended items, and can return the first unused ID."""
         return self.random.randint(0, self.random.choice([8, GENESIS_ITEM_COUNT, self.item_count]))
@@ -288,8 +294,9 @@ class Workload:
             self._listing_versions[item_id] = read_version(bytes.fromhex(transaction.id))
         return transaction
 
-    async def _trade_item(self) -> None:
-        """Sends conflicting operations of an item's owner and three buyers to different nodes."""
+    async def _trade_item(self, delay_s: float = 0) -> None:
+        """Sends conflicting operations of an item's owner and three buyers to different nodes,
+        `delay_s` after their signing."""
         item_id, node = self.choose_item(), self.random.choice(self.cluster.correct_nodes)
         item = await self.client.fetch_json(node, f"items/{item_id}?allow_stale=true")
         if not item or "account" not in item["owner"]:
@@ -301,6 +308,7 @@ class Workload:
         if item["price"] is not None:
             purchase = {"buy_item": {"item": item_id, "price": item["price"]}}
             transactions += [self.sign_operation(self.choose_account(), purchase) for _ in range(3)]
+        await asyncio.sleep(delay_s)
         await asyncio.gather(*(self.submit_to_random_nodes([each]) for each in transactions))
 
     async def _resend_transactions(self) -> None:
