@@ -11,7 +11,8 @@ use crate::channel_order::defer_early_entries;
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
     Batch, BatchReference, BlockId, Certificate, ChainId, CheckedTransaction, Entry, Height,
-    LaneBatch, LaneSegment, MAX_BATCH_BYTES, Transaction, ValidatorId, ValidatorTransaction,
+    LaneBatch, LaneSegment, MAX_BATCH_BYTES, Transaction, ValidatorId, ValidatorTransaction, Vote,
+    VoteKind,
 };
 
 /// Maximum number of a proposer's own batches in one block.
@@ -59,6 +60,16 @@ pub struct Header {
     pub batches: Vec<BatchReference>,
     /// The batches of the lanes, ascending by term. Version 1 has none.
     pub lanes: Vec<LaneSegment>,
+}
+
+impl Certificate {
+    /// Returns the substitute for a commit certificate of `header` that no node can verify any more.
+    /// It has no signers, and so proves nothing.
+    pub fn create_placeholder(header: &Header) -> Self {
+        let kind = VoteKind::Commit(header.compute_id());
+        let vote = Vote { height: header.height, view: Default::default(), kind };
+        Self { vote, signers: Default::default(), signature: header.beacon }
+    }
 }
 
 impl Header {

@@ -112,16 +112,6 @@ pub struct Certificate {
     pub signature: BlsSignature,
 }
 
-impl Certificate {
-    /// Returns the substitute for a commit certificate of `header` that no node can verify any more.
-    /// It has no signers, and so proves nothing.
-    pub fn create_placeholder(header: &crate::Header) -> Self {
-        let kind = VoteKind::Commit(header.compute_id());
-        let vote = Vote { height: header.height, view: Default::default(), kind };
-        Self { vote, signers: Bitmap::default(), signature: header.beacon }
-    }
-}
-
 /// Returns the message of `beacon[height]`. `previous_beacon` is `None` at height 1, where the
 /// chain ID takes its position.
 pub fn compute_beacon_message(
