@@ -10,6 +10,8 @@ use crate::node::{create_entry, create_group, extend_to_group};
 struct Load {
     block_bytes: usize,
     load_percent: usize,
+    /// The least goodput, in full blocks. Payers that use few lanes at a time get less.
+    min_block_count: f64,
     /// Takes a payer, a salt and an expiry.
     create_entry: fn(u32, usize, Height) -> Entry,
     select_payer: fn(usize) -> usize,
@@ -20,6 +22,7 @@ struct Load {
 const LARGE_GROUPS: Load = Load {
     block_bytes: 5 << 20,
     load_percent: 250,
+    min_block_count: 12.0,
     create_entry: |payer, salt, expiry| extend_to_group(create_entry(payer, salt, 80), 15, expiry),
     select_payer: |salt| salt,
     select_node: None,
@@ -86,15 +89,25 @@ impl Load {
         assert!(groups.executed_count.abs_diff(plain.executed_count) <= tolerance);
         assert!(groups.refused_salts.len().abs_diff(plain.refused_salts.len()) <= tolerance);
         assert_eq!((groups.expired_count, plain.expired_count), (0, 0));
-        assert!(groups.block_count <= 16.0, "block_count {}", groups.block_count);
+        assert!(
+            (self.min_block_count..=16.0).contains(&groups.block_count),
+            "block_count {}",
+            groups.block_count
+        );
         groups
     }
 
     /// Also checks the goodput, for a load whose payers spread evenly over the lanes.
     fn check_full_blocks(self) {
-        let block_count = self.compare_with_plain_transactions().block_count;
-        assert!(block_count >= 14.0, "block_count {block_count}");
+        Self { min_block_count: 14.0, ..self }.compare_with_plain_transactions();
     }
+}
+
+/// Both sides of each comparison use `get_weight`, so those would pass with a wrong one.
+#[test]
+fn each_further_operation_weighs_at_least_one_space_unit() {
+    let (plain, group) = (create_entry(0, 0, 80), (LARGE_GROUPS.create_entry)(0, 0, Height(0)));
+    assert!(group.get_weight() >= plain.get_weight() + 15 * SPACE_UNIT_BYTES as usize);
 }
 
 #[test]
@@ -123,7 +136,7 @@ fn refuses_the_groups_of_new_payers_with_bursts_of_40() {
 #[test]
 fn refuses_the_groups_of_new_payers_with_bursts_of_400() {
     let select_payer = |salt| salt / 400;
-    Load { select_payer, select_node: Some(select_payer), ..LARGE_GROUPS }
+    Load { min_block_count: 9.0, select_payer, select_node: Some(select_payer), ..LARGE_GROUPS }
         .compare_with_plain_transactions();
 }
 
@@ -152,7 +165,10 @@ fn check_light_payers(load: Load, salt_period: usize) {
 #[test]
 fn admits_the_groups_of_light_payers_while_each_block_has_one_new_heavy_payer() {
     let select_payer = |salt| if salt % 100 == 0 { 100 + salt } else { salt / 12_600 };
-    check_light_payers(Load { load_percent: 500, select_payer, ..LARGE_GROUPS }, 100);
+    check_light_payers(
+        Load { load_percent: 500, min_block_count: 8.0, select_payer, ..LARGE_GROUPS },
+        100,
+    );
 }
 
 #[test]
