@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the simulator tests detect broken variants of the consensus rules.
+"""Shows that the simulator tests detect broken consensus rules and earlier storage bugs.
 
 Each mutation is applied to a temporary copy of the repository. The exit status is 1 if the tests
 pass with one. Arguments select mutations by name; the default is all.
@@ -21,15 +21,15 @@ TEST_COMMAND = shlex.split(
     " --skip studies --skip receipts_arrive"
 )
 
-# Name: (file in crates/protocol/consensus/src, original text, replacement).
+# Name: (file in crates, original text, replacement).
 MUTATIONS = {
     "commit-after-skip": (
-        "finality.rs",
+        "protocol/consensus/src/finality.rs",
         "(!self.has_committed_or_skipped(view)).then_some((view, VoteKind::Commit(block_id)))",
         "Some((view, VoteKind::Commit(block_id))).filter(|vote| !self.own_votes.contains(vote))",
     ),
     "skip-after-commit-and-restart": (
-        "safety.rs",
+        "protocol/consensus/src/safety.rs",
         "records.into_iter().for_each(",
         """records.into_iter().filter(|record| !matches!(record,
             SafetyRecord::Vote(Vote { kind: VoteKind::Commit(_), .. })
@@ -39,45 +39,45 @@ MUTATIONS = {
         )).for_each(""",
     ),
     "commit-without-prepare-certificate": (
-        "replica/voting.rs",
+        "protocol/consensus/src/replica/voting.rs",
         "self.append_record(SafetyRecord::from_certificate(certificate, notarization));",
         """let is_prepare = matches!(certificate.vote.kind, VoteKind::Prepare(_));
         let record = SafetyRecord::from_certificate(certificate, notarization);
         if is_prepare { self.safety.apply_record(record) } else { self.append_record(record) }""",
     ),
     "commit-without-notarization": (
-        "context.rs",
+        "protocol/consensus/src/context.rs",
         "VoteKind::Prepare(block_id) if self.permits_early_prepare(vote.view) =>",
         "VoteKind::Prepare(block_id) if false =>",
     ),
     "compaction-drops-notarization": (
-        "safety.rs",
+        "protocol/consensus/src/safety.rs",
         "records.push(SafetyRecord::from_certificate(certificate, notarization));",
         "records.push(SafetyRecord::from_certificate(certificate, notarization.and(None)));",
     ),
     "second-prepare-on-notarization": (
-        "finality.rs",
+        "protocol/consensus/src/finality.rs",
         "|kind| matches!(kind, VoteKind::Prepare(_))",
         """|kind| matches!(kind, VoteKind::Prepare(id) if id == block_id || self.view > View(0))""",
     ),
     "no-justification": (
-        "finality.rs",
+        "protocol/consensus/src/finality.rs",
         "(self.skip_floor == View(0)).then_some(Justification::Fresh)",
         "Some(Justification::Fresh)",
     ),
     "timer-needs-notarization": (
-        "replica/voting.rs",
+        "protocol/consensus/src/replica/voting.rs",
         "if is_view_outdated || self.env.clock.has_reached(skip_deadline) {",
         """if self.round.get_slots().is_some_and(|slots| !slots.notarizations.is_empty())
             && self.env.clock.has_reached(skip_deadline) {""",
     ),
     "majority-quorum": (
-        "context.rs",
+        "protocol/consensus/src/context.rs",
         "compute_quorum(self.ids.len())",
         "compute_quorum(self.ids.len()).min(self.ids.len() / 2 + 1)",
     ),
     "beacon-share-before-finality": (
-        "replica/signing.rs",
+        "protocol/consensus/src/replica/signing.rs",
         "if self.is_decided() {",
         """if self.get_height_safety().finality.get_block_to_repeat().is_some() {
             subjects.push(Subject::Beacon(height.get_next()));
@@ -85,14 +85,51 @@ MUTATIONS = {
         if self.is_decided() {""",
     ),
     "fallback-on-lost-log": (
-        "fence.rs",
+        "protocol/consensus/src/fence.rs",
         "&& !safety.is_incomplete()",
         "",
     ),
     "vote-before-sync": (
-        "replica/voting.rs",
+        "protocol/consensus/src/replica/voting.rs",
         "self.persist_record(SafetyRecord::Vote(",
         "self.append_record(SafetyRecord::Vote(",
+    ),
+    "certificate-before-sync": (
+        "runtime/node-core/src/consensus/held_actions.rs",
+        "Artifact::Notarization(_) | Artifact::State(..)",
+        "Artifact::Notarization(_) | Artifact::State(..) | Artifact::Certificate(_)",
+    ),
+    # Each of the following has the name of the journal entry about its bug.
+    "archive-gaps": (
+        "runtime/chain/src/recovery.rs",
+        "store.extend_logs(height, &state.history)?;",
+        "store.logs.blocks.truncate_after(height.0)?; store.extend_logs(height, &state.history)?;",
+    ),
+    "expired-tip": (
+        "runtime/chain/src/head/tip_tracker.rs",
+        "|| Some(now_ms) <= self.pause_expiry_ms",
+        "|| Some(now_ms) <= self.pause_expiry_ms || self.get_height() > Height(0)",
+    ),
+    "stored-state-certificates": (
+        "runtime/chain/src/head/certificate_file.rs",
+        "read_slot(&file, &chain_id, index).unwrap",
+        "read_slot(&file, &chain_id, index).filter(|_| false).unwrap",
+    ),
+    "storage-scrub": (
+        "runtime/node-core/src/sync/scrub.rs",
+        "self.position = Position::Snapshot(Height(0), 0);",
+        "",
+    ),
+    "unreadable-snapshot": (
+        "runtime/chain/src/recovery.rs",
+        "Err(ChainError::Storage(error)) if error.is_corruption() || error.is_unreadable()",
+        "Err(ChainError::Storage(error)) if error.is_corruption()",
+    ),
+    "dealings-lost-in-a-power-loss": (
+        "runtime/node-core/src/key_setup/store.rs",
+        "write_file_atomically(&path, &encode_with_version(FORMAT_VERSION, value), 0o644)",
+        """dervanta_storage::DataFile::open_or_create(&path)?
+            .write_at(0, &encode_with_version(FORMAT_VERSION, value))""",
     ),
 }
 
@@ -117,7 +154,7 @@ def find_failures(source_directory: Path) -> list[tuple[str, str]]:
 def check_mutation(source_directory: Path, name: str) -> bool:
     """Returns whether some test fails with the mutation `name`."""
     file_name, original, replacement = MUTATIONS[name]
-    path = source_directory / "crates/protocol/consensus/src" / file_name
+    path = source_directory / "crates" / file_name
     text = path.read_text()
     if text.count(original) != 1:
         sys.exit(f"{name}: {file_name} holds {text.count(original)} of {original!r}; expected 1")

@@ -14,7 +14,7 @@ use dervanta_types::{Block, Evidence, FinalBlock, ValidatorId};
 use crate::extension::Extension;
 use crate::jobs::Job;
 use crate::publication::Publication;
-use crate::safety_log::SafetyLogCommand;
+use crate::safety_log::{SafetyLogCommand, SyncReport};
 use crate::wire::PeerMessage;
 
 /// What runs the components: a process with threads and sockets, or the simulator.
@@ -99,8 +99,8 @@ pub enum LinkOwner {
 pub enum ConsensusInput {
     /// An event for the replica.
     Replica(dervanta_consensus::Input),
-    /// The records before the [`SafetyLogCommand::Sync`] with this sequence number are durable.
-    Persisted(u64),
+    /// The records before a [`SafetyLogCommand::Sync`] are durable.
+    Persisted(SyncReport),
     /// The oldest unanswered [`Output::Publication`] is durable and served.
     Published,
 }

@@ -32,7 +32,9 @@ pub use key_setup::KeySetupWorker;
 pub use lanes::{LaneDriver, create_submit_callback};
 pub use publication::Publication;
 pub use registry::{describe_peer, list_peers};
-pub use safety_log::{SafetyLogCommand, SafetyLogWriter, open_safety_log};
+pub use safety_log::{
+    CompactionPolicy, SafetyLogCommand, SafetyLogWriter, SyncReport, open_safety_log,
+};
 pub use state_inputs::{IdentityInputs, StateInputs};
 pub use sync::{
     CheckpointConfig, GapFiller, HistoryDownloader, HistoryPublisher, PAUSE_REPORT_FRAGMENT,

@@ -86,8 +86,8 @@ impl ThreadHost {
         commands: Receiver<SafetyLogCommand>,
     ) -> Result<()> {
         for command in commands {
-            if let Some(sequence) = writer.run_command(&command)? {
-                self.mailbox.post_input(ConsensusInput::Persisted(sequence));
+            if let Some(report) = writer.run_command(&command)? {
+                self.mailbox.post_input(ConsensusInput::Persisted(report));
             }
         }
         Ok(())

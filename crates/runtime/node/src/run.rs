@@ -17,8 +17,8 @@ use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
 use dervanta_node_core::{
-    CheckpointConfig, CoreConfig, DutyOptions, Extension, NoExtension, NodeCore, SafetyLogWriter,
-    WIRE_VERSION, create_submit_callback, list_peers,
+    CheckpointConfig, CompactionPolicy, CoreConfig, DutyOptions, Extension, NoExtension, NodeCore,
+    SafetyLogWriter, WIRE_VERSION, create_submit_callback, list_peers,
 };
 use dervanta_types::Region;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -169,7 +169,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     host.spawn_thread("publisher", |host| host.run_publisher(publications))?;
     host.spawn_thread("safety-log", move |host| {
         let _lock = key_directory_lock;
-        host.run_safety_log(SafetyLogWriter::new(safety_log), log_commands)
+        host.run_safety_log(
+            SafetyLogWriter::new(safety_log, CompactionPolicy::default()),
+            log_commands,
+        )
     })?;
     let thread_executor = executor.clone();
     host.spawn_thread("executor", move |_| {

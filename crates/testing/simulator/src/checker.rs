@@ -1,4 +1,4 @@
-//! Checks every action of every node against what the whole network has done.
+//! Checks every output of every node against what the whole network has done.
 //!
 //! The rules are restated here and not imported, so that a defect in the production code cannot
 //! also disable its check.
@@ -6,30 +6,34 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dervanta_consensus::{
-    Action, Artifact, HeightContext, Message, Proposal, Replica, SafetyRecord, SigningGroup,
-    Subject,
+    Artifact, HeightContext, Input, Message, Proposal, Replica, SafetyRecord, SigningGroup, Subject,
 };
+use dervanta_context::describe_tip;
 use dervanta_crypto::BlsSignature;
 use dervanta_lanes::{self as lanes, LaneEvent, LaneRequest};
 use dervanta_membership::Event;
+use dervanta_node_core::{
+    ConsensusInput, ExecutorInput, Output, PeerMessage, Publication, SafetyLogCommand, StateInputs,
+};
 use dervanta_overlay::BanCause;
+use dervanta_state::State;
 use dervanta_types::{
-    BlockId, Certificate, Entry, FinalBlock, Height, LaneBatchId, StateStatement, TermId,
-    TransactionId, ValidatorId, View, Vote, VoteKind, compute_beacon_message,
-    compute_notarization_message, compute_randomness, select_group_index,
+    BlockId, Certificate, Entry, FinalBlock, Height, LaneBatch, LaneBatchId, StateStatement,
+    TermId, TransactionId, ValidatorId, ValidatorOperation, View, Vote, VoteKind,
+    compute_beacon_message, compute_notarization_message, compute_randomness, select_group_index,
 };
 
 use crate::Violation;
-use crate::block_store::BlockStore;
-use crate::keys::{InputBuilder, Keys};
+use crate::keys::Keys;
 use crate::node::Node;
+use crate::reference_chain::ReferenceChain;
 use crate::workload::Workload;
 
 type Slot = (ValidatorId, Height, View);
 
 pub(crate) struct Checker {
     /// The final chain, executed once more as the reference.
-    pub chain: BlockStore,
+    pub chain: ReferenceChain,
     pub receipt_heights: BTreeMap<TransactionId, Height>,
     pub settled_draw_count: u64,
     /// The highest height whose beacon some node has published.
@@ -41,28 +45,29 @@ pub(crate) struct Checker {
     pub activated_group_count: u64,
     pub slashing_count: u64,
     keys: Keys,
-    input_builder: InputBuilder,
+    inputs: Box<dyn StateInputs>,
     /// The context after each block of `chain`, by the height of that block.
     contexts: Vec<HeightContext>,
     beacons: BTreeMap<Height, BlsSignature>,
     committed_ids: BTreeMap<Height, BlockId>,
     certified_votes: BTreeSet<Vote>,
+    /// By validator and process.
+    unsynced_certificates: BTreeMap<(ValidatorId, u32), Vec<Certificate>>,
     votes: BTreeMap<Slot, Vec<Vote>>,
     proposals: BTreeMap<Slot, Vec<BlockId>>,
     batch_ids: BTreeMap<(TermId, u32), LaneBatchId>,
 }
 
 impl Checker {
-    pub fn new(keys: &Keys, genesis: BlockStore) -> Self {
-        let mut input_builder = keys.create_input_builder(ValidatorId(0));
+    pub fn new(keys: &Keys, mut inputs: Box<dyn StateInputs>, genesis_state: State) -> Self {
         Self {
             activated_group_count: 0,
             slashing_count: 0,
             keys: keys.clone(),
-            contexts: vec![input_builder.build_inputs(&genesis).context],
-            input_builder,
+            contexts: vec![build_context(&mut *inputs, &genesis_state)],
+            inputs,
             beacons: BTreeMap::new(),
-            chain: genesis,
+            chain: ReferenceChain::new(genesis_state),
             receipt_heights: BTreeMap::new(),
             settled_draw_count: 0,
             beacon_height: Height(0),
@@ -70,58 +75,79 @@ impl Checker {
             stale_log_ids: BTreeSet::new(),
             committed_ids: BTreeMap::new(),
             certified_votes: BTreeSet::new(),
+            unsynced_certificates: BTreeMap::new(),
             votes: BTreeMap::new(),
             proposals: BTreeMap::new(),
             batch_ids: BTreeMap::new(),
         }
     }
 
-    /// Checks an action that `node` is about to take.
-    pub fn check_action(
+    /// Checks an output of `node` before it takes effect.
+    pub fn check_output(
         &mut self,
         workload: &Workload,
         node: &Node,
-        action: &Action,
+        output: &Output,
     ) -> Result<(), Violation> {
         let validator = node.id;
-        match action {
-            Action::AppendSafetyRecord(
+        let certificates = self.unsynced_certificates.remove(&(validator, node.start_count));
+        (certificates.iter().flatten())
+            .try_for_each(|held| self.record_logged_certificate(node, held))?;
+        match output {
+            _ if node.is_forger() => Ok(()),
+            Output::SafetyLog(SafetyLogCommand::Append(
                 SafetyRecord::Certificate(certificate)
                 | SafetyRecord::NotarizedCertificate(certificate, _),
-            )
-            | Action::Send {
+            )) => self.record_logged_certificate(node, certificate),
+            Output::Send {
                 message:
-                    Message::Artifact(
+                    PeerMessage::Consensus(Message::Artifact(
                         _,
                         Artifact::Certificate(certificate)
                         | Artifact::NotarizedCertificate(certificate, _),
-                    ),
+                    )),
                 ..
-            } => self.record_certificate(certificate),
-            Action::Execute(block) => self.check_final_block(workload, block),
-            Action::PublishBeacon(height, beacon) => {
+            } => {
+                self.check_own_vote(node, certificate)?;
+                self.record_certificate(certificate)
+            }
+            Output::Executor(ExecutorInput::Execute(block)) => {
+                self.check_final_block(workload, block)?;
+                self.check_own_vote(node, &block.certificate)
+            }
+            Output::Publication(Publication::Beacon(height, beacon)) => {
                 if !self.record_beacon(*height, beacon) {
                     return Err(Violation::ConflictingBeacon { validator, height: *height });
                 }
                 self.beacon_height = self.beacon_height.max(*height);
                 self.check_beacon_release(validator, *height)
             }
-            Action::PublishStateCertificate(certificate) => {
+            Output::Publication(Publication::StateCertificate(certificate)) => {
                 self.check_state(validator, &certificate.statement)
             }
-            Action::ReportEvidence(evidence) => {
+            Output::Consensus(ConsensusInput::Replica(Input::Executed(context))) => {
+                self.check_state(validator, &context.parent.statement)
+            }
+            Output::Consensus(ConsensusInput::Replica(Input::Lane(LaneEvent::BatchVerified(
+                id,
+                batch,
+            )))) => self.check_lane_batch(*id, batch),
+            Output::Executor(ExecutorInput::Evidence(evidence)) => {
                 let offender = evidence.offender;
-                let is_faulty =
-                    self.faulty_ids.contains(&offender) || self.stale_log_ids.contains(&offender);
-                ensure(is_faulty, || Violation::CorrectPeerAccused { validator, offender })
+                ensure(self.may_be_slashed(offender), || Violation::CorrectPeerAccused {
+                    validator,
+                    offender,
+                })
             }
             _ if self.faulty_ids.contains(&validator) => Ok(()),
-            Action::Send { recipients, message } => self.check_message(node, recipients, message),
-            Action::Lane(LaneRequest::Submit(entries)) => {
+            Output::Send { recipients, message: PeerMessage::Consensus(message) } => {
+                self.check_message(node, recipients, message)
+            }
+            Output::Lanes(lanes::Input::Request(LaneRequest::Submit(entries))) => {
                 entries.iter().try_for_each(|(_, entry)| check_heartbeat(node, entry))
             }
-            Action::BanPeer { peer, cause, .. } => self.check_ban(validator, *peer, cause),
-            Action::AppendSafetyRecord(SafetyRecord::MarkedIncomplete)
+            Output::BanPeer(peer, cause) => self.check_ban(validator, *peer, cause),
+            Output::SafetyLog(SafetyLogCommand::Append(SafetyRecord::MarkedIncomplete))
                 if !self.stale_log_ids.contains(&validator) =>
             {
                 Err(Violation::FalseRollbackEvidence { validator })
@@ -130,35 +156,68 @@ impl Checker {
         }
     }
 
-    /// Checks an action of the data path of `node`. No loss of a disk excuses a producer.
-    pub fn check_lane_action(
+    /// A certificate with the node's own vote exists for the network only once that vote is durable.
+    fn record_logged_certificate(
         &mut self,
         node: &Node,
-        action: &lanes::Action,
+        certificate: &Certificate,
     ) -> Result<(), Violation> {
-        let (validator, is_faulty) = (node.id, |id| self.faulty_ids.contains(&id));
-        match *action {
-            lanes::Action::Notify(LaneEvent::BatchVerified(id, ref batch)) => {
-                let position @ (term, sequence) = (batch.header.term, batch.header.sequence);
-                let schedule = self.chain.state.membership.get_lane_schedule();
-                let Some(producer) = schedule.get_term(term).map(|held| held.producer) else {
-                    return Ok(());
-                };
-                ensure(
-                    is_faulty(producer) || *self.batch_ids.entry(position).or_insert(id) == id,
-                    || Violation::ConflictingBatches { producer, term, sequence },
-                )
-            }
-            lanes::Action::ReportEvidence(ref evidence) if !is_faulty(evidence.offender) => {
-                Err(Violation::CorrectPeerAccused { validator, offender: evidence.offender })
-            }
-            lanes::Action::BanPeer { peer, ref cause } => self.check_ban(validator, peer, cause),
-            _ => Ok(()),
+        if self.check_own_vote(node, certificate).is_ok() {
+            return self.record_certificate(certificate);
         }
+        self.unsynced_certificates
+            .entry((node.id, node.start_count))
+            .or_default()
+            .push(certificate.clone());
+        Ok(())
+    }
+
+    /// Records the certificates that a start has found in the log of `node`, synced or not.
+    pub fn record_recovered_certificates(&mut self, node: &Node) -> Result<(), Violation> {
+        node.safety_log.get_synced_records().iter().try_for_each(|record| match record {
+            SafetyRecord::Certificate(certificate)
+            | SafetyRecord::NotarizedCertificate(certificate, _) => {
+                self.record_certificate(certificate)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Checks that a `certificate` which leaves `node` holds no vote that its crash could undo.
+    fn check_own_vote(&self, node: &Node, certificate: &Certificate) -> Result<(), Violation> {
+        let (validator, height) = (node.id, certificate.vote.height);
+        let is_unsynced = node.is_vote_unsynced(&certificate.vote)
+            && self.is_signer(validator, certificate)
+            && !self.may_be_slashed(validator);
+        let record = "its vote in a certificate";
+        ensure(!is_unsynced, || Violation::UnsyncedRecord { validator, height, record })
+    }
+
+    fn is_signer(&self, id: ValidatorId, certificate: &Certificate) -> bool {
+        let position = self.get_context(certificate.vote.height).validators.get_position(id);
+        position.is_some_and(|position| certificate.signers.contains(position))
+    }
+
+    fn may_be_slashed(&self, id: ValidatorId) -> bool {
+        self.faulty_ids.contains(&id) || self.stale_log_ids.contains(&id)
+    }
+
+    /// No loss of a disk excuses a producer.
+    fn check_lane_batch(&mut self, id: LaneBatchId, batch: &LaneBatch) -> Result<(), Violation> {
+        let position @ (term, sequence) = (batch.header.term, batch.header.sequence);
+        let schedule = self.chain.state.membership.get_lane_schedule();
+        let Some(producer) = schedule.get_term(term).map(|held| held.producer) else {
+            return Ok(());
+        };
+        ensure(
+            self.faulty_ids.contains(&producer)
+                || *self.batch_ids.entry(position).or_insert(id) == id,
+            || Violation::ConflictingBatches { producer, term, sequence },
+        )
     }
 
     /// Checks that `validator` may ban `peer`.
-    pub fn check_ban(
+    fn check_ban(
         &self,
         validator: ValidatorId,
         peer: ValidatorId,
@@ -333,7 +392,7 @@ impl Checker {
     fn check_membership_event(&mut self, event: &Event) -> Result<(), Violation> {
         match *event {
             Event::Activated { .. } => self.activated_group_count += 1,
-            Event::Slashed { validator, .. } if !self.faulty_ids.contains(&validator) => {
+            Event::Slashed { validator, .. } if !self.may_be_slashed(validator) => {
                 return Err(Violation::CorrectValidatorSlashed(validator));
             }
             Event::Slashed { .. } => self.slashing_count += 1,
@@ -385,7 +444,7 @@ impl Checker {
         if height <= self.chain.get_height() {
             return Ok(());
         }
-        let parent = self.chain.describe_newest_block();
+        let parent = describe_tip(&self.chain.state);
         let is_timestamp_valid =
             parent.time.permits_next_timestamp(&parameters, header.timestamp_ms);
         check_field("parent_id", header.parent_id == parent.statement.block_id)?;
@@ -409,13 +468,17 @@ impl Checker {
         output.events.iter().try_for_each(|event| self.check_membership_event(event))?;
         let results = output.executed_block.results;
         check_field("coin total", self.chain.state.ledger.compute_total_coins() == total_coins)?;
-        self.contexts.push(self.input_builder.build_inputs(&self.chain).context);
+        self.contexts.push(build_context(&mut *self.inputs, &self.chain.state));
         self.settled_draw_count += results.settled_draws.len() as u64;
         results.receipts.iter().map(|receipt| receipt.transaction_id).try_for_each(|id| {
             let is_first = self.receipt_heights.insert(id, height).is_none();
             ensure(is_first, || Violation::TransactionReplayed { id, height })
         })
     }
+}
+
+fn build_context(inputs: &mut dyn StateInputs, state: &State) -> HeightContext {
+    inputs.build_context(state, Height(1)).expect("the genesis is intact")
 }
 
 /// Returns whether two different votes of one view are slashable together.
@@ -425,6 +488,9 @@ fn is_conflict(first: VoteKind, second: VoteKind) -> bool {
 
 fn check_heartbeat(node: &Node, entry: &Entry) -> Result<(), Violation> {
     let Entry::Validator(transaction) = entry else { return Ok(()) };
+    if !matches!(transaction.body.operation, ValidatorOperation::Heartbeat { .. }) {
+        return Ok(());
+    }
     let height = transaction.body.signed_height;
     let is_match = |record: &_| matches!(*record, SafetyRecord::Signed(signed) if signed >= height);
     check_synced(node, height, "the heartbeat", is_match)

@@ -1,36 +1,48 @@
-//! A deterministic simulator that hosts the production state machines: consensus, the data path,
-//! execution and, with real keys, key setup and synchronization.
+//! A deterministic simulator that runs the node core, with the real chain and storage code, on
+//! virtual clocks, disks and links.
 //!
 //! One seed determines every delay, fault and key, so a failure repeats exactly. [`run_schedule`]
 //! draws a whole schedule from a seed; [`Simulation`] runs a directed one.
 //! `docs/testing/simulator.md` describes the host model and the checks.
 
-mod block_store;
 mod checker;
+mod clock;
+mod config;
 mod fault;
 mod genesis;
 mod host;
+mod inventory;
 mod keys;
 mod link_model;
+mod log_mirror;
 mod membership;
 mod network;
 mod node;
+mod process;
 mod queue;
-mod safety_log;
+mod reference_chain;
 mod schedule;
 mod simulation;
+mod statistics;
+mod storage_checks;
 pub mod study;
+mod synthetic_checks;
+mod verdict_cache;
 mod violation;
 mod workload;
 
+pub use clock::GENESIS_TIMESTAMP_MS;
+pub use config::{NodeSettings, SimulationConfig};
 pub use dervanta_adversary::{Behaviour, Settings};
-pub use fault::{Corruption, Fault};
-pub use genesis::GENESIS_TIMESTAMP_MS;
+pub use fault::{Corruption, Fault, FileDamage};
 pub use membership::Membership;
-pub use network::{Envelope, LinkQuality, MessageClass, Payload};
+pub use network::{Envelope, LinkQuality, MessageClass};
 pub use node::NodeIndex;
-pub use schedule::{FIRST_REAL_KEY_SEED, ScheduleFailure, run_schedule, run_schedules};
-pub use simulation::{Simulation, SimulationConfig, Statistics};
+pub use schedule::{
+    FIRST_REAL_KEY_SEED, FIRST_STORAGE_SEED, ScheduleFailure, run_schedule, run_schedules,
+};
+pub use simulation::Simulation;
+pub use statistics::Statistics;
 pub use violation::Violation;
 
 type Random = rand_chacha::ChaCha8Rng;

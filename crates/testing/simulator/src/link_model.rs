@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_consensus::Message;
 use dervanta_network::{LinkConditions, PeerId, Priority};
+use dervanta_types::encoding::get_encoded_size;
 use rand::RngExt;
 
-use crate::{Envelope, NodeIndex, Payload, Random};
+use crate::{Envelope, NodeIndex, Random};
 
 /// Delays that add to the uniform delay of [`LinkQuality`](crate::LinkQuality).
 #[derive(Default)]
@@ -36,12 +36,8 @@ impl LinkModel {
         }
         if self.has_uplink_limit {
             let duration =
-                LinkConditions::compute_transmission_time(envelope.payload.get_size_bytes());
-            let priority = match envelope.payload {
-                Payload::Consensus(Message::BlockResponse(_)) | Payload::Sync(_) => Priority::Bulk,
-                Payload::Consensus(Message::Batch(_)) | Payload::Lane(_) => Priority::Normal,
-                Payload::Consensus(_) => Priority::Control,
-            };
+                LinkConditions::compute_transmission_time(get_encoded_size(envelope.payload));
+            let priority = envelope.payload.get_priority();
             for &delayed in &Priority::ALL[priority as usize..] {
                 let busy_until = self.busy_until.entry((envelope.sender, delayed)).or_default();
                 *busy_until = time.max(*busy_until) + duration;

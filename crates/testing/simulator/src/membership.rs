@@ -1,22 +1,25 @@
 //! A synthetic membership: fixed validators and groups, and the [`HeightContext`] built from them.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
-use dervanta_consensus::{HeightContext, Overlay, SigningGroup, ValidatorSet, rank_proposers};
+use dervanta_consensus::{
+    HeightContext, Overlay, SigningGroup, ValidatorSet, ValidatorSigner, rank_proposers,
+};
+use dervanta_context::describe_tip;
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_lanes::{ChainTip, Topology};
+use dervanta_node_core::StateInputs;
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
-use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, SetKeys};
+use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use dervanta_types::{
     ChainId, GroupId, Height, Parameters, Region, ValidatorId, View, compute_beacon_message,
     compute_randomness, select_group_index,
 };
+use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::block_store::BlockStore;
 use crate::{Random, SimulationConfig};
 
 /// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
@@ -29,7 +32,7 @@ pub struct Membership {
     topologies: [Arc<Topology>; 2],
     groups: Vec<(Vec<ValidatorId>, Arc<GroupSecret>)>,
     /// The beacons computed so far, by height.
-    beacons: RefCell<Vec<Option<BlsSignature>>>,
+    beacons: Mutex<Vec<Option<BlsSignature>>>,
 }
 
 impl Membership {
@@ -72,13 +75,13 @@ impl Membership {
             Arc::new(Topology::new(members.collect()))
         });
         let parameters = config.parameters.clone();
-        let beacons = RefCell::new(vec![None]);
+        let beacons = Mutex::new(vec![None]);
         Self { chain_id, parameters, validator_sets, topologies, groups, beacons }
     }
 
     /// Returns the only valid beacon of `height`, or `None` for height 0.
     pub fn get_beacon(&self, height: Height) -> Option<BlsSignature> {
-        let mut beacons = self.beacons.borrow_mut();
+        let mut beacons = self.beacons.lock();
         while beacons.len() <= height.to_index() {
             let (next_height, previous) =
                 (Height(beacons.len() as u64), beacons[beacons.len() - 1]);
@@ -124,29 +127,25 @@ impl Membership {
             .collect()
     }
 
-    /// Returns the context of the height after `store`. `groups` is from `create_groups`.
-    pub(crate) fn create_context(
-        &self,
-        store: &BlockStore,
-        groups: &Arc<[Arc<SigningGroup>]>,
-    ) -> HeightContext {
-        let (parent, parent_height) = (store.describe_newest_block(), store.get_height());
+    /// Returns the context of the height after `state`. `groups` is from `create_groups`.
+    fn create_context(&self, state: &State, groups: &Arc<[Arc<SigningGroup>]>) -> HeightContext {
+        let (parent, parent_height) = (describe_tip(state), state.tip.height);
         HeightContext {
-            version: store.state.get_next_version(),
+            version: state.get_next_version(),
             parent,
             parameters: self.parameters.clone(),
             parent_validators: self.get_validators(parent_height).clone(),
             parent_group: groups[self.get_group_index(parent_height)].clone(),
             validators: self.get_validators(parent_height.get_next()).clone(),
             active_groups: groups.clone(),
-            lane_schedule: store.state.membership.get_lane_schedule().clone(),
+            lane_schedule: state.membership.get_lane_schedule().clone(),
             needs_state_signature: false,
             oldest_height: Height(1),
             last_signed_height: Height(0),
         }
     }
 
-    pub(crate) fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
+    fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
         ChainTip {
             first_weighted_height: Height(0),
             height: state.tip.height,
@@ -160,7 +159,7 @@ impl Membership {
     }
 
     /// Returns the overlay of the validator `local_id` once it has executed `height`.
-    pub(crate) fn create_overlay(&self, local_id: ValidatorId, height: Height) -> Overlay {
+    fn create_overlay(&self, local_id: ValidatorId, height: Height) -> Overlay {
         let next_set = self.get_validators(Height(height.0 + self.parameters.epoch_length));
         Overlay {
             local_id,
@@ -172,5 +171,36 @@ impl Membership {
 
     pub(crate) fn get_randomness(&self, height: Height) -> Hash {
         compute_randomness(&self.chain_id, self.get_beacon(height).as_ref())
+    }
+}
+
+/// One validator's view of a [`Membership`].
+pub(crate) struct SyntheticInputs {
+    membership: Arc<Membership>,
+    id: ValidatorId,
+    groups: Arc<[Arc<SigningGroup>]>,
+}
+
+impl SyntheticInputs {
+    pub fn new(membership: Arc<Membership>, id: ValidatorId) -> Self {
+        Self { groups: membership.create_groups(id), membership, id }
+    }
+}
+
+impl StateInputs for SyntheticInputs {
+    fn create_signer(&self) -> Box<dyn ValidatorSigner> {
+        Box::new(Secret::from_validator(self.id))
+    }
+
+    fn build_context(&mut self, state: &State, _: Height) -> anyhow::Result<HeightContext> {
+        Ok(self.membership.create_context(state, &self.groups))
+    }
+
+    fn build_tip(&mut self, state: &State) -> ChainTip {
+        self.membership.create_tip(self.id, state)
+    }
+
+    fn build_overlay(&self, state: &State, _seeds: Vec<ValidatorId>) -> Overlay {
+        self.membership.create_overlay(self.id, state.tip.height)
     }
 }

@@ -5,53 +5,11 @@ use std::time::Duration;
 
 use dervanta_consensus::{Artifact, Message, Subject};
 use dervanta_lanes::{self as lanes, Content};
-use dervanta_sync::SyncMessage;
+use dervanta_node_core::PeerMessage;
 use dervanta_types::VoteKind;
-use dervanta_types::encoding::get_encoded_size;
 use rand::RngExt;
 
 use crate::{NodeIndex, Random};
-
-/// A message for one of a node's state machines.
-#[derive(Debug, Clone)]
-pub enum Payload {
-    /// For the replica.
-    Consensus(Message),
-    /// For the data path.
-    Lane(lanes::Message),
-    /// For synchronization or key setup.
-    Sync(SyncMessage),
-}
-
-impl Payload {
-    /// Returns the message if it is for the replica.
-    pub fn get_message(&self) -> Option<&Message> {
-        match self {
-            Self::Consensus(message) => Some(message),
-            Self::Lane(_) | Self::Sync(_) => None,
-        }
-    }
-
-    /// Returns the class. A share or vote has the class of what it adds up to.
-    pub fn get_class(&self) -> MessageClass {
-        match self {
-            Self::Consensus(message) => MessageClass::from_message(message),
-            Self::Lane(lanes::Message { content: Content::Forward { .. }, .. }) => {
-                MessageClass::Forward
-            }
-            Self::Lane(_) => MessageClass::Lane,
-            Self::Sync(_) => MessageClass::Repair,
-        }
-    }
-
-    pub(crate) fn get_size_bytes(&self) -> usize {
-        match self {
-            Self::Consensus(message) => get_encoded_size(message),
-            Self::Sync(message) => get_encoded_size(message),
-            Self::Lane(message) => get_encoded_size(message),
-        }
-    }
-}
 
 /// A message on its way from one node to another.
 #[derive(Debug, Clone, Copy)]
@@ -61,7 +19,19 @@ pub struct Envelope<'a> {
     /// The receiving node.
     pub recipient: NodeIndex,
     /// The message.
-    pub payload: &'a Payload,
+    pub payload: &'a PeerMessage,
+}
+
+impl<'a> Envelope<'a> {
+    /// Returns the message if it is for the replica.
+    pub fn get_message(&self) -> Option<&'a Message> {
+        if let PeerMessage::Consensus(message) = self.payload { Some(message) } else { None }
+    }
+
+    /// Returns the class of the message.
+    pub fn get_class(&self) -> MessageClass {
+        MessageClass::from_payload(self.payload)
+    }
 }
 
 /// The step of the protocol that a message serves.
@@ -96,6 +66,18 @@ impl MessageClass {
         Self::Forward,
         Self::Repair,
     ];
+
+    /// A share or vote has the class of what it adds up to.
+    pub(crate) fn from_payload(payload: &PeerMessage) -> Self {
+        match payload {
+            PeerMessage::Consensus(message) => Self::from_message(message),
+            PeerMessage::Lane(lanes::Message { content: Content::Forward { .. }, .. }) => {
+                Self::Forward
+            }
+            PeerMessage::Lane(_) => Self::Lane,
+            PeerMessage::Sync(_) | PeerMessage::Diagnosis(_) => Self::Repair,
+        }
+    }
 
     fn from_message(message: &Message) -> Self {
         let classify_vote = |kind| match kind {

@@ -1,140 +1,70 @@
 //! The event loop, and the interface through which a scenario observes it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::{self, Write};
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_api::Access;
 use dervanta_consensus::{Replica, SafetyRecord};
 use dervanta_lanes::{Input, LaneRequest};
+use dervanta_memory_storage::MemoryFileSystem;
+use dervanta_node_core::{Host, IdentityInputs, Output};
+use dervanta_state::State;
+use dervanta_storage::StoragePath;
+use dervanta_types::api::{EncodedTransaction, StatusResponse, TransactionStatus};
+use dervanta_types::encoding::encode;
 use dervanta_types::{
-    AccountId, Entry, FinalBlock, Height, LaneSchedule, Operation, Parameters, Transaction,
-    TransactionId, ValidatorId,
+    AccountId, Entry, FinalBlock, Height, LaneSchedule, MAX_EXPIRY_DISTANCE, Operation, Outcome,
+    Receipt, Transaction, TransactionId, ValidatorId,
 };
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 
-use crate::block_store::BlockStore;
 use crate::checker::Checker;
-use crate::genesis::create_genesis;
-use crate::host::Event;
+use crate::genesis::SimulatedGenesis;
 use crate::keys::Keys;
 use crate::link_model::LinkModel;
 use crate::network::Network;
 use crate::node::Node;
+use crate::process::Event;
 use crate::queue::EventQueue;
+use crate::reference_chain::FinalRecords;
 use crate::study::Recorder;
-use crate::workload::Workload;
-use crate::{Corruption, Envelope, Membership, NodeIndex, Random, Violation};
+use crate::workload::{Workload, create_body};
+use crate::{
+    Corruption, Envelope, Membership, NodeIndex, Random, SimulationConfig, Statistics, Violation,
+};
 
-/// The network that a simulation starts with.
-#[derive(Debug, Clone)]
-pub struct SimulationConfig {
-    /// Source of every key and delay.
-    pub seed: u64,
-    /// Number of validators.
-    pub validator_count: usize,
-    /// The last nodes, up to this number, are outside the validator set of each odd epoch.
-    pub observer_count: usize,
-    /// Protocol constants. Positions in the grid change every `epoch_length` heights.
-    pub parameters: Parameters,
-    /// Protocol version of the first block.
-    pub protocol_version: u32,
-    /// Whether nodes sign with real keys, and run key setup, snapshots, pruning and synchronization.
-    /// `observer_count` and `false_region_nodes` then have no effect.
-    pub has_real_keys: bool,
-    /// The faulty validators.
-    pub corruptions: BTreeMap<NodeIndex, Corruption>,
-    /// Validators that declare region 0, wherever they are.
-    pub false_region_nodes: BTreeSet<NodeIndex>,
-    /// Whether every event is printed to standard error.
-    pub is_tracing: bool,
-}
-
-impl SimulationConfig {
-    /// Returns a network of correct validators with default timing and three groups.
-    pub fn new(seed: u64, validator_count: usize) -> Self {
-        let parameters = Parameters { group_count: 3, ..Parameters::default() };
-        Self {
-            seed,
-            validator_count,
-            observer_count: 0,
-            parameters,
-            protocol_version: dervanta_types::PROTOCOL_VERSION,
-            has_real_keys: false,
-            corruptions: BTreeMap::new(),
-            false_region_nodes: BTreeSet::new(),
-            is_tracing: false,
-        }
-    }
-}
-
-/// Totals that show what simulations have exercised.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Statistics {
-    /// Events that were processed.
-    pub event_count: u64,
-    /// Final blocks.
-    pub block_count: u64,
-    /// Final blocks whose commit certificate is from a view above 0.
-    pub late_block_count: u64,
-    /// Transactions with a receipt.
-    pub transaction_count: u64,
-    /// Settled draws.
-    pub draw_count: u64,
-    /// Starts of a node after its first.
-    pub restart_count: u64,
-    /// Groups that a DKG on the chain has activated.
-    pub group_count: u64,
-    /// Validators that were slashed.
-    pub slashing_count: u64,
-    /// Snapshots that nodes downloaded and installed.
-    pub snapshot_count: u64,
-    /// Longest time from the end of the faults to the next final block.
-    pub max_resumption_time: Duration,
-    /// Longest time from the end of the faults to full recovery.
-    pub max_recovery_time: Duration,
-}
-
-impl Statistics {
-    /// Returns the totals of both.
-    #[must_use]
-    pub fn merge_with(self, other: Self) -> Self {
-        Self {
-            event_count: self.event_count + other.event_count,
-            block_count: self.block_count + other.block_count,
-            late_block_count: self.late_block_count + other.late_block_count,
-            transaction_count: self.transaction_count + other.transaction_count,
-            draw_count: self.draw_count + other.draw_count,
-            restart_count: self.restart_count + other.restart_count,
-            group_count: self.group_count + other.group_count,
-            slashing_count: self.slashing_count + other.slashing_count,
-            snapshot_count: self.snapshot_count + other.snapshot_count,
-            max_resumption_time: self.max_resumption_time.max(other.max_resumption_time),
-            max_recovery_time: self.max_recovery_time.max(other.max_recovery_time),
-        }
-    }
-}
-
-/// A network of nodes in virtual time. Safety is checked at every action of every node.
+/// A network of nodes in virtual time. Safety is checked at every output of every node.
 pub struct Simulation {
     pub(crate) keys: Keys,
     pub(crate) workload: Workload,
-    pub(crate) genesis: BlockStore,
+    pub(crate) genesis: Arc<SimulatedGenesis>,
     pub(crate) nodes: Vec<Node>,
     /// The second node of each validator that has two.
     pub(crate) twins: BTreeMap<ValidatorId, NodeIndex>,
+    /// The history stores of the real chain and of the forged one.
+    pub(crate) history_stores: [StoragePath; 2],
     pub(crate) network: Network,
     pub(crate) link_model: LinkModel,
     pub(crate) network_delay: Duration,
     /// Upper bound on the time that a host takes to answer an action.
     pub(crate) max_host_delay: Duration,
+    /// Upper bound on the time of a write of the safety log or a publication.
+    pub(crate) max_disk_delay: Duration,
+    /// Upper bound on the time that a checkpoint URL takes to answer.
+    pub(crate) max_checkpoint_delay: Duration,
     /// Upper bound on the time from an input to the next poll.
     pub(crate) max_poll_delay: Duration,
+    pub(crate) are_producers_stopped: bool,
     pub(crate) recorder: Option<Recorder>,
     pub(crate) queue: EventQueue<Event>,
     pub(crate) checker: Checker,
     pub(crate) random: Random,
+    pub(crate) write_fault_count: u64,
+    pub(crate) damaged_record_count: u64,
     event_count: u64,
+    deferred_result: Result<(), Violation>,
     is_tracing: bool,
 }
 
@@ -143,34 +73,46 @@ impl Simulation {
     pub fn new(config: &SimulationConfig) -> Self {
         let mut random = Random::seed_from_u64(config.seed);
         let workload = Workload::generate(&mut random);
-        let (state, real_keys) = create_genesis(config, workload.create_genesis_ledger());
+        let genesis = Arc::new(SimulatedGenesis::create(config, &workload.create_genesis_ledger()));
+        let state = genesis.directory.load_state().expect("the genesis is intact");
         let keys = if config.has_real_keys {
-            Keys::Real(Rc::new(real_keys))
+            Keys::Real(genesis.clone(), Default::default())
         } else {
-            Keys::Synthetic(Rc::new(Membership::generate(config, state.chain_id, &mut random)))
+            Keys::Synthetic(Arc::new(Membership::generate(config, state.chain_id, &mut random)))
         };
-        let genesis = BlockStore::new(state);
-        let ids = (0..config.validator_count as u32).map(ValidatorId);
+        let inputs =
+            IdentityInputs::new(genesis.directory.clone(), genesis.get_identity(ValidatorId(0)));
+        let create_node = |index| Node {
+            is_enabled: index < config.validator_count,
+            ..Node::new(ValidatorId(index as u32), config.get_node_settings(index), &mut random)
+        };
         let network_delay = Duration::from_millis(config.parameters.network_delay_ms);
         let mut simulation = Self {
-            nodes: ids.map(|id| Node::new(id, &genesis)).collect(),
+            nodes: (0..config.validator_count + config.spare_node_count).map(create_node).collect(),
             twins: BTreeMap::new(),
+            history_stores: [(); 2].map(|()| MemoryFileSystem::new(0).get_path("/history")),
             network: Network::new(network_delay),
             network_delay,
-            max_host_delay: network_delay / 8,
+            max_host_delay: Duration::ZERO,
+            max_disk_delay: Duration::ZERO,
+            max_checkpoint_delay: Duration::ZERO,
             max_poll_delay: network_delay / 10,
             link_model: LinkModel::default(),
+            are_producers_stopped: false,
             recorder: None,
             queue: EventQueue::new(),
-            checker: Checker::new(&keys, genesis.clone()),
+            checker: Checker::new(&keys, keys.select_inputs(ValidatorId(0), inputs), state),
             event_count: 0,
+            write_fault_count: 0,
+            damaged_record_count: 0,
+            deferred_result: Ok(()),
             is_tracing: config.is_tracing,
             keys,
             workload,
             genesis,
             random,
         };
-        (0..config.validator_count).for_each(|index| simulation.start_node(index));
+        simulation.end_faults();
         for (&index, corruption) in &config.corruptions {
             simulation.corrupt_node(index, corruption.clone());
         }
@@ -183,13 +125,22 @@ impl Simulation {
     pub fn corrupt_node(&mut self, index: NodeIndex, corruption: Corruption) {
         let id = self.nodes[index].id;
         self.checker.faulty_ids.insert(id);
-        if corruption == Corruption::Twin {
+        let result = if corruption == Corruption::Twin {
             self.twins.insert(id, self.nodes.len());
-            self.nodes.push(Node::new(id, &self.genesis));
-            self.start_node(self.nodes.len() - 1);
+            self.nodes.push(Node::new(id, self.nodes[index].settings, &mut self.random));
+            self.start_node(self.nodes.len() - 1)
         } else {
             self.nodes[index].corruption = Some(corruption);
-            self.start_adversaries(index);
+            self.start_adversary(index);
+            self.finish_step(index, Ok(()))
+        };
+        self.defer_result(result);
+    }
+
+    /// Keeps a violation for the next call that runs the simulation.
+    pub(crate) fn defer_result(&mut self, result: Result<(), Violation>) {
+        if self.deferred_result.is_ok() {
+            self.deferred_result = result;
         }
     }
 
@@ -199,7 +150,7 @@ impl Simulation {
         self.network.filter = Some(Box::new(filter));
     }
 
-    /// Gives a transaction to a node. Returns its ID, or `None` if the node is down or paused.
+    /// Gives a transaction to a node. Returns its ID, or `None` if the node is down or paused, or refuses it.
     pub fn submit_transaction(&mut self, index: NodeIndex) -> Option<TransactionId> {
         self.submit_with(index, Workload::create_transaction)
     }
@@ -210,32 +161,65 @@ impl Simulation {
         index: NodeIndex,
         operation: Operation,
     ) -> Option<TransactionId> {
-        self.submit_with(index, |workload, chain, random| {
-            workload.sign_operation(chain, AccountId(0), random.random::<u32>().into(), operation)
+        self.submit_as(index, AccountId(0), operation)
+    }
+
+    pub(crate) fn submit_as(
+        &mut self,
+        index: NodeIndex,
+        sender: AccountId,
+        operation: Operation,
+    ) -> Option<TransactionId> {
+        self.submit_with(index, |workload, state, expiry, random| {
+            workload.sign_body(state, create_body((sender, operation), expiry, random))
         })
     }
 
+    /// Only a node with real keys applies its admission rules.
     fn submit_with(
         &mut self,
         index: NodeIndex,
-        create_transaction: impl FnOnce(&mut Workload, &BlockStore, &mut Random) -> Transaction,
+        create_transaction: impl FnOnce(&mut Workload, &State, Height, &mut Random) -> Transaction,
     ) -> Option<TransactionId> {
-        let time = self.get_time();
-        let node = &mut self.nodes[index];
-        let process = node.process.as_mut().filter(|process| process.resume_time <= time)?;
-        let chain = &self.checker.chain;
-        let transaction = create_transaction(&mut self.workload, chain, &mut self.random);
-        let id = transaction.body.compute_id(&chain.state.chain_id);
-        process.submitted_ids.push(id);
-        if !node.block_store.state.ledger.is_included(&id, transaction.body.expiry) {
-            let request = LaneRequest::Submit(vec![(id, Entry::Account(transaction))]);
-            self.deliver_lane_input(index, Input::Request(request));
+        let (time, state) = (self.get_time(), &self.checker.chain.state);
+        let process =
+            self.nodes[index].process.as_mut().filter(|process| process.resume_time <= time)?;
+        let (local_state, has_admission) = (process.chain.head.read_state(), self.keys.are_real());
+        let base_height = if has_admission { local_state.tip.height } else { state.tip.height };
+        // A client avoids a node that is far behind.
+        if base_height.0 + MAX_EXPIRY_DISTANCE / 8 < state.tip.height.0 {
+            return None;
         }
+        let expiry = Height(base_height.0 + MAX_EXPIRY_DISTANCE);
+        let transaction = create_transaction(&mut self.workload, state, expiry, &mut self.random);
+        let id = transaction.body.compute_id(&state.chain_id);
+        if has_admission {
+            let service = process.chain.create_backend().transactions;
+            let response = service
+                .submit_transactions(&[EncodedTransaction::from(&transaction)], Access::Disk);
+            response
+                .ok()
+                .filter(|response| response.results[0].status != TransactionStatus::Refused)?;
+        } else if !local_state.ledger.is_included(&id, transaction.body.expiry) {
+            let request = LaneRequest::Submit(vec![(id, Entry::Account(transaction.clone()))]);
+            process.host.post_output(Output::Lanes(Input::Request(request)));
+        }
+        // A producer drops a purchase once its draw has closed, and evidence once it is of no use.
+        let operation = &transaction.body.operation;
+        let may_be_dropped =
+            operation.get_purchase().is_some() || matches!(operation, Operation::SubmitEvidence(_));
+        if !has_admission || !may_be_dropped {
+            process.submitted_ids.push(id);
+        }
+        self.trace_event(format_args!("node {index} accepts {id}: {:?}", transaction.body));
+        let result = self.finish_step(index, Ok(()));
+        self.defer_result(result);
         Some(id)
     }
 
     /// Advances virtual time by `duration`.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        self.deferred_result.clone()?;
         let deadline = self.get_time() + duration;
         while self.run_step(deadline)? {}
         Ok(())
@@ -249,6 +233,7 @@ impl Simulation {
         condition: &'static str,
         mut is_met: impl FnMut(&Self) -> bool,
     ) -> Result<Duration, Violation> {
+        self.deferred_result.clone()?;
         let start_time = self.get_time();
         while !is_met(self) {
             if !self.run_step(start_time + timeout)? {
@@ -262,15 +247,13 @@ impl Simulation {
     /// Submits a transaction, and runs until every running correct node has executed a new block,
     /// has a final fence, and has seen each transaction that it accepted become final.
     pub fn run_until_recovered(&mut self, timeout: Duration) -> Result<Duration, Violation> {
-        let is_correct = |node: &Node| !self.checker.faulty_ids.contains(&node.id);
-        let mut pending_nodes: Vec<_> =
-            (0..self.nodes.len()).filter(|&index| is_correct(&self.nodes[index])).collect();
+        let mut pending_nodes = Vec::from_iter(self.iter_correct_nodes());
         pending_nodes.iter().find_map(|&index| self.submit_transaction(index));
         let old_height = self.get_final_height();
         self.run_until(timeout, "recovery", |simulation| {
             let is_recovered = |index: &mut NodeIndex| {
                 let node = &simulation.nodes[*index];
-                let height = node.block_store.get_height();
+                let height = node.height;
                 let is_final = |id| {
                     simulation
                         .get_receipt_height(id)
@@ -278,7 +261,8 @@ impl Simulation {
                 };
                 node.process.as_ref().is_none_or(|process| {
                     height > old_height
-                        && process.replica.is_voting()
+                        && (process.core.consensus.get_replica().is_voting()
+                            || !simulation.is_validator(node.id))
                         && process.submitted_ids.iter().all(is_final)
                 })
             };
@@ -303,13 +287,32 @@ impl Simulation {
     }
 
     /// Returns the state after the newest final block.
-    pub fn get_state(&self) -> &dervanta_state::State {
+    pub fn get_state(&self) -> &State {
         &self.checker.chain.state
     }
 
     /// Returns the replica of a node, or `None` if the node is down.
     pub fn get_replica(&self, index: NodeIndex) -> Option<&Replica> {
         self.nodes[index].get_replica()
+    }
+
+    /// Returns the status that a node serves, or `None` if the node is down.
+    pub fn get_status(&self, index: NodeIndex) -> Option<StatusResponse> {
+        Some(self.nodes[index].get_chain()?.create_backend().status.get_status())
+    }
+
+    pub(crate) fn iter_correct_nodes(&self) -> impl Iterator<Item = NodeIndex> {
+        let is_correct =
+            |node: &Node| !node.is_forger() && !self.checker.faulty_ids.contains(&node.id);
+        (0..self.nodes.len()).filter(move |&index| is_correct(&self.nodes[index]))
+    }
+
+    /// Returns whether `id` is in the state's validator set of the next height.
+    pub(crate) fn is_validator(&self, id: ValidatorId) -> bool {
+        self.get_state()
+            .membership
+            .get_validator_set(self.get_final_height().get_next())
+            .contains(&id)
     }
 
     /// Returns the synced records of a node's safety log.
@@ -344,18 +347,52 @@ impl Simulation {
 
     /// Returns the totals so far. The recovery times are zero.
     pub fn get_statistics(&self) -> Statistics {
-        let blocks = (1..).map_while(|height| self.get_final_block(Height(height)));
-        let late_blocks = blocks.filter(|block| block.certificate.vote.view.0 > 0);
+        let records = Vec::from_iter(
+            (1..).map_while(|height| self.checker.chain.get_records(Height(height))),
+        );
+        let late_blocks =
+            records.iter().filter(|records| records.block.certificate.vote.view.0 > 0);
+        let mut versions =
+            Vec::from_iter(records.iter().map(|records| records.block.block.header.version));
+        versions.dedup();
+        let chain_id = self.keys.get_chain_id();
+        let mut applied_operations = 0;
+        for FinalRecords { block, results, .. } in &records {
+            for entry in block.block.iter_entries() {
+                let id = entry.compute_id(&chain_id);
+                let is_applied = |receipt: &Receipt| {
+                    receipt.transaction_id == id && matches!(receipt.outcome, Outcome::Applied(_))
+                };
+                if let Entry::Account(transaction) = entry
+                    && results.receipts.iter().any(is_applied)
+                {
+                    applied_operations |= 1 << encode(&transaction.body.operation)[0];
+                }
+            }
+        }
         Statistics {
             event_count: self.event_count,
             block_count: self.get_final_height().0,
             late_block_count: late_blocks.count() as u64,
             transaction_count: self.checker.receipt_heights.len() as u64,
             draw_count: self.checker.settled_draw_count,
-            restart_count: self.nodes.iter().map(|node| u64::from(node.start_count) - 1).sum(),
+            restart_count: self
+                .nodes
+                .iter()
+                .map(|node| u64::from(node.start_count.saturating_sub(1)))
+                .sum(),
             group_count: self.checker.activated_group_count,
             slashing_count: self.checker.slashing_count,
             snapshot_count: self.nodes.iter().map(|node| node.installed_snapshot_count).sum(),
+            write_fault_count: self.write_fault_count,
+            damaged_record_count: self.damaged_record_count,
+            forged_block_count: self
+                .nodes
+                .iter()
+                .filter_map(|node| node.height.0.checked_sub(node.fork_height?.0))
+                .sum(),
+            activation_count: versions.len().saturating_sub(1) as u64,
+            applied_operations,
             ..Statistics::default()
         }
     }
@@ -373,14 +410,20 @@ impl Simulation {
         self.handle_event(event).map(|()| true)
     }
 
-    fn describe_nodes(&self) -> String {
+    pub(crate) fn describe_nodes(&self) -> String {
         let mut text = String::new();
         for (index, node) in self.nodes.iter().enumerate() {
             let is_faulty = self.checker.faulty_ids.contains(&node.id);
             let state = node.get_replica().map_or("down".to_owned(), |replica| {
                 let is_incomplete = replica.get_safety_state().is_incomplete();
                 let (is_voting, status) = (replica.is_voting(), replica.get_status());
-                format!("is_voting={is_voting} is_incomplete={is_incomplete} {status:?}")
+                let gaps = node
+                    .get_chain()
+                    .map(|chain| chain.stored.list_block_gaps())
+                    .unwrap_or_default();
+                format!(
+                    "is_voting={is_voting} is_incomplete={is_incomplete} gaps={gaps:?} {status:?}"
+                )
             });
             _ = writeln!(text, "  node {index}: is_faulty={is_faulty} {state}");
         }

@@ -49,6 +49,25 @@ pub enum Violation {
     TransactionsExpired(usize),
     #[error("final block {height} has an invalid {field}")]
     InvalidFinalBlock { height: Height, field: &'static str },
+    #[error("validator {validator} stopped without a fault of its disk: {cause}")]
+    NodeFailed { validator: ValidatorId, cause: String },
+    #[error("validator {validator} stores a record of height {height} in {log} that is not final")]
+    ForgedRecordStored { validator: ValidatorId, log: &'static str, height: Height },
+    #[error("validator {validator} has lost its intact record of height {height} in {log}")]
+    IntactRecordLost { validator: ValidatorId, log: &'static str, height: Height },
+    #[error("validator {validator} has not repaired its record of height {height} in {log}")]
+    RecordNotRepaired { validator: ValidatorId, log: &'static str, height: Height },
+    #[error("validator {validator} served a wrong {name} of height {height}")]
+    WrongAnswer { validator: ValidatorId, name: &'static str, height: Height },
+    #[error(
+        "a restart lowered validator {validator}'s {name} height from {old_height} to {new_height}"
+    )]
+    ServedHeightFell {
+        validator: ValidatorId,
+        name: &'static str,
+        old_height: Height,
+        new_height: Height,
+    },
     #[error("timed out after {timeout:?} waiting for {condition}; nodes:\n{node_states}")]
     Timeout { timeout: Duration, condition: &'static str, node_states: String },
 }

@@ -72,9 +72,9 @@ impl ConsensusDriver {
     pub fn handle_input(&mut self, input: ConsensusInput) {
         match input {
             ConsensusInput::Replica(input) => self.deliver_input(input),
-            ConsensusInput::Persisted(sequence) => {
-                self.log_tracker.log_persisted_votes(sequence);
-                for action in self.held_actions.release_actions(sequence) {
+            ConsensusInput::Persisted(report) => {
+                self.log_tracker.track_sync_report(report);
+                for action in self.held_actions.release_actions(report.sequence) {
                     self.perform_action(action);
                 }
             }

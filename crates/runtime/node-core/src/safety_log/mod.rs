@@ -12,7 +12,7 @@ use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use tracing::warn;
 
 pub(crate) use self::tracker::LogTracker;
-pub use self::writer::{SafetyLogCommand, SafetyLogWriter};
+pub use self::writer::{CompactionPolicy, SafetyLogCommand, SafetyLogWriter, SyncReport};
 
 /// Opens the log at `path`, and binds it to a new file. A missing or corrupt log is replaced. It is
 /// marked incomplete unless it was intact and in the file to which it was written.

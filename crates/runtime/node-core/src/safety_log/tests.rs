@@ -6,7 +6,6 @@ use dervanta_memory_storage::MemoryFileSystem;
 use dervanta_storage::DataFile;
 use dervanta_types::*;
 
-use super::writer::{MAX_COMPACTION_INTERVAL_HEIGHTS, MIN_COMPACTION_BYTES};
 use super::*;
 
 struct Fixture {
@@ -20,7 +19,10 @@ impl Fixture {
     fn new() -> Self {
         let file_system = MemoryFileSystem::new(0);
         let path = file_system.get_path("/safety.log");
-        let writer = SafetyLogWriter::new(SafetyLog::create(&path, &[]).unwrap());
+        let writer = SafetyLogWriter::new(
+            SafetyLog::create(&path, &[]).unwrap(),
+            CompactionPolicy::default(),
+        );
         Self { file_system, path, tracker: LogTracker::default(), writer }
     }
 
@@ -32,7 +34,8 @@ impl Fixture {
         }
         let compaction = self.tracker.poll_compaction(&SafetyState::from_records(records.to_vec()));
         self.writer.run_command(&compaction.unwrap()).unwrap();
-        assert_eq!(self.writer.run_command(&SafetyLogCommand::Sync(1)).unwrap(), Some(1));
+        let report = self.writer.run_command(&SafetyLogCommand::Sync(1)).unwrap();
+        self.tracker.track_sync_report(report.unwrap());
     }
 }
 
@@ -59,7 +62,7 @@ fn create_prepare_certificate(height: Height, block: &Block) -> Certificate {
 fn recognizes_an_old_backup_after_a_compaction_that_held_a_large_block() {
     let (mut fixture, block) = (Fixture::new(), create_full_block());
     let (mut records, mut backup) = (vec![SafetyRecord::Block(View(0), block.clone())], None);
-    for height in (1..=1 + MAX_COMPACTION_INTERVAL_HEIGHTS).map(Height) {
+    for height in (1..=1 + CompactionPolicy::default().max_height_count).map(Height) {
         let certificate = create_prepare_certificate(height, &block);
         records
             .extend([SafetyRecord::Vote(certificate.vote), SafetyRecord::Certificate(certificate)]);
@@ -67,7 +70,7 @@ fn recognizes_an_old_backup_after_a_compaction_that_held_a_large_block() {
         backup = backup.or_else(|| fixture.path.read_file().unwrap());
     }
     let (backup, file) = (backup.unwrap(), DataFile::open_writable(&fixture.path).unwrap());
-    assert!(backup.len() as u64 > MIN_COMPACTION_BYTES);
+    assert!(backup.len() as u64 > CompactionPolicy::default().min_bytes);
     file.set_size(0).unwrap();
     file.write_at(0, &backup).unwrap();
     assert_eq!(SafetyLog::read_origin(&fixture.path).unwrap(), Some(LogOrigin::Copy));
@@ -81,7 +84,22 @@ fn compacts_after_the_prepare_certificate_of_view_0() {
     let command = SafetyLogCommand::Append(SafetyRecord::Block(View(0), block));
     fixture.writer.run_command(&command).unwrap();
     fixture.write_records(&[record]);
-    assert!(fixture.path.read_size_bytes().unwrap().unwrap() < MIN_COMPACTION_BYTES);
+    assert!(
+        fixture.path.read_size_bytes().unwrap().unwrap() < CompactionPolicy::default().min_bytes
+    );
+}
+
+#[test]
+fn later_view_of_a_height_compacts_only_an_oversized_log() {
+    let (mut tracker, block) = (LogTracker::default(), create_full_block());
+    for (view, is_oversized, is_expected) in [(0, false, true), (1, false, false), (2, true, true)]
+    {
+        let mut certificate = create_prepare_certificate(Height(1), &block);
+        certificate.vote.view = View(view);
+        tracker.track_sync_report(SyncReport { sequence: 1, is_oversized });
+        tracker.track_record(&SafetyRecord::Certificate(certificate), 2);
+        assert_eq!(tracker.poll_compaction(&SafetyState::default()).is_some(), is_expected);
+    }
 }
 
 #[test]

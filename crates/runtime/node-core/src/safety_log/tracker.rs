@@ -6,7 +6,7 @@ use dervanta_consensus::{SafetyRecord, SafetyState};
 use dervanta_types::{Height, View, Vote};
 use tracing::info;
 
-use crate::safety_log::SafetyLogCommand;
+use super::writer::{SafetyLogCommand, SyncReport};
 
 /// A node that signs nothing requests no sync. After this many records it does, so that a stalled
 /// disk stops its heights and bounds the writer's queue.
@@ -20,8 +20,9 @@ pub(crate) struct LogTracker {
     unsynced_votes: VecDeque<(u64, Vote)>,
     /// The view of the newest certificate.
     certified_view: Option<(Height, View)>,
-    /// The value of `certified_view` at the last [`SafetyLogCommand::Compact`].
+    /// The value of `certified_view` at the last [`Self::poll_compaction`].
     compacted_view: Option<(Height, View)>,
+    is_oversized: bool,
 }
 
 impl LogTracker {
@@ -48,7 +49,8 @@ impl LogTracker {
 
     /// Logs a vote only after its sync. A crash before that discards the vote unsent, and the next
     /// run may sign another.
-    pub fn log_persisted_votes(&mut self, sequence: u64) {
+    pub fn track_sync_report(&mut self, SyncReport { sequence, is_oversized }: SyncReport) {
+        self.is_oversized = is_oversized;
         while let Some((_, Vote { height, view, kind })) =
             self.unsynced_votes.pop_front_if(|(needed_sequence, _)| *needed_sequence <= sequence)
         {
@@ -56,11 +58,13 @@ impl LogTracker {
         }
     }
 
-    /// Offers a rewrite after the first certificate of each view, when the disk is idle for a round
-    /// of votes. `state` reflects every appended record.
+    /// Offers a rewrite after the first certificate of a view, when the disk is idle for a round
+    /// of votes. `state` reflects every appended record. It grows with the views of a pause, so it
+    /// is copied only once in a height unless the log is oversized.
     pub fn poll_compaction(&mut self, state: &SafetyState) -> Option<SafetyLogCommand> {
         let (height, _) = self.certified_view.filter(|&view| self.compacted_view != Some(view))?;
-        self.compacted_view = self.certified_view;
-        Some(SafetyLogCommand::Compact(height, state.to_records()))
+        let previous_view = std::mem::replace(&mut self.compacted_view, self.certified_view);
+        (self.is_oversized || previous_view.is_none_or(|view| view.0 != height))
+            .then(|| SafetyLogCommand::Compact(height, state.to_records()))
     }
 }

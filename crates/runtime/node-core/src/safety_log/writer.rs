@@ -5,11 +5,32 @@ use dervanta_storage::{Result, SafetyLog};
 use dervanta_types::Height;
 use dervanta_types::encoding::encode_versioned;
 
-/// The log is rewritten once it exceeds both this size and [`COMPACTION_FACTOR`] times its size
-/// after the last rewrite.
-pub(super) const MIN_COMPACTION_BYTES: u64 = 128 * 1024;
-const COMPACTION_FACTOR: u64 = 5;
-pub(super) const MAX_COMPACTION_INTERVAL_HEIGHTS: u64 = 32;
+/// When the log is rewritten.
+#[derive(Debug, Clone, Copy)]
+pub struct CompactionPolicy {
+    /// A log is oversized once it exceeds both this size and the one of `growth_factor`.
+    pub min_bytes: u64,
+    /// The log may grow to this many times its size after the last rewrite.
+    pub growth_factor: u64,
+    /// The log is rewritten after this many heights, whatever its size. A backup that is written
+    /// over the log is recognized only if a rewrite has followed it.
+    pub max_height_count: u64,
+}
+
+impl Default for CompactionPolicy {
+    fn default() -> Self {
+        Self { min_bytes: 128 * 1024, growth_factor: 5, max_height_count: 32 }
+    }
+}
+
+/// The answer to a [`SafetyLogCommand::Sync`].
+#[derive(Debug, Clone, Copy)]
+pub struct SyncReport {
+    /// The sequence number of the command.
+    pub sequence: u64,
+    /// Whether the writer needs a [`SafetyLogCommand::Compact`] because of the log's size.
+    pub is_oversized: bool,
+}
 
 /// Work for a [`SafetyLogWriter`].
 pub enum SafetyLogCommand {
@@ -23,29 +44,22 @@ pub enum SafetyLogCommand {
 
 /// The component that waits for the disk of the safety log.
 pub struct SafetyLogWriter {
-    /// The log is rewritten after this many heights, whatever its size. A backup that is written
-    /// over the log is recognized only if a rewrite has followed it.
-    pub max_compaction_interval: u64,
     log: SafetyLog,
+    policy: CompactionPolicy,
     max_size_bytes: u64,
     compacted_height: Height,
 }
 
 impl SafetyLogWriter {
     /// Continues `log`.
-    pub fn new(log: SafetyLog) -> Self {
-        Self {
-            max_compaction_interval: MAX_COMPACTION_INTERVAL_HEIGHTS,
-            log,
-            max_size_bytes: MIN_COMPACTION_BYTES,
-            compacted_height: Height(0),
-        }
+    pub fn new(log: SafetyLog, policy: CompactionPolicy) -> Self {
+        Self { log, policy, max_size_bytes: policy.min_bytes, compacted_height: Height(0) }
     }
 
-    /// Carries out `command`. After a sync it returns the sequence number for
+    /// Carries out `command`. After a sync it returns the report for
     /// [`ConsensusInput::Persisted`](crate::ConsensusInput::Persisted). After an error the node
     /// must stop.
-    pub fn run_command(&mut self, command: &SafetyLogCommand) -> Result<Option<u64>> {
+    pub fn run_command(&mut self, command: &SafetyLogCommand) -> Result<Option<SyncReport>> {
         match command {
             SafetyLogCommand::Append(record) => {
                 self.log.append(&encode_versioned(record))?;
@@ -54,20 +68,30 @@ impl SafetyLogWriter {
                     self.log.sync()?;
                 }
             }
-            SafetyLogCommand::Sync(sequence) => return self.log.sync().map(|()| Some(*sequence)),
+            SafetyLogCommand::Sync(sequence) => {
+                self.log.sync()?;
+                return Ok(Some(SyncReport {
+                    sequence: *sequence,
+                    is_oversized: self.is_oversized(),
+                }));
+            }
             SafetyLogCommand::Compact(height, records) => self.compact_if_due(*height, records)?,
         }
         Ok(None)
     }
 
+    fn is_oversized(&self) -> bool {
+        self.log.get_size_bytes() > self.max_size_bytes
+    }
+
     fn compact_if_due(&mut self, height: Height, records: &[SafetyRecord]) -> Result<()> {
-        if self.log.get_size_bytes() > self.max_size_bytes
-            || height.0.abs_diff(self.compacted_height.0) >= self.max_compaction_interval
+        if self.is_oversized()
+            || height.0.abs_diff(self.compacted_height.0) >= self.policy.max_height_count
         {
             self.log.rewrite(&Vec::from_iter(records.iter().map(encode_versioned)))?;
             self.compacted_height = height;
             self.max_size_bytes =
-                MIN_COMPACTION_BYTES.max(COMPACTION_FACTOR * self.log.get_size_bytes());
+                self.policy.min_bytes.max(self.policy.growth_factor * self.log.get_size_bytes());
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ pub use self::latency::{LatencyReport, LatencyStudy, Minority};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
 pub(super) use self::recorder::Recorder;
 pub use self::shares::{ShareReport, measure_shares};
-use crate::genesis::GENESIS_TIMESTAMP_MS;
+use crate::clock::GENESIS_TIMESTAMP_MS;
 use crate::{Fault, LinkQuality, NodeIndex, Simulation, SimulationConfig, Violation};
 
 const FAULTY_PERCENT: usize = 30;
@@ -85,6 +85,7 @@ impl Testbed {
             .apply_fault(Fault::SetLinkQuality(LinkQuality::create_synchronous(Duration::ZERO)));
         simulation.max_poll_delay = Duration::from_millis(2);
         simulation.max_host_delay = Duration::from_millis(20);
+        simulation.max_disk_delay = Duration::ZERO;
         simulation.workload.item_name_bytes = Some(TRANSACTION_BYTES);
         simulation.recorder = Some(Recorder::default());
         Self {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dervanta_consensus::{Action, Artifact, Input, Message, SafetyRecord, Subject};
+use dervanta_consensus::{Action, Artifact, Message, SafetyRecord, Subject};
+use dervanta_node_core::PeerMessage;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{BlockId, Height, View, VoteKind};
 
-use crate::{MessageClass, NodeIndex, Payload};
+use crate::{MessageClass, NodeIndex};
 
 /// Encoded messages, without the transport's framing.
 #[derive(Debug, Clone, Copy, Default)]
@@ -35,16 +36,13 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn record_payload(&mut self, index: NodeIndex, payload: &Payload) {
-        if matches!(payload.get_class(), MessageClass::Body | MessageClass::Lane) {
+    pub fn record_message(&mut self, index: NodeIndex, message: &PeerMessage) {
+        if matches!(MessageClass::from_payload(message), MessageClass::Body | MessageClass::Lane) {
             let traffic = self.body_traffic.entry(index).or_default();
             traffic.message_count += 1;
-            traffic.byte_count += payload.get_size_bytes() as u64;
+            traffic.byte_count += get_encoded_size(message) as u64;
         }
-    }
-
-    pub fn record_input(&mut self, index: NodeIndex, input: &Input) {
-        if let Input::Message(_, Message::Artifact(_, artifact)) = input {
+        if let PeerMessage::Consensus(Message::Artifact(_, artifact)) = message {
             self.record_artifact(index, artifact);
         }
     }

@@ -20,15 +20,14 @@ fn run_twins_across_partition(validator_count: usize) -> TestResult {
     // Different transactions make the blocks differ even if a twin proposes on both sides.
     simulation.submit_transaction(boundary - 1);
     simulation.submit_transaction(boundary);
-    let notarized_ids = observe_messages(&mut simulation, move |envelope| {
-        match envelope.payload.get_message()? {
+    let notarized_ids =
+        observe_messages(&mut simulation, move |envelope| match envelope.get_message()? {
             Message::Artifact(_, Artifact::Notarization(notarization)) => {
                 let is_first_view = (notarization.height, notarization.view) == (height, View(0));
                 is_first_view.then_some(notarization.block_id)
             }
             _ => None,
-        }
-    });
+        });
     simulation.run_for(TIMEOUT / 4)?;
     assert!(notarized_ids.borrow().len() >= 2, "both sides must notarize");
     simulation.end_faults();
@@ -98,15 +97,18 @@ fn restart_of_all_nodes_after_their_commits_keeps_the_block() -> TestResult {
     drop_messages(&mut simulation, &[MessageClass::Commit]);
     run_until_logged(&mut simulation, 0..4, |record| is_commit_vote(record, height))?;
     restart_nodes(&mut simulation, 0..4);
-    simulation.set_filter(|envelope| match envelope.payload.get_message() {
+    simulation.set_filter(|envelope| match envelope.get_message() {
         Some(Message::Vote(vote, _)) => vote.view > View(0) || vote.kind == VoteKind::Skip,
         _ => true,
     });
-    let expected_id =
-        (simulation.get_safety_records(0).iter().rev()).find_map(|record| match record {
-            SafetyRecord::Vote(Vote { kind: VoteKind::Commit(block_id), .. }) => Some(*block_id),
-            _ => None,
-        });
+    let expected_id = (simulation
+        .get_safety_records(0)
+        .iter()
+        .filter(|record| is_commit_vote(record, height)))
+    .find_map(|record| match record {
+        SafetyRecord::Vote(Vote { kind: VoteKind::Commit(block_id), .. }) => Some(*block_id),
+        _ => None,
+    });
     run_to_height(&mut simulation, height)?;
     let final_block = simulation.get_final_block(height).unwrap();
     assert_eq!(Some(final_block.block.header.compute_id()), expected_id);

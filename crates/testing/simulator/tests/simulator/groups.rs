@@ -24,7 +24,7 @@ fn group_of_400_held_at_200_shares_signs_the_same_beacon_when_one_member_returns
     })?;
     members[..200].iter().for_each(|id| simulation.apply_fault(Fault::Crash(id.to_index())));
     let signers = observe_messages(&mut simulation, |envelope| {
-        matches!(envelope.payload.get_message()?, Message::Share(Subject::Beacon(Height(2)), _))
+        matches!(envelope.get_message()?, Message::Share(Subject::Beacon(Height(2)), _))
             .then_some(envelope.sender)
     });
     run_to_height(&mut simulation, Height(1))?;
@@ -47,14 +47,13 @@ fn group_of_400_held_at_200_shares_signs_the_same_beacon_when_one_member_returns
 fn height_is_final_in_view_0_with_all_first_collectors_down() -> TestResult {
     let config = SimulationConfig::new(2, 100);
     let mut reference = Simulation::new(&config);
-    let collectors =
-        observe_messages(&mut reference, |envelope| match envelope.payload.get_message()? {
-            Message::Share(Subject::Notarization(Height(1), ..), _) => {
-                Some(("share", envelope.recipient))
-            }
-            Message::RowAggregate { .. } => Some(("vote", envelope.recipient)),
-            _ => None,
-        });
+    let collectors = observe_messages(&mut reference, |envelope| match envelope.get_message()? {
+        Message::Share(Subject::Notarization(Height(1), ..), _) => {
+            Some(("share", envelope.recipient))
+        }
+        Message::RowAggregate { .. } => Some(("vote", envelope.recipient)),
+        _ => None,
+    });
     run_to_height(&mut reference, Height(1))?;
     assert_eq!(collectors.borrow().len(), 8 + 8);
 
@@ -75,7 +74,7 @@ fn shares_never_leave_the_group() -> TestResult {
     simulation
         .apply_fault(Fault::SetLinkQuality(LinkQuality { loss_probability: 0.65, ..quality }));
     let paths = observe_messages(&mut simulation, |envelope| {
-        let group_height = match *envelope.payload.get_message()? {
+        let group_height = match *envelope.get_message()? {
             Message::Share(Subject::Beacon(height), _) => height.get_previous()?,
             Message::Share(Subject::State(height) | Subject::Notarization(height, ..), _) => height,
             _ => return None,

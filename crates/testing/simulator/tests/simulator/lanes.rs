@@ -124,19 +124,22 @@ fn second_block_after_a_mass_restart_names_every_lane() -> TestResult {
 
 #[test]
 fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_heights() -> TestResult {
-    for (are_lanes_silent, validator_count) in [(true, 7), (true, 30), (false, 7), (false, 30)] {
-        let mut config = SimulationConfig::new(0, validator_count);
+    let cases = [(true, 7), (true, 30), (false, 7), (false, 30)];
+    for (seed, (are_lanes_silent, validator_count)) in
+        (0..3).flat_map(|seed| cases.map(|case| (seed, case)))
+    {
+        let mut config = SimulationConfig::new(seed, validator_count);
         config.parameters.round_interval_ms = 10;
         let (mut simulation, height) = start_network(&config)?;
         if are_lanes_silent {
-            drop_messages(&mut simulation, &[MessageClass::Lane]);
+            simulation.apply_fault(Fault::StopProducers);
         }
         restart_nodes(&mut simulation, 0..validator_count);
         run_to_height(&mut simulation, Height(height.0 + 20))?;
         let ids = Vec::from_iter((0..7).map(|index| simulation.submit_transaction(index).unwrap()));
         run_to_height(&mut simulation, Height(height.0 + 26))?;
         let receipt_count = ids.iter().filter_map(|id| simulation.get_receipt_height(id)).count();
-        assert_eq!(receipt_count, ids.len(), "validator_count {validator_count}");
+        assert_eq!(receipt_count, ids.len(), "seed {seed}, validator_count {validator_count}");
     }
     Ok(())
 }

@@ -9,5 +9,6 @@ mod observers;
 mod proposers;
 mod restart;
 mod seeds;
+mod slow_disks;
 mod studies;
 mod support;

@@ -35,7 +35,7 @@ fn observer_replaces_crashed_sources() -> TestResult {
     let mut simulation = Simulation::new(&config);
     run_to_height(&mut simulation, Height(12))?;
     let sources = observe_messages(&mut simulation, |envelope| {
-        matches!(envelope.payload.get_message()?, Message::Subscribe).then_some(envelope.recipient)
+        matches!(envelope.get_message()?, Message::Subscribe).then_some(envelope.recipient)
     });
     simulation.run_until(TIMEOUT, "four subscriptions", |_| sources.borrow().len() >= 4)?;
     sources.take().into_iter().for_each(|index| simulation.apply_fault(Fault::Crash(index)));

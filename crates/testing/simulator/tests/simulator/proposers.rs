@@ -14,14 +14,13 @@ fn worse_ranks_that_propose_early_cannot_censor() -> TestResult {
         let (mut simulation, current_height) = start_network(&SimulationConfig::new(seed, 10))?;
         let height = current_height.get_next();
         let ranking = simulation.get_membership().get_ranking(height, View(0));
-        let signers = observe_messages(&mut simulation, move |envelope| {
-            match envelope.payload.get_message()? {
+        let signers =
+            observe_messages(&mut simulation, move |envelope| match envelope.get_message()? {
                 Message::Artifact(_, Artifact::Proposal(proposal)) => {
                     (proposal.header.height == height).then_some(proposal.signer)
                 }
                 _ => None,
-            }
-        });
+            });
         run_to_height(&mut simulation, current_height)?;
         for id in &ranking[1..4] {
             simulation.corrupt_node(id.to_index(), [Behaviour::EarlyProposal].into());

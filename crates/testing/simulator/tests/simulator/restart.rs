@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Message, SafetyRecord};
-use dervanta_simulator::{Fault, MessageClass, Payload, Simulation, SimulationConfig};
+use dervanta_node_core::PeerMessage;
+use dervanta_simulator::{Fault, MessageClass, Simulation, SimulationConfig};
 use dervanta_sync::SyncMessage;
 use dervanta_types::Height;
 use dervanta_types::api::Participation;
@@ -13,7 +14,7 @@ use crate::support::*;
 /// Leaves node 0 where a vote would contradict its commit: in the same height, with the beacon
 /// and without the prepare certificate. No height can become final.
 fn withhold_certificates_from_node_0(simulation: &mut Simulation) {
-    simulation.set_filter(|envelope| match envelope.payload.get_class() {
+    simulation.set_filter(|envelope| match envelope.get_class() {
         MessageClass::Commit => false,
         MessageClass::Beacon | MessageClass::Repair => true,
         _ => envelope.recipient != 0,
@@ -165,13 +166,16 @@ fn restored_quorum_does_not_fall_back_beside_a_peer_that_proves_a_later_height()
     let restored_height = height.get_previous().unwrap();
     simulation.apply_fault(Fault::Crash(3));
     (1..3).for_each(|index| simulation.apply_fault(Fault::BackUpSafetyLog(index)));
-    run_to_height(&mut simulation, Height(height.0 + 15))?;
+    simulation.run_until(3 * TIMEOUT, "the pruning of that height", |state| {
+        state.get_status(0).unwrap().oldest_height > height
+    })?;
     for index in 1..3 {
         simulation.apply_fault(Fault::RollBackSafetyLog(index));
         simulation.apply_fault(Fault::RestoreDataDirectory(index, restored_height));
     }
-    simulation
-        .set_filter(|envelope| !matches!(envelope.payload, Payload::Sync(SyncMessage::Chunk(..))));
+    simulation.set_filter(|envelope| {
+        !matches!(envelope.payload, PeerMessage::Sync(SyncMessage::Chunk(..)))
+    });
     (1..4).for_each(|index| simulation.apply_fault(Fault::Start(index)));
     simulation.run_for(TIMEOUT)?;
     for index in 1..4 {
@@ -202,9 +206,8 @@ fn fence_becomes_final_while_the_node_catches_up() -> TestResult {
     let (mut simulation, _) = start_network(&config)?;
     simulation.apply_fault(Fault::Crash(0));
     simulation.run_for(Duration::from_secs(20))?;
-    simulation.set_filter(|envelope| {
-        !matches!(envelope.payload.get_message(), Some(Message::BlockResponse(_)))
-    });
+    simulation
+        .set_filter(|envelope| !matches!(envelope.get_message(), Some(Message::BlockResponse(_))));
     simulation.apply_fault(Fault::Start(0));
     simulation.run_for(Duration::from_secs(4))?;
     let height = simulation.get_final_height();
@@ -227,14 +230,13 @@ fn new_log_stays_complete_after_a_fence_that_was_signed_during_catch_up() -> Tes
     simulation.set_filter(|envelope| {
         !matches!(
             envelope.payload,
-            Payload::Consensus(Message::BlockResponse(_)) | Payload::Sync(_)
+            PeerMessage::Consensus(Message::BlockResponse(_)) | PeerMessage::Sync(_)
         )
     });
     simulation.apply_fault(Fault::Start(0));
     run_to_height(&mut simulation, Height(8))?;
-    simulation.set_filter(|envelope| !matches!(envelope.payload, Payload::Sync(_)));
-    simulation
-        .run_until(TIMEOUT, "the fence", |state| state.get_replica(0).unwrap().is_voting())?;
+    simulation.set_filter(|envelope| !matches!(envelope.payload, PeerMessage::Sync(_)));
+    simulation.run_until(TIMEOUT, "the fence", |state| state.get_status(0).unwrap().voting)?;
     restart_nodes(&mut simulation, [0]);
     assert!(!simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
     Ok(())

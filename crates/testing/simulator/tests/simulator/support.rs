@@ -60,7 +60,7 @@ pub fn is_commit_vote(record: &SafetyRecord, expected_height: Height) -> bool {
 }
 
 pub fn drop_messages(simulation: &mut Simulation, classes: &'static [MessageClass]) {
-    simulation.set_filter(|envelope| !classes.contains(&envelope.payload.get_class()));
+    simulation.set_filter(|envelope| !classes.contains(&envelope.get_class()));
 }
 
 pub fn restart_nodes(simulation: &mut Simulation, nodes: impl IntoIterator<Item = NodeIndex>) {

@@ -1,91 +1,24 @@
-//! Draws a network and a sequence of faults from a seed, and requires recovery after them.
-
-use std::cell::Cell;
-use std::collections::BTreeSet;
-use std::ops::Range;
-use std::sync::Once;
-use std::time::Duration;
+//! Schedules that concentrate on faulty validators, the network and the safety log.
 
 use clap::ValueEnum;
 use dervanta_types::{Height, MAX_BATCH_BYTES};
+use rand::RngExt;
 use rand::seq::{IndexedRandom, index};
-use rand::{RngExt, SeedableRng};
-use rayon::prelude::*;
 
-use crate::keys::Keys;
-use crate::network::sample_delay;
+use super::{
+    GROUP_LIFETIME, RECOVERY_TIMEOUT, RESUMPTION_TIMEOUT, ROUND_INTERVAL_MS, Schedule,
+    sample_subset,
+};
 use crate::node::Node;
 use crate::{
-    Behaviour, Corruption, Fault, LinkQuality, MessageClass, NodeIndex, Random, Simulation,
-    SimulationConfig, Statistics, Violation,
+    Behaviour, Corruption, Fault, LinkQuality, MessageClass, NodeIndex, NodeSettings, Random,
+    Simulation, SimulationConfig, Statistics, Violation,
 };
 
-/// A short round spends events on faults and not on idle time.
-const ROUND_INTERVAL_MS: u64 = 2000;
-/// With real keys, a DKG is then in progress at most heights.
-const GROUP_LIFETIME: u64 = 24;
 const MAX_CLOCK_OFFSET_MS: i64 = 10_000;
-/// Four of the longest views. Faulty validators stay active, and can make a view fail.
-const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(140);
-/// Faulty proposers can delay a transaction or a heartbeat for several consecutive heights.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
-
-/// Schedules from this seed on have [real keys](SimulationConfig::has_real_keys), and cost
-/// seconds each.
-pub const FIRST_REAL_KEY_SEED: u64 = 1_000_000_000;
-
-/// The schedule of `seed` broke a property.
-#[derive(Debug, thiserror::Error)]
-#[error("{violation}\nrepeat with: dervanta-simulate --trace {seed}")]
-pub struct ScheduleFailure {
-    /// Seed of the schedule.
-    pub seed: u64,
-    /// What it broke.
-    pub violation: Violation,
-}
-
-/// Runs the schedules of `seeds` in parallel, and returns their totals or one failure.
-pub fn run_schedules(seeds: Range<u64>) -> Result<Statistics, ScheduleFailure> {
-    (seeds.into_par_iter())
-        .map(|seed| run_schedule(seed, false))
-        .try_reduce(Statistics::default, |left, right| Ok(left.merge_with(right)))
-}
-
-/// Runs the schedule of `seed`. `is_tracing` prints every event to standard error.
-pub fn run_schedule(seed: u64, is_tracing: bool) -> Result<Statistics, ScheduleFailure> {
-    report_seed_on_panic(Some(seed));
-    let result = Schedule::generate(seed, is_tracing).run_faults_and_recovery();
-    report_seed_on_panic(None);
-    result.map_err(|violation| ScheduleFailure { seed, violation })
-}
-
-/// Uses a hook, because a release build aborts on panic and runs no destructor.
-fn report_seed_on_panic(seed: Option<u64>) {
-    thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
-    static HOOK: Once = Once::new();
-    HOOK.call_once(|| {
-        let previous_hook = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |info| {
-            previous_hook(info);
-            if let Some(seed) = SEED.get() {
-                eprintln!("repeat with: dervanta-simulate --trace {seed}");
-            }
-        }));
-    });
-    SEED.set(seed);
-}
-
-struct Schedule {
-    simulation: Simulation,
-    random: Random,
-    /// 30% of the validators.
-    max_faulty_count: usize,
-}
 
 impl Schedule {
-    fn generate(seed: u64, is_tracing: bool) -> Self {
-        let mut random = Random::seed_from_u64(seed);
-        let has_real_keys = seed >= FIRST_REAL_KEY_SEED;
+    pub(super) fn generate(mut random: Random, has_real_keys: bool, is_tracing: bool) -> Self {
         let validator_count = match random.random_range(0..100) {
             0 if !has_real_keys => random.random_range(16..=40),
             1..40 => 4,
@@ -116,13 +49,18 @@ impl Schedule {
             }
             config.corruptions.insert(index, corruption.clone());
         }
-        let simulation = Simulation::new(&config);
-        simulation.trace_event(format_args!("{config:?}"));
-        Self { simulation, random, max_faulty_count }
+        for index in 0..validator_count {
+            let settings = NodeSettings {
+                has_eager_compaction: random.random_bool(0.3),
+                ..config.get_node_settings(index)
+            };
+            config.node_settings.insert(index, settings);
+        }
+        Self::start(&config, random)
     }
 
-    fn run_faults_and_recovery(mut self) -> Result<Statistics, Violation> {
-        let has_real_keys = matches!(self.simulation.keys, Keys::Real(_));
+    pub(super) fn run_faults_and_recovery(mut self) -> Result<Statistics, Violation> {
+        let has_real_keys = self.simulation.keys.are_real();
         if has_real_keys {
             // The faults then start in any phase of a DKG.
             let height_count = self.random.random_range(0..GROUP_LIFETIME);
@@ -167,8 +105,11 @@ impl Schedule {
         correct_nodes
             .retain(|&index| !simulation.checker.faulty_ids.contains(&simulation.nodes[index].id));
         simulation.run_until(2 * RECOVERY_TIMEOUT, "a new group and pruning", |state| {
-            let has_pruned =
-                |&index: &NodeIndex| state.nodes[index].block_store.get_oldest_height() > Height(1);
+            let has_pruned = |&index: &NodeIndex| {
+                state.nodes[index]
+                    .get_chain()
+                    .is_some_and(|chain| chain.stored.get_first_block_height() > Height(1))
+            };
             state.checker.activated_group_count > group_count
                 && correct_nodes.iter().all(has_pruned)
         })?;
@@ -187,7 +128,7 @@ impl Schedule {
 
     fn sample_faults(&mut self) -> Vec<Fault> {
         let (index, all_nodes) = (self.sample_node(), 0..self.simulation.nodes.len());
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..26) {
             0..3 => vec![Fault::HealNetwork],
             3..5 => all_nodes.map(Fault::Start).collect(),
             5 => vec![Fault::Crash(index)],
@@ -196,7 +137,7 @@ impl Schedule {
             8..10 => {
                 let probability = self.random.random_range(0.1..0.6);
                 let nodes = self.sample_nodes().into_iter();
-                nodes.map(|index| Fault::RestartDuringPoll(index, probability)).collect()
+                nodes.map(|index| Fault::RestartDuringWrite(index, probability)).collect()
             }
             10 => vec![Fault::Pause(index, self.sample_duration(30))],
             11 => {
@@ -225,7 +166,9 @@ impl Schedule {
                 loss_probability: self.random.random_range(0.0..0.5),
                 duplication_probability: self.random.random_range(0.0..0.2),
             })],
-            _ => vec![Fault::SetHostDelay(self.sample_duration(6))],
+            23 => vec![Fault::SetHostDelay(self.sample_duration(6))],
+            24 => vec![Fault::SetDiskDelay(self.sample_duration(2))],
+            _ => vec![Fault::StallDisks(index, self.sample_duration(30))],
         }
     }
 
@@ -233,11 +176,11 @@ impl Schedule {
     /// another correct node holds, since no protocol recovers the last copy.
     fn sample_data_loss(&mut self, index: NodeIndex) -> Vec<Fault> {
         let Simulation { nodes, checker, .. } = &self.simulation;
-        let height = nodes[index].block_store.get_height();
+        let height = nodes[index].height;
         let has_copy = nodes.iter().any(|other| {
             other.id != nodes[index].id
                 && !checker.faulty_ids.contains(&other.id)
-                && other.block_store.get_height() >= height
+                && other.height >= height
         });
         let max_lost_count = if has_copy { height.0 } else { 0 };
         let lost_count = self.random.random_range(0..=2 * max_lost_count).min(max_lost_count);
@@ -253,34 +196,6 @@ impl Schedule {
         faulty_ids.insert(nodes[index].id);
         faulty_ids.len() <= self.max_faulty_count
     }
-
-    /// Puts the two nodes of each twin on opposite sides.
-    fn sample_partition(&mut self) -> Fault {
-        let mut isolated_nodes = self.sample_nodes();
-        for (id, second_index) in &self.simulation.twins {
-            isolated_nodes.insert(id.to_index());
-            isolated_nodes.remove(second_index);
-        }
-        Fault::Partition { isolated_nodes, is_one_way: self.random.random_bool(0.25) }
-    }
-
-    fn sample_node(&mut self) -> NodeIndex {
-        self.random.random_range(0..self.simulation.nodes.len())
-    }
-
-    fn sample_nodes(&mut self) -> BTreeSet<NodeIndex> {
-        sample_subset(self.simulation.nodes.len(), &mut self.random).collect()
-    }
-
-    fn sample_duration(&mut self, max_delay_count: u32) -> Duration {
-        sample_delay(max_delay_count * self.simulation.network_delay, &mut self.random)
-    }
-}
-
-/// Returns a non-empty subset of `0..length`, whose size is uniform.
-fn sample_subset(length: usize, random: &mut Random) -> impl Iterator<Item = usize> + use<> {
-    let size = random.random_range(1..=length);
-    index::sample(random, length, size).into_iter()
 }
 
 fn sample_classes(random: &mut Random) -> Vec<MessageClass> {

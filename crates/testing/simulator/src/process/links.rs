@@ -1,17 +1,17 @@
 //! The transport: sends messages, and reports which links are up.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use dervanta_adversary::{falsify_catch_up_message, falsify_sync_message};
-use dervanta_consensus::Input;
+use dervanta_consensus::{Input, Message};
 use dervanta_lanes as lanes;
+use dervanta_node_core::{ConsensusInput, Host, LinkOwner, PeerMessage};
 use dervanta_types::ValidatorId;
 
 use super::EventKind;
 use crate::network::sample_delay;
-use crate::node::Machine;
-use crate::{Corruption, Envelope, NodeIndex, Payload, Simulation};
+use crate::{Corruption, Envelope, MessageClass, NodeIndex, Simulation};
 
 impl Simulation {
     /// Makes every node notice, after a delay, which of its links have changed.
@@ -22,10 +22,10 @@ impl Simulation {
     pub(super) fn set_persistent_peers(
         &mut self,
         index: NodeIndex,
-        machine: Machine,
+        owner: LinkOwner,
         peers: Vec<ValidatorId>,
     ) {
-        let held_peers = &mut self.get_process(index).machines[machine as usize].persistent_peers;
+        let held_peers = &mut self.get_process(index).persistent_peers[owner as usize];
         let changed_peers =
             &std::mem::replace(held_peers, peers.into_iter().collect()) ^ held_peers;
         for peer in changed_peers {
@@ -38,22 +38,20 @@ impl Simulation {
         &mut self,
         sender: NodeIndex,
         recipients: &[ValidatorId],
-        payload: Payload,
+        payload: PeerMessage,
     ) {
-        let control = self.get_process(sender).control.as_ref();
-        let false_payload = control.and_then(|control| match &payload {
-            Payload::Consensus(message) => {
-                falsify_catch_up_message(control, message).map(Payload::Consensus)
-            }
-            Payload::Sync(message) => falsify_sync_message(control, message).map(Payload::Sync),
-            Payload::Lane(_) => None,
+        let extension = self.get_process(sender).host.get_extension();
+        let payload = Rc::new(match extension.filter_message(&payload) {
+            None => return,
+            Some(Cow::Owned(false_payload)) => false_payload,
+            Some(Cow::Borrowed(_)) => payload,
         });
-        let payload = Rc::new(false_payload.unwrap_or(payload));
         for &id in recipients {
             for recipient in self.iter_instances(id) {
                 match &self.nodes[sender].corruption {
+                    _ if self.is_ignored_by_forger(sender, recipient, &payload) => {}
                     Some(Corruption::Withhold(classes))
-                        if classes.contains(&payload.get_class()) => {}
+                        if classes.contains(&MessageClass::from_payload(&payload)) => {}
                     Some(Corruption::SendOnlyTo(nodes)) if !nodes.contains(&recipient) => {}
                     _ => self.transmit_message(sender, recipient, &payload),
                 }
@@ -61,7 +59,27 @@ impl Simulation {
         }
     }
 
-    fn transmit_message(&mut self, sender: NodeIndex, recipient: NodeIndex, payload: &Rc<Payload>) {
+    /// A forger answers the requests of the real chain's nodes, and takes nothing else from them.
+    fn is_ignored_by_forger(
+        &self,
+        sender: NodeIndex,
+        recipient: NodeIndex,
+        payload: &PeerMessage,
+    ) -> bool {
+        let is_status = matches!(payload, PeerMessage::Consensus(Message::Status(status))
+            if status.height <= self.nodes[recipient].height);
+        self.nodes[recipient].is_forger()
+            && !self.nodes[sender].is_forger()
+            && !is_status
+            && !payload.expects_bulk_response()
+    }
+
+    fn transmit_message(
+        &mut self,
+        sender: NodeIndex,
+        recipient: NodeIndex,
+        payload: &Rc<PeerMessage>,
+    ) {
         let envelope = Envelope { sender, recipient, payload };
         for _ in 0..self.network.sample_copy_count(&envelope, &mut self.random) {
             let delay = sample_delay(self.network.quality.max_delay, &mut self.random)
@@ -102,7 +120,10 @@ impl Simulation {
             std::mem::replace(&mut self.get_process(index).connected_peers, new_peers.clone());
         for &peer in old_peers.symmetric_difference(&new_peers) {
             let is_connected = new_peers.contains(&peer);
-            self.deliver_input(index, Input::LinkChanged { peer, is_connected });
+            self.deliver_input(
+                index,
+                ConsensusInput::Replica(Input::LinkChanged { peer, is_connected }),
+            );
             self.deliver_lane_input(index, lanes::Input::LinkChanged { peer, is_connected });
         }
     }

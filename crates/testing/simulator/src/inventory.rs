@@ -1,0 +1,155 @@
+//! What a node's data disk must still hold, found by reading the disk itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use dervanta_memory_storage::MemoryFileSystem;
+use dervanta_storage::{HeightLog, SnapshotStore};
+use dervanta_types::encoding::decode_versioned;
+use dervanta_types::{BlockResults, FinalBlock, Height, HistoryRecord, ValidatorId, VoteKind};
+
+use crate::Violation;
+use crate::reference_chain::{FinalRecords, ReferenceChain};
+
+pub(crate) const DATA_DIRECTORY: &str = "/data";
+pub(crate) const LOG_NAMES: [&str; 3] = ["blocks", "results", "history"];
+const SEGMENT_HEIGHT_COUNT: u64 = 32;
+/// Number of history records that a snapshot holds.
+const HISTORY_WINDOW_LENGTH: u64 = 32;
+
+/// The name of a log, and a height in it.
+pub(crate) type RecordKey = (&'static str, Height);
+
+/// What a process had shown to clients when it ended.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct ServedHeights {
+    pub executed: Height,
+    pub certified: Height,
+    pub beacon: Height,
+}
+
+#[derive(Default)]
+pub(crate) struct Inventory {
+    /// The records that were intact at the last check, and that no fault has destroyed since.
+    pub records: BTreeSet<RecordKey>,
+    /// Pruning may have removed the records below this height.
+    pub min_retained_height: Height,
+    pub served_heights: ServedHeights,
+    /// Whether a fault has ever damaged synced data on this disk, which may set the node back.
+    pub is_damaged: bool,
+    /// The records that faults have destroyed or hidden.
+    damaged_records: BTreeSet<RecordKey>,
+    /// The files whose reads fail, with the records that return when they succeed again.
+    unreadable_files: BTreeMap<PathBuf, BTreeSet<RecordKey>>,
+}
+
+impl Inventory {
+    /// Fails if `disk` holds a record that is not in `chain`, or has lost one that it must retain.
+    /// Records above `tip_height` may be unsynced, so only those that were due before are required.
+    pub fn check_disk(
+        &mut self,
+        validator: ValidatorId,
+        disk: &MemoryFileSystem,
+        chain: &ReferenceChain,
+        tip_height: Height,
+    ) -> Result<(), Violation> {
+        let records = read_records(disk);
+        for (&(log, height), bytes) in &records {
+            if !chain.get_records(height).is_some_and(|expected| is_final(log, bytes, expected)) {
+                return Err(Violation::ForgedRecordStored { validator, log, height });
+            }
+        }
+        self.records.retain(|key| key.1 >= self.min_retained_height || records.contains_key(key));
+        if let Some(&(log, height)) = self.records.iter().find(|key| !records.contains_key(key)) {
+            return Err(Violation::IntactRecordLost { validator, log, height });
+        }
+        self.damaged_records.retain(|key| !records.contains_key(key));
+        self.records.extend(records.into_keys().filter(|key| key.1 <= tip_height));
+        Ok(())
+    }
+
+    /// Stops requiring what a fault has just destroyed on `disk`, and returns that.
+    pub fn excuse_damage(&mut self, disk: &MemoryFileSystem) -> BTreeSet<RecordKey> {
+        let records = read_records(disk);
+        self.is_damaged = true;
+        let keys =
+            BTreeSet::from_iter(self.records.extract_if(.., |key| !records.contains_key(key)));
+        self.damaged_records.extend(&keys);
+        keys
+    }
+
+    /// A power loss may take the results and history records that the newest snapshot yields. It may also
+    /// take the last update of a segment's header, which alone locates a record behind a damaged one.
+    pub fn excuse_power_loss(&mut self, disk: &MemoryFileSystem) {
+        let snapshot_height = find_newest_snapshot(disk);
+        for records in self.unreadable_files.values_mut().chain([&mut self.records]) {
+            records.retain(|&(log, height)| {
+                let first_height = Height(height.0.saturating_sub(SEGMENT_HEIGHT_COUNT - 1));
+                let window_length = if log == "history" { HISTORY_WINDOW_LENGTH } else { 0 };
+                (log == "blocks" || height.0 + window_length <= snapshot_height.0)
+                    && self
+                        .damaged_records
+                        .range((log, first_height)..(log, height))
+                        .next()
+                        .is_none()
+            });
+        }
+    }
+
+    pub fn has_unreadable_file(&self) -> bool {
+        !self.unreadable_files.is_empty()
+    }
+
+    pub fn fail_reads(&mut self, disk: &MemoryFileSystem, path: &Path) {
+        if disk.set_unreadable(path, true).is_ok() {
+            let hidden_records = self.excuse_damage(disk);
+            self.unreadable_files.entry(path.into()).or_default().extend(hidden_records);
+        }
+    }
+
+    /// Makes every file readable. Its records are due again, unless the node has set it aside.
+    pub fn restore_reads(&mut self, disk: &MemoryFileSystem) {
+        let paths = disk.list_files(DATA_DIRECTORY);
+        paths.iter().for_each(|path| _ = disk.set_unreadable(path, false));
+        for (path, hidden_records) in std::mem::take(&mut self.unreadable_files) {
+            if !paths.contains(&path.with_added_extension("0.unreadable")) {
+                self.records.extend(hidden_records);
+            }
+        }
+    }
+}
+
+/// Returns the height of the newest snapshot file on `disk`, or 0.
+pub(crate) fn find_newest_snapshot(disk: &MemoryFileSystem) -> Height {
+    let store = SnapshotStore::open_read_only(disk.get_path(DATA_DIRECTORY).join("snapshots"));
+    Height(store.expect("a listing succeeds").list_heights().pop().unwrap_or(0))
+}
+
+/// Reads every intact record, and changes no file.
+fn read_records(disk: &MemoryFileSystem) -> BTreeMap<RecordKey, Vec<u8>> {
+    let mut records = BTreeMap::new();
+    for name in LOG_NAMES {
+        let Ok(log) = HeightLog::open_read_only(disk.get_path(DATA_DIRECTORY).join(name)) else {
+            continue;
+        };
+        let heights = log.get_range().into_iter().flatten();
+        records.extend(
+            heights.filter_map(|height| Some(((name, Height(height)), log.read(height).ok()??))),
+        );
+    }
+    records
+}
+
+/// Returns whether `bytes` are the record of `expected` in the log `log_name`.
+pub(crate) fn is_final(log_name: &str, bytes: &[u8], expected: &FinalRecords) -> bool {
+    match log_name {
+        // The signers of certificates and the signatures of lane batches differ between nodes.
+        "blocks" => decode_versioned(bytes).is_ok_and(|FinalBlock { block, certificate }| {
+            block.header == expected.block.block.header
+                && block.is_body_consistent()
+                && certificate.vote.kind == VoteKind::Commit(block.header.compute_id())
+        }),
+        "results" => decode_versioned::<BlockResults>(bytes).as_ref() == Ok(&expected.results),
+        _ => decode_versioned::<HistoryRecord>(bytes).as_ref() == Ok(&expected.history_record),
+    }
+}

@@ -1,0 +1,57 @@
+//! Consensus beside disks that complete no write.
+
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message};
+use dervanta_simulator::{Fault, SimulationConfig};
+use dervanta_types::{Height, View};
+
+use crate::support::*;
+
+const STALL_DURATION: Duration = Duration::from_secs(60);
+
+#[test]
+fn node_with_a_stalled_disk_relays_and_follows_the_votes_but_sends_none() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(0, 10))?;
+    let index = simulation.get_membership().get_ranking(height, View(0))[3].to_index();
+    let sent_kinds = observe_messages(&mut simulation, move |envelope| {
+        (envelope.sender == index).then(|| envelope.payload.get_kind())
+    });
+    simulation.apply_fault(Fault::StallDisks(index, STALL_DURATION));
+    simulation.run_for(STALL_DURATION / 2)?;
+
+    let replica = simulation.get_replica(index).unwrap();
+    assert_eq!(replica.get_safety_state().get_signed_height(), height);
+    assert!(replica.get_status().has_commit_certificate);
+    assert_eq!(replica.get_height(), height);
+    assert!(sent_kinds.borrow().contains("notarization"), "{sent_kinds:?}");
+    for kind in ["vote", "row_aggregate", "certificate"] {
+        assert!(!sent_kinds.borrow().contains(kind), "{sent_kinds:?}");
+    }
+    simulation.run_until_recovered(TIMEOUT)?;
+    Ok(())
+}
+
+#[test]
+fn state_certificate_is_relayed_at_once_but_served_only_after_its_write() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(0, 4))?;
+    simulation.run_until(TIMEOUT, "the execution at node 0", |state| {
+        state.get_status(0).unwrap().executed_tip.height == height
+    })?;
+    let senders = observe_messages(&mut simulation, move |envelope| {
+        matches!(envelope.get_message()?, Message::Artifact(_, Artifact::State(certified_height, _))
+            if *certified_height == height)
+        .then_some(envelope.sender)
+    });
+    simulation.apply_fault(Fault::StallDisks(0, STALL_DURATION));
+    simulation.run_for(STALL_DURATION / 2)?;
+
+    assert!(simulation.get_replica(0).unwrap().get_status().has_state_certificate);
+    assert!(senders.borrow().contains(&0));
+    assert_eq!(simulation.get_status(0).unwrap().height, Height(height.0 - 1));
+    simulation.run_until(TIMEOUT, "the publication", |state| {
+        state.get_status(0).unwrap().height >= height
+    })?;
+    assert_eq!(simulation.get_status(0).unwrap().executed_tip.height, height);
+    Ok(())
+}
