@@ -32,4 +32,6 @@ Each run sent 5,000 transfers with memos, on a devnet of 4 nodes with `--wan` an
 | Command line | 4.7 to 7.2 s; 5,708 to 5,953 coins | 3.9 to 5.0 s; 5,128 coins |
 | TypeScript | 8.2 to 13.3 s; 5,708 to 6,957 coins | 7.5 to 9.6 s; 5,128 coins |
 
+On 8 nodes, of which one was killed and one paused, all 8 runs also paid the minimum. They took 5.8 to 8.1 s from the command line, and 11.0 to 19.5 s in TypeScript.
+
 An entry is still early if a lower number reaches only a later block.

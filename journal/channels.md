@@ -52,6 +52,6 @@ Every run with `--wan` still paid more than the minimum, also without a kill. [T
 
 ## A list that has stopped
 
-A list of 2,011 payouts had an unknown recipient at number 10. Three runs of the command paid 3,128 coins of fees, since each sent a full window behind that payout. The TypeScript sender paid 1,128. The Rust sender now also predicts its first transaction, and sends it alone if it would fail. The first run still pays for the rest of its window.
+A list of 2,011 payouts had an unknown recipient at number 10. Three runs of the command paid 3,128 coins of fees, since each sent a full window behind that payout. The TypeScript sender paid 1,128. The Rust sender now also predicts its first transaction, and sends it alone if it would fail: 1,130 coins. The first run still pays for the rest of its window.
 
 Two concurrent workers pay each winner once, but each pays all fees: 10,128 coins for 5,000 payouts in both SDKs.
