@@ -40,8 +40,21 @@ Backfill verified each block against its child, and so stopped for good at a blo
 
 That block's commit certificate is in its lost child, and its validators are long forgotten. Keeping the sender's copy would let a faulty peer plant a false one, for which others would ban this node. The node stores one without signers instead, and replaces it if the child arrives. No proof for a client uses it.
 
+The first test of this exposed two more faults. A correct peer's refusals of the lost blocks ranked it below a silent peer, so it was never asked for the lower ones; each turn now starts a new ranking. And a commit certificate of the previous epoch alone admitted a block below the tip; only hashes do now.
+
 ## Reading a store
 
 A store's results are not imported. The history commits to receipts, retired IDs and finished draws, but not to the other fields, so an archive executes the blocks instead. A store's commit certificates are not stored below the tip either, since each child holds a verified one.
 
 Published objects are immutable. A returning archive that published at once would write partial segments for a gap that it is about to fill, so it waits until the repair has stalled for two minutes.
+
+## Cost in latency
+
+This is not settled. Four archives shared four cores and one disk, in the dev profile, with 500 ms rounds and 1,000 transactions a second. In alternating windows of 10 s, two of them did nothing else, published the whole chain again, or backfilled nearly all of its 160 to 256 blocks. Each cell has the p99 of three windows, in ms:
+
+| Run | Neither | Publishing | Backfill |
+| --- | --- | --- | --- |
+| 1 | 615, 613, 2,751 | 622, 921, 691 | 615, 1,722, 612 |
+| 2 | 4,267, 633, 2,583 | 6,584, 2,173, 662 | 876, 3,450, 661 |
+
+Other work gave the machine a load average of 85 to 450 on 32 cores, and the second run was already slow before its first window. The best windows of each column agree within 10 ms, but only an idle machine can exclude a cost.
