@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use dervanta_client::NodeClient;
-use dervanta_devnet::Devnet;
-use dervanta_devnet::testing::{find_events, poll_until_some};
+use dervanta_devnet::testing::{create_test_options, find_events, poll_until_some};
+use dervanta_devnet::{ChainFlags, Devnet};
 use dervanta_types::Height;
 use serde_json::Value;
 
@@ -103,4 +103,15 @@ async fn replaces_a_scheduled_version_3_without_one_validator() {
     chain.devnet.kill_node(2);
     chain.workspace.assert_failure(&format!("{send_command} --no-precheck"), "final and failed");
     assert_eq!(get_recovery_key(&chain.workspace, 1), Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_chain_has_version_4_from_its_first_block() {
+    let workspace = Workspace::new();
+    let executable = env!("CARGO_BIN_EXE_dervanta");
+    let options = create_test_options(&workspace.get_path(""), executable, ChainFlags::default());
+    let devnet = Devnet::start(&options).await.unwrap();
+    let block = connect_node(&devnet, 0).get_block(Height(1)).await.unwrap();
+    assert_eq!(block.header.unwrap().version, 4);
+    assert_eq!(find_events(&devnet, 0, "signal_missing"), []);
 }
