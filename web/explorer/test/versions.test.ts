@@ -1,10 +1,10 @@
 /** No delayed listing or offer of a visitor undoes a later decision. */
 
-import { decodeTransaction, type Transaction } from '@dervanta/sdk';
+import { decodeTransaction, type Operation, type Transaction, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
-import { expectText, PHONE, registerSite } from './support/browser.js';
-import { applyOperations, connectClient, deriveSigner } from './support/ledger.js';
+import { expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import { applyOperations, connectClient, createWallet, deriveSigner, readVersions } from './support/ledger.js';
 import {
   createPlayer,
   executeForm,
@@ -117,3 +117,89 @@ test.each([
   const signed = await deriveSigner(site.devnet, item).signTransaction(client.chainId, offer);
   expect(await client.sendTransaction(signed)).toMatchObject(VERSION_CONFLICT);
 });
+
+/** Returns a visitor whose wallet another device also uses, through `applyOperation`. */
+async function createSharedAccount() {
+  const [visitor, wallet, client] = await Promise.all([
+    Visitor.create(site, PHONE),
+    createWallet(site.devnet),
+    connectClient(site.devnet),
+  ]);
+  const signer = wallet.createSigner();
+  await visitor.page.goto('/keys');
+  await visitor.chooseFile('Wallet file', await wallet.exportFile());
+  await visitor.clickButton('Import the wallet');
+  await visitor.expectContent(`account ${signer.account} (you)`);
+  async function applyOperation(operation: Operation, cosigners: Wallet[] = []) {
+    const versions = await readVersions(client, [{ signer, operation }]);
+    const result = await client.executeOperation(signer, operation, { ...versions, cosigners });
+    expect(result.status).toBe('applied');
+  }
+  return { visitor, client, account: signer.account, applyOperation };
+}
+
+/** Runs `changeRecord` at `moment`, and expects the open confirmation's transaction not to apply. */
+async function expectConflict(
+  visitor: Visitor,
+  moment: string,
+  confirmLabel: string,
+  changeRecord: () => Promise<void>,
+) {
+  await expectText(getConfirmation(visitor), confirmLabel);
+  if (moment === 'before') {
+    await changeRecord();
+    await expectText(getConfirmation(visitor), /This would fail now .* Cancel$/);
+  } else {
+    let change: Promise<void> | undefined;
+    visitor.allowsFailedRequests = true;
+    await visitor.page.route('**/v1/transactions', async (route) => {
+      await (change ??= changeRecord());
+      await route.continue();
+    });
+    await visitor.clickButton(confirmLabel);
+    await expectText(getActivity(visitor), /Failed .* changed/);
+  }
+  await visitor.checkPage(`conflict-${moment}-signing`);
+}
+
+test.each([
+  ['burn', 'before', 7],
+  ['burn', 'after', 8],
+  ['prize', 'before', 9],
+  ['prize', 'after', 10],
+])('a %s does not undo a listing that applies %s its signing', async (action, moment, item) => {
+  const { visitor, client, account, applyOperation } = await createSharedAccount();
+  await applyOperations(site.devnet, item, [{ type: 'transfer_item', item, recipient: account }]);
+  const isBurn = action === 'burn';
+  await visitor.page.goto(isBurn ? `/item/${item}` : '/draws/new');
+  if (isBurn) await visitor.clickButton('Burn the item');
+  else {
+    await visitor.page.getByRole('checkbox', { name: `Item ${item} by` }).check();
+    await visitor.submitForm('Create the draw', { 'Draw name': 'Sword draw' });
+  }
+  await expectConflict(visitor, moment, isBurn ? 'Destroy it' : 'Confirm', () =>
+    applyOperation({ type: 'list_item', item, price: 900n }),
+  );
+  expect((await client.getItem(item)).value).toMatchObject({
+    owner: { type: 'account', id: account },
+    price: 900n,
+  });
+});
+
+test.each(['before', 'after'])(
+  'a recovery fails if its key is set again %s its signing, and the account stays usable',
+  async (moment) => {
+    const { visitor, applyOperation } = await createSharedAccount();
+    const recoveryWallet = Wallet.generate();
+    const operation = { type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey } as const;
+    await applyOperation(operation);
+    await visitor.page.goto('/keys');
+    await visitor.chooseFile('Recovery file', await recoveryWallet.exportFile());
+    await visitor.chooseFile('Replacement file', await Wallet.generate().exportFile());
+    await visitor.clickButton('Recover the account');
+    await expectConflict(visitor, moment, 'Confirm', () =>
+      applyOperation(operation, [recoveryWallet]),
+    );
+    await applyOperation({ type: 'transfer', recipient: 0, amount: 1n });
+  },
+);
