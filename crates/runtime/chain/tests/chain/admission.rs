@@ -111,21 +111,36 @@ async fn refuses_a_purchase_after_the_close_time_but_names_the_cause_only_if_syn
     let fixture = Fixture::with_round_interval(1_000);
     let mut node = fixture.start_node().await;
     let now_ms = clock::get_unix_time_ms();
-    let creations = [now_ms - 20_000, now_ms + 3_600_000].map(|close_time_ms| {
-        let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
-        let terms =
-            DrawTerms { name, ticket_price: Amount(1), ticket_cap: 9, close_time_ms, prizes };
-        fixture.sign_operation(0, 5, Operation::CreateDraw(terms.into()))
-    });
+    let creations =
+        [now_ms - 20_000, now_ms + 3_600_000].map(|time_ms| sign_draw(&fixture, time_ms));
     node.apply_block(&node.build_block(&creations, now_ms - 30_000));
-    let [late, timely] = [0, 1].map(|draw| {
-        let purchase = Operation::BuyTickets { draw: DrawId(draw), ticket_count: 1 };
-        [fixture.sign_operation(1, 5, purchase)]
-    });
+    let [late, timely] = [0, 1].map(|draw| [sign_purchase(&fixture, DrawId(draw))]);
     assert_eq!(node.api.submit_transactions(&late).await, Err((503, NotSynced)));
     assert_eq!(node.api.submit_transactions(&timely).await, Ok(vec![Pending]));
     node.commit_empty_blocks(1);
     assert_eq!(node.api.submit_transactions(&late).await, Err((400, DrawClosed)));
+}
+
+/// The true time may be past the close time, which the ledger does not check after a stall.
+#[tokio::test]
+async fn admits_no_purchase_while_the_clock_is_behind_the_tip() {
+    let fixture = Fixture::with_round_interval(1_000);
+    let mut node = fixture.start_node().await;
+    let time_ms = clock::get_unix_time_ms() + 3_600_000;
+    node.apply_block(&node.build_block(&[sign_draw(&fixture, time_ms + 10_000)], time_ms));
+    let (purchase, transfer) = (sign_purchase(&fixture, DrawId(0)), fixture.sign_transfer(0, 5, 1));
+    assert_eq!(node.api.submit_transactions(&[purchase]).await, Err((503, NotSynced)));
+    assert_eq!(node.api.submit_transactions(&[transfer]).await, Ok(vec![Pending]));
+}
+
+fn sign_draw(fixture: &Fixture, close_time_ms: u64) -> Transaction {
+    let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
+    let terms = DrawTerms { name, ticket_price: Amount(1), ticket_cap: 9, close_time_ms, prizes };
+    fixture.sign_operation(0, 5, Operation::CreateDraw(terms.into()))
+}
+
+fn sign_purchase(fixture: &Fixture, draw: DrawId) -> Transaction {
+    fixture.sign_operation(1, 5, Operation::BuyTickets { draw, ticket_count: 1 })
 }
 
 /// The API answers 429 if such a request finds the disk queue full.
