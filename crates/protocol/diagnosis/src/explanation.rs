@@ -137,9 +137,9 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
         }
         (_, Some(PauseReason::LocalWork)) => "Check the disks and the CPU load of this machine.",
         _ if diagnosis.checkpoint_required => {
-            "Compare the newest block with other operators. If the chain is paused there, run \
-             `dervanta confirm-checkpoint`; the operators of a quorum must. Otherwise pass a \
-             current --checkpoint."
+            "Check the system clock, and compare the newest block with other operators. If the \
+             clock is correct and the chain is paused there, run `dervanta confirm-checkpoint`; \
+             the operators of a quorum must. Otherwise pass a current --checkpoint."
         }
         (_, Some(PauseReason::BlockDownload)) => "Check this machine's network.",
         _ if diagnosis.participation == Participation::IncompleteLog => {

@@ -282,7 +282,8 @@ fn suspended_validator_reports_that_it_needs_a_checkpoint_to_vote() {
         let diagnosis = add_explanation(diagnosis);
         assert_eq!(crate::get_label(diagnosis.participation), expected_label);
         assert!(diagnosis.message.ends_with("because it needs a current checkpoint."));
-        assert!(diagnosis.advice.unwrap().contains("confirm-checkpoint"));
+        let advice = diagnosis.advice.unwrap();
+        assert!(advice.contains("system clock") && advice.contains("confirm-checkpoint"));
     }
 }
 
