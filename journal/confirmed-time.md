@@ -43,6 +43,15 @@ Waiting unconditionally fails on a slow chain, where every block is a gap. So a 
 
 Producers also refused a late purchase by their own clocks, which dropped exactly the delayed ones. That check is gone. It had guaranteed nothing, since one faulty producer could ignore it. The SDKs extend a purchase's expiry by the 10 s.
 
+## What real processes showed
+
+Networks of four and seven processes ran under SIGSTOP and libfaketime, with a draw due every 4 s and about 40 purchases a second (dev profile, busy machine). The rule itself held. The code around it still assumed that a timestamp is true:
+
+- **A slow entry node sold late.** The grace period leaves the entry node's clock as the only check. Nodes that booted into a stall with slow clocks accepted purchases up to 35 s after the close, and those counted. Estimating the time from the tip was tried first, but it misses the downtime. A node whose clock is behind its tip now refuses every new purchase. One that is slow by less than the stall so far cannot notice, and counts as faulty.
+- **Both SDKs reused a future state after the fall.** It looked new, and put the draw's close in the past, so a TypeScript purchase got the shortest expiry and expired. Neither signs from a cached state that is unconfirmed and ahead of its clock.
+- **A draw of 5 minutes lasted 15,** because its duration counted from a wrong timestamp. The command line and the explorer now refuse if a held jump explains the difference from the local clock.
+- **A step of 400 days suspends the validators,** and they resume within 3 s of the correction. But the diagnosis advised `confirm-checkpoint`, which would make the step irreversible. It now names the clock first.
+
 ## Evidence
 
 - A unit test runs the real rule over 26,244 schedules of pauses and one corrected error. None closes early or halts.

@@ -26,4 +26,14 @@ test('the sales are shown as suspended until the time is confirmed', async () =>
   await player.expectContent('Ticket sales are suspended');
   expect(await player.getSection('Buy tickets').count()).toBe(0);
   await player.checkPage('draw-suspended');
+
+  // With this clock, the pause is indistinguishable from a wrong step of the validators' clocks.
+  await player.page.addInitScript((lagMs) => {
+    const getTimeMs = Date.now;
+    Date.now = () => getTimeMs() - lagMs;
+  }, PAUSE_DURATION_MS);
+  await player.page.goto('/draws/new');
+  await player.expectSection('Network status', 'If your clock is right');
+  await player.submitForm('Create the draw', { 'Draw name': 'Uncertain' });
+  await player.expectSection('Terms', 'the draw could last too long');
 });

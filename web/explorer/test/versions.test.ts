@@ -4,7 +4,13 @@ import { decodeTransaction, type Operation, type Transaction, Wallet } from '@de
 import { expect, test } from 'vitest';
 
 import { expectText, PHONE, registerSite, Visitor } from './support/browser.js';
-import { applyOperations, connectClient, createWallet, deriveSigner, readVersions } from './support/ledger.js';
+import {
+  applyOperations,
+  connectClient,
+  createWallet,
+  deriveSigner,
+  readVersions,
+} from './support/ledger.js';
 import {
   createPlayer,
   executeForm,

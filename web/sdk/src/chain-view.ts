@@ -143,8 +143,10 @@ export class ChainView {
     }
   }
 
-  #isRecent({ certificate }: CertifiedState, maxAgeMs = Infinity): boolean {
-    const { height, timestampMs } = certificate.statement;
+  #isRecent(state: CertifiedState, maxAgeMs = Infinity): boolean {
+    const { height, timestampMs } = state.certificate.statement;
+    // A timestamp that is unconfirmed and in the future may have fallen since.
+    if (timestampMs > Math.max(getConfirmedTimeMs(state), Date.now() + CLOCK_SKEW_MS)) return false;
     return (
       height >= this.#minHeight && this.nowMs - timestampMs <= Math.min(this.syncedAgeMs, maxAgeMs)
     );

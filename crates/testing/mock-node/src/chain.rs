@@ -310,7 +310,7 @@ impl MockChain {
             chain_id: self.chain_id,
             height,
             timestamp_ms,
-            closing_time_ms: timestamp_ms,
+            closing_time_ms: timestamp_ms - self.held_jump_ms,
             parent_closing_time_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
             randomness,
             fee_recipient: AccountId(0),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use dervanta_client::Client;
+use anyhow::{Context, Result, bail, ensure};
+use dervanta_client::{CLOCK_SKEW, Client};
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Amount, Document, DrawRule, DrawTerms, Operation, Prize, PrizeTier};
@@ -105,7 +105,16 @@ fn parse_prize(text: &str) -> Result<Prize> {
 /// Returns the chain's time after `duration`. A certified timestamp corrects a local clock that is
 /// behind, and the read fails if that clock is far ahead.
 async fn compute_future_time_ms(client: &Client, duration: Duration) -> Result<u64> {
-    let chain_time_ms = client.get_state().await?.value.get_statement().timestamp_ms;
-    let now_ms = get_unix_time_ms().max(chain_time_ms);
+    let state = client.get_state().await?.value;
+    let (chain_time_ms, clock_ms) = (state.get_statement().timestamp_ms, get_unix_time_ms());
+    // Either time may be the wrong one, and the first sale makes the close time permanent.
+    ensure!(
+        !(state.get_confirmed_time_ms()..chain_time_ms)
+            .contains(&(clock_ms + CLOCK_SKEW.as_millis() as u64)),
+        "--duration has no certain start: the chain's time is unconfirmed, and {} ms ahead of the \
+         local clock; correct that clock, or try again later",
+        chain_time_ms - clock_ms
+    );
+    let now_ms = clock_ms.max(chain_time_ms);
     u64::try_from(u128::from(now_ms) + duration.as_millis()).context("--duration is too long")
 }

@@ -2,8 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    Client, ClientError, PredictedFailure, TransactionBuilder, compute_lowest_odds,
-    compute_odds_at_cap,
+    Client, ClientError, TransactionBuilder, compute_lowest_odds, compute_odds_at_cap,
 };
 use dervanta_types::{Amount, Draw, DrawId, Operation};
 use serde_json::json;
@@ -37,7 +36,9 @@ pub struct PurchaseArguments {
 
 impl TicketArguments {
     pub async fn print_odds(&self, options: &GlobalOptions) -> Result<()> {
-        let (draw, total) = self.read_offer(&options.connect_client().await?).await?;
+        let client = options.connect_client().await?;
+        let (draw, total) = self.read_offer(&client).await?;
+        report_precheck(options, client.check_draw_on_sale(self.draw, &draw).await)?;
         let offer = json!({
             "draw": self.draw,
             "name": draw.terms.name,
@@ -76,16 +77,7 @@ impl PurchaseArguments {
             self.tickets.read_offer(&client),
             self.transaction.select_sender(options, &client)
         )?;
-        // The quote reuses the state that proved the draw.
-        let quote = client.get_quote().await?;
-        let is_active = |time_ms| draw.is_active(&quote.parameters, time_ms);
-        // Between the two times the sales may only be suspended, which the precheck reports.
-        if !is_active(quote.timestamp_ms)
-            && !is_active(client.get_state().await?.value.get_confirmed_time_ms())
-        {
-            let failure = PredictedFailure::for_inactive_draw(id, &draw, quote.height);
-            return report_precheck(options, Err(ClientError::WouldFail(failure)));
-        }
+        report_precheck(options, client.check_draw_on_sale(id, &draw).await)?;
         self.confirm_offer(options, &client, &draw, cost)?;
 
         let total = self.total.unwrap_or(cost);

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
-const CLOCK_SKEW: Duration = Duration::from_secs(10);
+pub const CLOCK_SKEW: Duration = Duration::from_secs(10);
 /// A transaction is built on a known state only if its validity is this multiple of the state's age.
 const MIN_VALIDITY_TO_AGE_RATIO: u32 = 4;
 
@@ -156,7 +156,7 @@ impl Client {
             parameters.round_interval_ms.saturating_mul(parameters.get_default_expiry_distance()),
         ));
         let max_age = self.get_max_tip_age().min(validity / MIN_VALIDITY_TO_AGE_RATIO);
-        let known_state = *self.highest_state.lock();
+        let known_state = self.highest_state.lock().filter(|state| !may_have_fallen(state));
         let state = match known_state.filter(|state| compute_age(state.get_statement()) <= max_age)
         {
             Some(state) => state,
@@ -244,6 +244,12 @@ impl Client {
         }
         Ok(state)
     }
+}
+
+/// Returns whether the timestamp of `state` is unconfirmed and in the future, so it shows no age.
+fn may_have_fallen(state: &VerifiedState) -> bool {
+    let max_time_ms = get_unix_time_ms() + CLOCK_SKEW.as_millis() as u64;
+    state.get_statement().timestamp_ms > max_time_ms.max(state.get_confirmed_time_ms())
 }
 
 fn compute_age(statement: &StateStatement) -> Duration {

@@ -21,7 +21,10 @@ pub enum VerificationError {
          {max_age_ms} ms; either the local clock is ahead, or the node serves old state"
     )]
     StaleState { height: Height, age_ms: u64, max_age_ms: u64 },
-    #[error("the local clock is {lag_ms} ms behind the certified timestamp of height {height}")]
+    #[error(
+        "the local clock is {lag_ms} ms behind the certified timestamp of height {height}; either \
+         that clock is slow, or the validators' clocks are ahead"
+    )]
     ClockBehind { height: Height, lag_ms: u64 },
     #[error("the header of height {0} is not an ancestor of the recorded block")]
     DisconnectedHeader(Height),

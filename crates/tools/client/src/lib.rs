@@ -64,7 +64,7 @@ pub use checkpoint::{
     CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
     parse_checkpoint,
 };
-pub use client::{Client, Verified};
+pub use client::{CLOCK_SKEW, Client, Verified};
 pub use config::ClientConfig;
 pub use dervanta_ledger::Records;
 pub use draw::{

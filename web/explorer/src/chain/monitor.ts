@@ -4,6 +4,7 @@ import {
   Client,
   type ClientOptions,
   type DervantaError,
+  getConfirmedTimeMs,
   type VerifiedBeacon,
 } from '@dervanta/sdk';
 import { computed, type Signal, signal } from '@preact/signals';
@@ -60,6 +61,8 @@ export class ChainMonitor {
   });
   /** Time by which the newest block is ahead of the device's clock, if that exceeds the allowance. */
   readonly clockLagMs = signal<number | undefined>(undefined);
+  /** Whether an unconfirmed jump of the chain's time explains `clockLagMs`, so either may be wrong. */
+  readonly isTimeUncertain = signal(false);
   /** The error by which the root of trust or the device's clock prevents every verification. */
   readonly trustFailure = signal<unknown>(undefined);
   /** Whether `/config.json` named another chain when it was last read, as after a relaunch. */
@@ -150,6 +153,8 @@ export class ChainMonitor {
     this.#precedingFalseAnswer = this.lastFalseAnswer.peek();
     const ageMs = Date.now() - state.value.certificate.statement.timestampMs;
     this.clockLagMs.value = ageMs < -CLOCK_SKEW_MS ? -ageMs : undefined;
+    this.isTimeUncertain.value =
+      ageMs < -CLOCK_SKEW_MS && getConfirmedTimeMs(state.value) <= Date.now() + CLOCK_SKEW_MS;
     this.#isStateOld = ageMs > this.#stallTimeMs + CLOCK_SKEW_MS;
     if (this.isAdvancing() && !this.#isStateOld) this.health.value = { type: 'running' };
   }

@@ -84,8 +84,10 @@ function HealthNotice() {
       {clockLagMs !== undefined && (
         <Notice tone="warning" title="Check the clock of your device">
           <p>
-            It is at least {formatDuration(clockLagMs)} behind the chain. This site uses the chain’s
-            time instead.
+            It is at least {formatDuration(clockLagMs)} behind the chain.{' '}
+            {monitor.isTimeUncertain.value
+              ? 'If your clock is right, the chain’s time has jumped by mistake, and can fall again.'
+              : 'This site uses the chain’s time instead.'}
           </p>
         </Notice>
       )}

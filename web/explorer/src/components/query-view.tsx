@@ -40,7 +40,7 @@ const APPEARANCE_BY_KIND: Record<FailureKind, { tone: Tone; title: string; text?
   wrong_clock: {
     tone: 'danger',
     title: 'Check the clock of your device',
-    text: 'It is over an hour behind the chain, so your browser cannot tell which keys are current.',
+    text: 'It is over an hour behind the chain, so your browser cannot tell which keys are current. If your clock is right, the chain’s is wrong: try again later.',
   },
   invalid_input: { tone: 'neutral', title: 'Invalid request' },
   false_answer: { tone: 'danger', title: 'Verification failed' },

@@ -61,6 +61,10 @@ export function CreateDrawPage() {
 
   // The chain's clock closes a draw, and the device's clock may differ from it.
   function getChainTimeMs() {
+    if (monitor.isTimeUncertain.peek())
+      throw new Error(
+        'The chain’s time is unconfirmed and ahead of your clock, so the draw could last too long. Correct your clock, or try again later.',
+      );
     if (monitor.isAdvancing()) return monitor.getTimeMs();
     throw new Error(
       'No blocks arrive, so the draw would lose part of its duration. Try again later.',

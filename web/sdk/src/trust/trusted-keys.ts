@@ -86,7 +86,7 @@ export class TrustedKeys {
     this.#checkCertificate(this.chainId, certificate, signer);
     const lagMs = certificate.statement.timestampMs - nowMs;
     if (lagMs > MAX_CLOCK_LAG_MS) {
-      const message = `the local clock is ${lagMs} ms behind the block at height ${certificate.statement.height}`;
+      const message = `the local clock is ${lagMs} ms behind the block at height ${certificate.statement.height}; that clock is slow, or the validators' clocks are ahead`;
       throw new VerificationError('clock_behind', message);
     }
     this.#advanceCheckpoint(state);

@@ -188,6 +188,24 @@ fn sends_no_purchase_for_draw_that_waits_to_close() {
 }
 
 #[test]
+fn names_suspended_sales_and_counts_no_duration_from_a_held_jump() {
+    let fixture = Fixture::new();
+    let creation =
+        "draw create raffle --ticket-price 1 --ticket-cap 9 --duration 5m --prize coins:1";
+    fixture.run_json(creation, 0);
+    let mut chain = fixture.chain.lock();
+    (chain.fixed_timestamp_ms, chain.held_jump_ms) = (Some(get_unix_time_ms() + 600_000), 600_000);
+    chain.produce_block(&[]);
+    drop(chain);
+
+    for command in ["draw buy 0", "draw odds 0"] {
+        assert_eq!(fixture.run_json(command, 6)["failure"], "sales_suspended");
+    }
+    let message = String::from_utf8(fixture.run_command(creation, 1).stderr).unwrap();
+    assert!(message.contains("the chain's time is unconfirmed"), "{message}");
+}
+
+#[test]
 fn resends_after_timeout_and_executes_once() {
     let fixture = Fixture::new();
     let endpoint = fixture.start_node(Fault::DropPending);

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use self::admission::{check_admission, iter_admission_ids};
 use self::explanation::{explain_body_failure, explain_operation_failure};
-use crate::{Client, ClientError, PredictedFailure, iter_steps};
+use crate::{Client, ClientError, PredictedFailure, Quote, iter_steps};
 
 impl Client {
     /// Reads the records that `body` names, and returns why the next block would fail it.
@@ -63,6 +63,21 @@ impl Client {
             admission.map_err(ClientError::WouldBeRefused)
         })
         .await
+    }
+
+    /// Fails unless `draw`, the verified record of `id`, still sells tickets.
+    pub async fn check_draw_on_sale(&self, id: DrawId, draw: &Draw) -> Result<(), ClientError> {
+        // The quote reuses the state that proved the draw.
+        let Quote { parameters, timestamp_ms, height, .. } = self.get_quote().await?;
+        if draw.is_active(&parameters, timestamp_ms) {
+            return Ok(());
+        }
+        let state = self.highest_state.lock().expect("the quote has a verified state");
+        let mut prediction = PredictedFailure::for_inactive_draw(id, draw, height);
+        if draw.is_active(&parameters, state.get_confirmed_time_ms()) {
+            prediction.failure = Failure::SalesSuspended;
+        }
+        Err(ClientError::WouldFail(prediction))
     }
 
     /// Fails unless `public_key` is the current key of `account`.

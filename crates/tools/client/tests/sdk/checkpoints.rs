@@ -121,6 +121,25 @@ fn ages_keys_from_the_confirmed_time() {
 }
 
 #[tokio::test]
+async fn quotes_no_cached_state_whose_timestamp_may_have_fallen() {
+    let chain = create_chain(1_000);
+    let client = connect_client(&chain, &[Honest]).await;
+    for jump_ms in [600_000, 0] {
+        let expected_height = {
+            let mut chain = chain.lock();
+            chain.fixed_timestamp_ms = Some(get_unix_time_ms() + jump_ms);
+            chain.held_jump_ms = jump_ms;
+            chain.produce_block(&[]);
+            chain.get_state().certificate.statement.height
+        };
+        if jump_ms > 0 {
+            client.get_state().await.unwrap();
+        }
+        assert_eq!(client.get_quote().await.unwrap().height, expected_height);
+    }
+}
+
+#[tokio::test]
 async fn refuses_expired_redated_and_foreign_checkpoints() {
     let chain = create_old_chain(EVIDENCE_PERIOD);
     let checkpoint = chain.lock().get_checkpoint();
