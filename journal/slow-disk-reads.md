@@ -35,4 +35,6 @@ On a devnet, `strace` delayed each system call on one segment by 3 s. Four reads
 
 Eighteen stalled reads of one address delay its next disk read, and 26 in all delay everybody's. Four stalled ticket lists delay the next ticket proof. Proofs of past balances take turns, as do reads of results above 4 MiB, to bound their memory.
 
-With `--index-retention`, a stalled query also blocks the next change of partitions, and with it the index. Giving each query its own list of partitions is not enough: an expired keyspace is cleared for reuse, and the query would report that as damage.
+## Retention
+
+With `--index-retention`, a change of partitions used to wait for all queries, so a stalled one blocked the index. Each query now keeps its own list of partitions. That alone is not enough: an expired keyspace is cleared for reuse, and the query would report that as damage. An expired partition is therefore hidden at once, and reused or deleted at the first change at which no list has it. Its successors wait too, which costs disk space during the stall, because a restart would otherwise find a gap and refill it.

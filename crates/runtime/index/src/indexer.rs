@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::ChainSource;
 use crate::Index;
-use crate::history::{HISTORY_THREAD_NAME, HistoryFollower, take_panic_marker};
+use crate::history::{HISTORY_THREAD_NAME, HistoryFollower, SharedStore, take_panic_marker};
 use crate::records::advance_records;
 
 /// An idle thread checks the chain this often even if no block arrives, and so finds repairs.
@@ -42,7 +42,7 @@ impl Indexer {
         let index = Arc::new(Index {
             chain,
             records: RwLock::default(),
-            history: RwLock::default(),
+            history: SharedStore::default(),
             history_height: Mutex::default(),
             history_damage: Mutex::default(),
             past_accounts: Mutex::default(),

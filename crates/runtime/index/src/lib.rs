@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 pub use self::history::install_panic_hook;
-use self::history::{HistoryError, HistoryStore, PastAccounts};
+use self::history::{HistoryError, PastAccounts, SharedStore};
 pub use self::indexer::Indexer;
 use self::records::RecordIndex;
 pub use self::source::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
@@ -36,8 +36,7 @@ pub struct Index {
     chain: Arc<dyn ChainSource>,
     /// `None` until the first scan of the ledger ends.
     records: RwLock<Option<RecordIndex>>,
-    /// `None` while the store is being opened or replaced.
-    history: RwLock<Option<HistoryStore>>,
+    history: SharedStore,
     /// The height of `history`, for readers that must not wait for its lock.
     history_height: Mutex<Option<Height>>,
     /// Possible damage that a query has found, until the history thread takes it.

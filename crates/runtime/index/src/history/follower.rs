@@ -8,11 +8,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use dervanta_types::Height;
-use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 use tracing::{info, warn};
 
 use super::directory::remove_from_store;
 use super::error::{HistoryError, HistoryResult};
+use super::shared_store::StoreGuard;
 use super::store::{HistoryStore, TipState};
 use crate::{BlockAbsence, Index, Replay};
 
@@ -158,14 +158,16 @@ impl HistoryFollower {
         Ok(true)
     }
 
-    /// Holds the write lock neither while it copies the sellers nor while it removes files.
+    /// Starts the next partition when it is due. It waits for no query.
     fn apply_retention(&self, index: &Index) -> HistoryResult<()> {
         let Some(retention) = self.retention else { return Ok(()) };
         let is_full = read_store(index).is_partition_full(retention);
         // A partition of another chain is removed only while it is the newest.
         if is_full && read_store(index).compare_tip(&*index.chain)? != Some(false) {
-            let expired_partitions =
-                edit_store(index, |store| store.take_expired_partitions(retention))?;
+            let base_height =
+                Height(read_store(index).get_height().0.saturating_sub(retention.get()));
+            edit_store(index, |store| store.hide_expired_partitions(base_height))?;
+            let expired_partitions = read_store(index).take_expired_partitions(base_height);
             let partition = read_store(index)
                 .create_next_partition(index.chain.get_chain_id(), expired_partitions)?;
             edit_store(index, |store| store.push_partition(partition))?;
@@ -251,17 +253,18 @@ fn skip_gap(index: &Index, replay: &dyn Replay) -> HistoryResult<()> {
     Ok(())
 }
 
-fn read_store(index: &Index) -> MappedRwLockReadGuard<'_, HistoryStore> {
-    RwLockReadGuard::map(index.history.read(), |store| store.as_ref().expect(STORE_IS_OPEN))
+fn read_store(index: &Index) -> StoreGuard<'_> {
+    index.history.read_store().expect(STORE_IS_OPEN)
 }
 
-/// Changes the set of visible partitions once no query uses it.
+/// Changes the set of partitions that later queries see.
 fn edit_store<T>(index: &Index, edit: impl FnOnce(&mut HistoryStore) -> T) -> HistoryResult<T> {
-    read_store(index).sync_journal()?;
-    let mut guard = index.history.write();
-    let store = guard.as_mut().expect(STORE_IS_OPEN);
-    let output = edit(store);
-    publish_range(index, store);
+    let current = read_store(index);
+    current.sync_journal()?;
+    let mut store = current.copy_version();
+    let output = edit(&mut store);
+    current.publish_version(store);
+    publish_range(index, &read_store(index));
     Ok(output)
 }
 
@@ -278,10 +281,6 @@ fn replace_store(index: &Index, store: Option<HistoryStore>) {
         Some(store) => publish_range(index, store),
         None => *index.history_height.lock() = None,
     }
-    let mut guard = index.history.write();
-    let old_store = std::mem::replace(&mut *guard, store);
     // Queries report damage under the read lock, so any report concerns the old store.
-    *index.history_damage.lock() = None;
-    drop(guard);
-    drop(old_store);
+    index.history.replace_store(store, || *index.history_damage.lock() = None);
 }

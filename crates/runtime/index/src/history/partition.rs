@@ -25,6 +25,7 @@ impl Versioned for Header {
     const FORMAT_VERSION: u8 = 1;
 }
 
+#[derive(Clone)]
 pub(super) struct Partition {
     pub keyspace: Keyspace,
     /// Height of the state after which the partition starts.
@@ -32,6 +33,7 @@ pub(super) struct Partition {
 }
 
 /// A partition with the consecutive blocks that it held when it was opened.
+#[derive(Clone)]
 pub(super) struct StoredPartition {
     pub partition: Partition,
     pub last_height: Height,

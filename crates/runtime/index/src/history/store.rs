@@ -27,11 +27,15 @@ use crate::{ChainSource, Replay, StateDescription};
 /// The retained heights fill this many partitions, and one more is being written.
 const RETAINED_PARTITION_COUNT: u64 = 8;
 
+/// A partition that new queries do not see, and the height at which it expires.
+type HiddenPartition = (Arc<Partition>, Height);
+
 pub(crate) struct HistoryStore {
     /// The visible run. It is ascending by height, and never empty.
-    partitions: Vec<Partition>,
-    /// The partitions before a gap, each with the last height of its run.
-    earlier_partitions: Vec<(Partition, Height)>,
+    partitions: Vec<Arc<Partition>>,
+    /// The partitions that have expired or precede a gap. All versions share the list, so any other
+    /// reference to one of them is that of a query.
+    earlier_partitions: Arc<Mutex<Vec<HiddenPartition>>>,
     /// The partitions after a gap, ascending by height.
     later_partitions: VecDeque<StoredPartition>,
     pub(super) database: Database,
@@ -102,6 +106,17 @@ impl HistoryStore {
         Self { partitions, earlier_partitions, later_partitions, database, tip }
     }
 
+    /// Returns a version of the same database whose visible run can change independently.
+    pub(super) fn copy_version(&self) -> Self {
+        Self {
+            partitions: self.partitions.clone(),
+            earlier_partitions: self.earlier_partitions.clone(),
+            later_partitions: self.later_partitions.clone(),
+            database: self.database.clone(),
+            tip: Mutex::new(self.tip.lock().clone()),
+        }
+    }
+
     /// Durably creates an empty partition that starts after `base`, for [`Self::start_run`].
     pub(super) fn create_first_partition(
         &self,
@@ -135,7 +150,7 @@ impl HistoryStore {
     /// Hides the visible run, and replaces it with the empty `partition` above it.
     pub(super) fn start_run(&mut self, partition: Partition) {
         self.hide_run(partition.base_height);
-        self.partitions.push(partition);
+        self.partitions.push(Arc::new(partition));
     }
 
     /// Replaces the visible run with the next one, if that starts at or before `max_base_height`.
@@ -160,13 +175,14 @@ impl HistoryStore {
             let tip = self.tip.get_mut();
             let untraced_height = stored.untraced_height.unwrap_or(tip.untraced_height);
             *tip = Tip { height: stored.last_height, untraced_height, state: None };
-            self.partitions.push(stored.partition);
+            self.partitions.push(Arc::new(stored.partition));
         }
     }
 
     fn hide_run(&mut self, next_base_height: Height) {
         let last_height = self.get_height();
         self.earlier_partitions
+            .lock()
             .extend(self.partitions.drain(..).map(|partition| (partition, last_height)));
         *self.tip.get_mut() = Tip { height: next_base_height, ..Tip::default() };
     }
@@ -206,13 +222,27 @@ impl HistoryStore {
         height_count >= retention.get().div_ceil(RETAINED_PARTITION_COUNT)
     }
 
-    /// Hides the partitions before the last `retention` heights from readers, and returns them.
-    pub(super) fn take_expired_partitions(&mut self, retention: NonZeroU64) -> Vec<Partition> {
-        let base_height = Height(self.get_height().0.saturating_sub(retention.get()));
+    /// Hides the partitions that end at or before `base_height`.
+    pub(super) fn hide_expired_partitions(&mut self, base_height: Height) {
         let expired_count = self.find_partition_index(base_height.get_next());
-        (self.earlier_partitions.extract_if(.., |(_, last_height)| *last_height <= base_height))
-            .map(|(partition, _)| partition)
-            .chain(self.partitions.drain(..expired_count))
+        let partitions = self.partitions.drain(..expired_count);
+        self.earlier_partitions.lock().extend(partitions.map(|partition| (partition, base_height)));
+    }
+
+    /// Returns hidden partitions that end at or before `base_height`. It stops at the first that a
+    /// query still uses, so that a restart finds no new gap.
+    pub(super) fn take_expired_partitions(&self, base_height: Height) -> Vec<Partition> {
+        let mut partitions = self.earlier_partitions.lock();
+        let is_unused = |(partition, last_height): &&HiddenPartition| {
+            *last_height <= base_height && Arc::strong_count(partition) == 1
+        };
+        let taken_count = match partitions.iter().take_while(is_unused).count() {
+            // One stays for the next call, or each query during a call would cost a deletion.
+            2 => 1,
+            unused_count => unused_count,
+        };
+        (partitions.drain(..taken_count))
+            .map(|(partition, _)| Arc::into_inner(partition).expect("no query uses the partition"))
             .collect()
     }
 
@@ -244,7 +274,7 @@ impl HistoryStore {
 
     /// Adds the result of [`Self::create_next_partition`].
     pub(super) fn push_partition(&mut self, partition: Partition) {
-        self.partitions.push(partition);
+        self.partitions.push(Arc::new(partition));
     }
 
     /// Makes every committed block durable.

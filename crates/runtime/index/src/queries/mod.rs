@@ -25,7 +25,7 @@ impl IndexBackend for Index {
 
     fn get_event_height(&self) -> Option<Height> {
         // Only the history thread takes the write lock, and a later advance wakes the caller.
-        Some(StateReader::new(self.history.try_read()?.as_ref()?)?.height)
+        Some(StateReader::new(&*self.history.try_read_store()?)?.height)
     }
 
     fn subscribe_advances(&self) -> watch::Receiver<()> {
@@ -135,8 +135,8 @@ impl IndexBackend for Index {
     fn find_block(&self, height: Height) -> IndexResult<Option<BlockResponse>> {
         match self
             .history
-            .read()
-            .as_ref()
+            .read_store()
+            .as_deref()
             .filter(|store| self.is_verified(store))
             .map(HistoryReader::new)
         {
@@ -254,8 +254,8 @@ impl Index {
     ) -> IndexResult<T> {
         match self
             .history
-            .read()
-            .as_ref()
+            .read_store()
+            .as_deref()
             .filter(|store| self.is_verified(store))
             .and_then(StateReader::new)
         {
@@ -271,8 +271,8 @@ impl Index {
     ) -> IndexResult<T> {
         match self
             .history
-            .read()
-            .as_ref()
+            .read_store()
+            .as_deref()
             .filter(|store| self.is_verified(store))
             .map(HistoryReader::new)
         {

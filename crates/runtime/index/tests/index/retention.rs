@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::num::NonZeroU64;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Barrier};
-use std::time::Duration;
+use std::thread;
 
 use dervanta_api::IndexBackend;
 use dervanta_types::api::ErrorCode;
@@ -39,21 +40,32 @@ fn deletes_old_heights_and_keeps_the_sellers_of_their_listings() {
     assert_eq!(fs::read_dir(directory.path().join("index/keyspaces")).unwrap().count(), 10);
 }
 
-/// The writer's lock of the partitions waits for the query, and all later queries wait for the writer.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_stalled_query_blocks_an_index_with_retention() {
+fn stalled_query_keeps_its_partitions_and_does_not_block_the_index() {
     let (chain, directory) = (TestChain::new(5), TempDir::new().unwrap());
+    let count_partitions =
+        || fs::read_dir(directory.path().join("index/keyspaces")).unwrap().count() - 1;
     let node = Node::start_with_retention(&chain, directory.path(), RETENTION);
     node.execute_random_blocks(1);
     node.check_history(Height(1));
     let (index, barrier) = (node.index.clone(), Arc::new(Barrier::new(2)));
     *chain.lookup_barrier.lock() = Some(barrier.clone());
-    std::thread::spawn(move || index.read_transaction(TransactionId([1; 32]), None, Height(0)));
+    let query =
+        thread::spawn(move || index.read_transaction(TransactionId([1; 32]), None, Height(0)));
     barrier.wait();
+    // After a failure, the index could not stop while the query is stalled.
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        node.execute_random_blocks(24);
+        node.wait_until(|| node.index.get_history_height() == Some(Height(25)));
+        node.check_history(Height(9));
+        assert_eq!(count_partitions(), 13, "no partition is deleted or reused");
+    }));
+    barrier.wait();
+    result.unwrap();
+    assert_eq!(get_error_code(query.join().unwrap()), ErrorCode::HeightNotReached);
+
     node.execute_random_blocks(2);
-    std::thread::sleep(Duration::from_secs(3));
-    let height = node.index.get_history_height();
-    barrier.wait();
-    assert_eq!(height, Some(Height(3)), "known issue: the index waited for a stalled query");
+    node.wait_until(|| node.index.get_history_height() == Some(Height(27)));
+    node.check_history(Height(11));
+    node.wait_until(|| count_partitions() == 9);
 }
