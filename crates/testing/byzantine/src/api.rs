@@ -67,9 +67,9 @@ impl FaultyBackend {
     ) {
         for (encoded, result) in transactions.iter().zip(&response.results) {
             if result.status == TransactionStatus::Refused
+                && self.control.is_enabled(Behaviour::AdmitEverything)
                 && let Ok(transaction) = Transaction::from_bytes(&encoded.0)
                 && let Some(data_path) = self.data_path.lock().as_mut()
-                && self.control.trigger_action(Behaviour::AdmitEverything)
             {
                 data_path.add_refused_entry(Entry::Account(transaction));
             }

@@ -34,8 +34,10 @@ pub struct EntryFaults {
     padding_count: u128,
     /// The entries of the latest injection.
     injected_ids: BTreeSet<TransactionId>,
-    /// For each entry of the check in progress, whether it is injected.
-    injection_flags: Vec<bool>,
+    /// The entries that the node's API has refused, until the data path checks them.
+    refused_ids: BTreeSet<TransactionId>,
+    /// For each entry of the check in progress, whether it is injected and whether the API refused it.
+    check_flags: Vec<(bool, bool)>,
 }
 
 impl EntryFaults {
@@ -54,12 +56,17 @@ impl EntryFaults {
                 entries.retain(|entry| !trigger_drop(env, entry));
             }
             Input::EntriesChecked(verdicts) => {
-                for (verdict, &is_injected) in verdicts.iter_mut().zip(&self.injection_flags) {
+                for (verdict, &(is_injected, was_refused)) in
+                    verdicts.iter_mut().zip(&self.check_flags)
+                {
                     let is_refused = *verdict == EntryVerdict::Unusable;
                     if is_injected
                         || (is_refused && env.control.trigger_action(Behaviour::AdmitEverything))
                     {
                         *verdict = EntryVerdict::Valid(UNLIMITED_ADMISSION);
+                    } else if was_refused && matches!(verdict, EntryVerdict::Valid(_)) {
+                        // Only the API refuses a late purchase. Keeping it has an effect from here.
+                        env.control.trigger_action(Behaviour::AdmitEverything);
                     }
                 }
             }
@@ -67,9 +74,15 @@ impl EntryFaults {
         }
     }
 
+    pub fn add_refused_id(&mut self, id: TransactionId) {
+        self.refused_ids.insert(id);
+    }
+
     pub fn start_check(&mut self, entries: &[(TransactionId, Entry)]) {
-        self.injection_flags =
-            entries.iter().map(|(id, _)| self.injected_ids.contains(id)).collect();
+        self.check_flags = entries
+            .iter()
+            .map(|(id, _)| (self.injected_ids.contains(id), self.refused_ids.remove(id)))
+            .collect();
     }
 
     /// Returns the input that gives the local producer its padding or its invalid entry.

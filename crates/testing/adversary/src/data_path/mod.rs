@@ -72,6 +72,7 @@ impl DataPathAdversary {
 
     /// Passes an entry that admission has refused to the local producer at the next poll.
     pub fn add_refused_entry(&mut self, entry: Entry) {
+        self.entries.add_refused_id(entry.compute_id(&self.env.chain_id));
         self.refused_entries.push(entry);
     }
 
