@@ -32,7 +32,7 @@ No protocol can also cover an error that outlasts the hold. Its blocks equal tho
 - **Duties end at the confirmed time.** The plan was to record the timestamp, and to lower every validator's record after a fall. A client only needs bonds to stay locked for an evidence period after a state's confirmed time, and that never falls. No record is ever lowered.
 - **The threshold must exceed the round.** With rounds of 60 s, a timestamp 31 s before the round's end is current by every clock. A faulty proposer could then cause falls, each of which advances the confirmed time by a whole round. The threshold is therefore at least a round plus 30 network delays.
 - **Checking the lower bound at every validator slowed a restart.** In the simulator, three of seven validators that returned to a stall had prepared its old block at once. Now they refused it and waited for their own view timers, so the chain resumed after 13 s, against the test's limit of 10 s. A validator now skips a view whose notarized blocks are all too old.
-- **The history checker assumed that no timestamp is in the future.** After a corrected step of 15 minutes, it reported 18 early beacons. It now compares a beacon with the lowest timestamp from its block on.
+- **The history checker assumed that no timestamp is in the future.** After a corrected step of 15 minutes, it reported 18 early beacons. With `--allow-clock-steps`, it compares a beacon with the lowest timestamp from its block on. As a default, that would also excuse a faulty proposer's future timestamp that validators had accepted.
 - **The clients' stored height was ordered by timestamp.** A future timestamp would have frozen it. It is ordered by the confirmed time.
 
 ## Purchases across a stall

@@ -161,6 +161,7 @@ impl Run<'_> {
             latency_limit: None,
             players: Default::default(),
             untrusted_nodes: runner.cluster.liars.clone(),
+            allow_clock_steps: false,
         }
     }
 

@@ -23,6 +23,7 @@ pub struct Checker {
     max_age_ms: u64,
     genesis_coins: u128,
     untrusted_nodes: BTreeSet<usize>,
+    allows_clock_steps: bool,
     values: HeightValues<Source>,
     verified_beacons: HashMap<Height, BeaconResponse>,
     /// The active keys after each replayed block that changed them.
@@ -53,6 +54,7 @@ impl Checker {
             max_age_ms: header.parameters.get_max_tip_age_ms(),
             genesis_coins: model.compute_total_coins(),
             untrusted_nodes,
+            allows_clock_steps: false,
             values: HeightValues::default(),
             verified_beacons: HashMap::new(),
             group_keys: [(Height(0), header.group_keys.clone())].into(),
@@ -111,6 +113,12 @@ impl Checker {
     /// Ignores the raw answers of `nodes` from now on.
     pub fn distrust_nodes(&mut self, nodes: impl IntoIterator<Item = usize>) {
         self.untrusted_nodes.extend(nodes);
+    }
+
+    /// Accepts a future timestamp that a later block undoes. With correct clocks, such a timestamp
+    /// shows that validators have accepted a faulty proposal.
+    pub fn allow_clock_steps(&mut self) {
+        self.allows_clock_steps = true;
     }
 
     /// Records a violation by `source`, unless it is an untrusted node.
@@ -332,9 +340,10 @@ impl Checker {
                 // A later block with a lower timestamp shows that the quorum's clocks were ahead.
                 let mut later_timestamps_ms =
                     (height.0..).map_while(|later| model.get_timestamp_ms(Height(later)));
-                if later_timestamps_ms
-                    .all(|time_ms| time_ms.saturating_sub(sample.end_ms) > CLOCK_TOLERANCE_MS)
-                {
+                let is_undone = self.allows_clock_steps
+                    && later_timestamps_ms
+                        .any(|time_ms| time_ms.saturating_sub(sample.end_ms) <= CLOCK_TOLERANCE_MS);
+                if lead_ms > CLOCK_TOLERANCE_MS && !is_undone {
                     let detail = format!(
                         "beacon {} was public {lead_ms} ms before block {height}",
                         beacon.height

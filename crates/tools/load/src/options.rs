@@ -52,6 +52,9 @@ pub struct BenchOptions {
     /// Indices of Byzantine nodes, whose unverified answers are not violations
     #[arg(long, value_name = "INDEX", value_delimiter = ',')]
     pub untrusted_nodes: Vec<usize>,
+    /// Accept a future timestamp that a later block undoes; for runs that change the nodes' clocks
+    #[arg(long)]
+    pub allow_clock_steps: bool,
     /// How the transactions are divided among clients.
     #[command(flatten)]
     pub players: PlayerOptions,

@@ -37,6 +37,9 @@ pub async fn run_controlled_bench(
     let observer = exchange_log.clone().map(ExchangeLog::into_observer);
     let untrusted_nodes = options.untrusted_nodes.iter().copied().collect();
     let session = Session::start_replay(&options.devnet, Shard::WHOLE, untrusted_nodes, observer)?;
+    if options.allow_clock_steps {
+        session.history.lock_checker().allow_clock_steps();
+    }
     control.history.get_or_init(|| session.history.clone());
     let client = session.connect_client(options.get_step_timeout()).await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());

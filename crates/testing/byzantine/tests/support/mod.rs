@@ -66,6 +66,7 @@ impl FaultyDevnet {
             latency_limit: None,
             players: Default::default(),
             untrusted_nodes: self.faulty_indices.iter().copied().collect(),
+            allow_clock_steps: false,
         };
         run_bench(options).await
     }

@@ -250,13 +250,18 @@ fn flags_invalid_conflicting_and_early_beacons() {
 }
 
 #[test]
-fn accepts_the_beacon_after_a_future_timestamp_that_has_fallen() {
-    assert_violations(&[], |history| {
+fn accepts_the_beacon_after_an_undone_future_timestamp_only_with_clock_steps() {
+    let record_fall = |history: &mut TestHistory| {
         for delay_ms in [900_000, 10_000] {
             history.chain.execute_block(BLOCK_TIME_MS + delay_ms, &[]);
         }
         history.now_ms += 10_000;
         history.record_beacon(3);
+    };
+    assert_violations(&[EarlyBeacon], record_fall);
+    assert_violations(&[], |history| {
+        history.checker.allow_clock_steps();
+        record_fall(history);
     });
 }
 
