@@ -40,7 +40,7 @@ The tree of unexpired IDs takes a sort of the whole replay set. Only an archive 
 A transaction's ID covers its chain ID, so every other chain truthfully proves its absence.
 
 - After two relaunches, a lookup used the last replaced chain by default, and so denied the first chain's payments. The chain must now be named. Taking it from the archive would let a faulty archive choose a chain without the payment.
-- Both SDKs returned `expired`, which permits signing again, for an applied transaction that was sent to the new chain. They now check an expired transaction's signature under the previous chain IDs. Requiring a valid signature under the new ID was rejected: every expiry after a key change would stay unknown forever. An old transaction whose key has changed since therefore still passes for expired, unless it is stored with its chain ID.
+- Both SDKs returned `expired`, which permits signing again, for an applied transaction that was sent to the new chain. The first fix looked for a signature under a previous chain ID, and so missed a sender whose key had changed. An expiry now needs evidence for the new chain: a signature of the current key, a sender that the genesis lacks, or the caller's statement of the chain ID. Calls that sign state it themselves. Without that statement, every expiry after a key change would stay unknown forever. Trying the genesis key was rejected, since the key can also have changed before the relaunch.
 
 Pollers beside kills and restarts found one more uncertified height, in the error of `/v1/beacons`. Errors and refusals now state the certified height.
 

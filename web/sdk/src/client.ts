@@ -12,6 +12,7 @@ import {
   verifyPlayerProofOnline,
   waitForDraw,
 } from './calls/draws.js';
+import type { SignedSendOptions } from './calls/expiries.js';
 import {
   type OrderedOperation,
   type OrderedOptions,
@@ -56,7 +57,7 @@ import {
   KEY_HISTORY_TABLE,
 } from './schema/proofs.js';
 import type { Transaction, TransactionBody } from './schema/transaction.js';
-import type { SendOptions, SendResult } from './send/send.js';
+import type { SendResult } from './send/send.js';
 import type { CallOptions } from './timing.js';
 import { copyData } from './transaction/copy.js';
 import type { AccountEffect } from './transaction/effects.js';
@@ -543,15 +544,18 @@ export class Client {
   /** Sends `transactions` in shared requests, and returns their results in the same order. */
   async sendTransactions(
     transactions: readonly Transaction[],
-    options: SendOptions = {},
+    options: SignedSendOptions = {},
   ): Promise<SendResult[]> {
-    checkOptions(options, { timeoutMs: true });
+    checkOptions(options, { timeoutMs: true, signedChainId: true });
     return this.#sender.sendTransactions(transactions, options);
   }
 
   /** Sends `transaction` until it has an outcome. It assumes that an earlier call may have sent it too. */
-  async sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
-    checkOptions(options, { timeoutMs: true });
+  async sendTransaction(
+    transaction: Transaction,
+    options: SignedSendOptions = {},
+  ): Promise<SendResult> {
+    checkOptions(options, { timeoutMs: true, signedChainId: true });
     return this.#sender.sendTransaction(transaction, options);
   }
 

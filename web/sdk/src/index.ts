@@ -2,6 +2,7 @@
 
 export { formatAddress, parseAddress } from './address.js';
 export { BeaconSampler } from './beacon-sampler.js';
+export type { SignedSendOptions } from './calls/expiries.js';
 export type { OrderedOperation, OrderedOptions, OrderedResult } from './calls/ordered-sender.js';
 export type { PredictedFailure } from './calls/precheck.js';
 export type { ExecuteOptions, SignOptions } from './calls/sender.js';

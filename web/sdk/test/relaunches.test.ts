@@ -88,6 +88,12 @@ test('an applied payment of a replaced chain does not expire on the new one', as
   ]);
 });
 
+test('a payment expires if no replaced chain had its sender', async () => {
+  const unsent = await current.signOperation(seller, TRANSFER, { expiry: 1 });
+  const body = { ...unsent.body, sender: current.genesis.state.ledger.accountCount };
+  expect((await current.sendTransaction({ ...unsent, body })).status).toBe('expired');
+});
+
 // It is last, because it replaces the key of `seller`.
 describe('after a key change', () => {
   beforeAll(async () => {
@@ -97,7 +103,24 @@ describe('after a key change', () => {
     expect(result.status).toBe('applied');
   });
 
-  test.fails('known_issue_old_payment_expires_after_a_relaunch_and_a_key_change', async () => {
-    expect((await current.sendTransaction(first.payment.transaction)).status).toBe('unknown');
+  test('an applied payment of a replaced chain does not expire', async () => {
+    const { transaction } = first.payment;
+    expect((await current.sendTransaction(transaction)).status).toBe('unknown');
+    expect(
+      await current.sendTransaction(transaction, { signedChainId: first.chainId }),
+    ).toMatchObject({
+      status: 'unknown',
+      cause: { message: expect.stringContaining('a replaced chain may have') as string },
+    });
+  });
+
+  test('a payment of the new chain expires only with its chain ID', async () => {
+    const unsent = await current.signOperation(seller, TRANSFER, { expiry: 1 });
+    expect((await current.sendTransaction(unsent)).status).toBe('unknown');
+    const results = [
+      await current.sendTransaction(unsent, { signedChainId: current.chainId }),
+      await current.executeOperation(seller, TRANSFER, { expiry: 1, precheck: false }),
+    ];
+    expect(results).toMatchObject([{ status: 'expired' }, { status: 'expired' }]);
   });
 });

@@ -32,7 +32,8 @@ impl WaitOptions {
         client: &Client,
         transaction: &Transaction,
     ) -> Result<()> {
-        let (outcome, cause) = self.wait_for_outcome(options, client, transaction).await;
+        let signed = (Some(client.get_chain_id()), transaction);
+        let (outcome, cause) = self.wait_for_outcome(options, client, signed).await;
         report_outcome(options, client, transaction, outcome, cause)
     }
 
@@ -40,7 +41,7 @@ impl WaitOptions {
         &self,
         options: &GlobalOptions,
         client: &Client,
-        transaction: &Transaction,
+        (signed_chain_id, transaction): (Option<ChainId>, &Transaction),
     ) -> (SendOutcome, Option<Cause>) {
         if !options.json {
             let id = transaction.body.compute_id(&client.get_chain_id());
@@ -51,7 +52,7 @@ impl WaitOptions {
         let (outcome, last_refusal) = tokio::select! {
             biased;
             Ok(()) = tokio::signal::ctrl_c() => (SendOutcome::Unknown, None),
-            result = client.send_with_cause(transaction, send_options) => result,
+            result = client.send_with_chain_id(transaction, signed_chain_id, send_options) => result,
         };
         let cause = last_refusal.map(|error| Cause {
             message: format!("a node refused the transaction: {error}"),
@@ -149,7 +150,8 @@ impl ResendOptions {
                 "the transaction belongs to chain {actual}; expected {chain_id}. After a relaunch, --previous-endpoint proves its outcome"
             );
         }
-        let (outcome, cause) = self.wait.wait_for_outcome(options, &client, &transaction).await;
+        let signed = (signed_chain_id, &transaction);
+        let (outcome, cause) = self.wait.wait_for_outcome(options, &client, signed).await;
         // Bytes of another chain, such as the one before a relaunch, expire here under another ID.
         if signed_chain_id.is_none() && matches!(outcome, SendOutcome::Expired) {
             let (sender, id) = (transaction.body.sender, transaction.body.compute_id(&chain_id));
@@ -161,7 +163,7 @@ impl ResendOptions {
                  chain for which it was signed"
             );
         }
-        report_chain_outcome(options, &client, (signed_chain_id, &transaction), outcome, cause)
+        report_chain_outcome(options, &client, signed, outcome, cause)
     }
 }
 

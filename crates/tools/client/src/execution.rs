@@ -47,7 +47,7 @@ impl Client {
         &self,
         transaction: Transaction,
     ) -> Result<Execution, ClientError> {
-        match self.execute_transaction(transaction.clone()).await {
+        match self.execute_with_chain_id(transaction.clone(), Some(self.config.chain_id)).await {
             Err(ClientError::WouldBeRefused(error)) => Ok(Execution {
                 id: transaction.body.compute_id(&self.config.chain_id),
                 transaction,
@@ -153,6 +153,14 @@ impl Client {
         &self,
         transaction: Transaction,
     ) -> Result<Execution, ClientError> {
+        self.execute_with_chain_id(transaction, None).await
+    }
+
+    async fn execute_with_chain_id(
+        &self,
+        transaction: Transaction,
+        chain_id: Option<ChainId>,
+    ) -> Result<Execution, ClientError> {
         let known_state = *self.highest_state.lock();
         let is_simulated =
             known_state.is_none_or(|state| needs_simulation(&transaction.body, state.get_ledger()));
@@ -162,7 +170,8 @@ impl Client {
             result => result?,
         }
         let options = SendOptions { timeout: self.config.send_timeout, first_endpoint_index: None };
-        let (outcome, last_refusal) = self.send_with_cause(&transaction, options).await;
+        let (outcome, last_refusal) =
+            self.send_with_chain_id(&transaction, chain_id, options).await;
         let id = transaction.body.compute_id(&self.config.chain_id);
         Ok(Execution { id, transaction, outcome, last_refusal })
     }

@@ -4,7 +4,7 @@
 //! expire. They include a last block that has no state certificate.
 
 use dervanta_crypto::ed25519::verify_signature;
-use dervanta_types::api::ReceiptQuery;
+use dervanta_types::api::{ApiError, ErrorCode, ReceiptQuery};
 use dervanta_types::*;
 
 use crate::draw::{get_beacon_height, recompute_winners};
@@ -52,19 +52,38 @@ impl Client {
         })
     }
 
-    /// Returns the replaced chain for which the sender's current key has signed `transaction`.
-    pub(crate) async fn find_signing_chain(
+    /// Returns why a replaced chain may have executed `transaction`, or `None` if none has.
+    pub(crate) async fn find_previous_chain_cause(
         &self,
         Transaction { body, signature, .. }: &Transaction,
-    ) -> Result<Option<ChainId>, ClientError> {
-        let key = match self.get_account(body.sender).await {
-            Err(ClientError::NotFound { .. }) => return Ok(None),
-            result => result?.value.public_key,
+    ) -> Result<Option<ApiError>, ClientError> {
+        let genesis = self.get_genesis();
+        // A relaunch keeps every account.
+        if let Some(summary) = genesis.state.get_summary()
+            && body.sender.0 >= summary.ledger.account_count
+        {
+            return Ok(None);
+        }
+        let Verified { height, value: account } = self.get_account(body.sender).await?;
+        let is_signed_for = |chain_id: &ChainId| {
+            let id = body.compute_id(chain_id);
+            verify_signature(&account.public_key, TRANSACTION_NAMESPACE, &id.0, signature)
         };
-        let mut chain_ids = self.get_genesis().previous_chains.iter().map(|chain| chain.chain_id);
-        Ok(chain_ids.find(|chain_id| {
-            verify_signature(&key, TRANSACTION_NAMESPACE, &body.compute_id(chain_id).0, signature)
-        }))
+        if is_signed_for(&self.get_chain_id()) {
+            return Ok(None);
+        }
+        let mut chain_ids = genesis.previous_chains.iter().map(|chain| chain.chain_id);
+        let message = match chain_ids.find(is_signed_for) {
+            Some(chain_id) => format!(
+                "the transaction belongs to the replaced chain {chain_id}, whose archives prove its outcome"
+            ),
+            None => format!(
+                "the signature is not that of account {}'s current key, so a replaced chain may have \
+                 executed the transaction; pass the ID of the chain for which it was signed",
+                body.sender
+            ),
+        };
+        Ok(Some(ApiError::new(ErrorCode::InvalidSignature, message, height)))
     }
 }
 

@@ -1,36 +1,44 @@
 /** Keeps a transaction that a replaced chain has executed from passing for expired. */
 
-import { ClientError } from '../errors.js';
+import type { Hex } from '../schema/codec.js';
 import { ACCOUNT_TABLE } from '../schema/proofs.js';
-import type { SendResult } from '../send/send.js';
-import type { CallOptions } from '../timing.js';
+import type { SendOptions, SendResult } from '../send/send.js';
 import { hasInvalidSignature } from '../transaction/signer.js';
 import type { Reader } from './reader.js';
 
+/** Settings of a send of transactions that are already signed. */
+export interface SignedSendOptions extends SendOptions {
+  /**
+   * The chain for which they were signed, if it was stored with them. Without it, a relaunched chain
+   * reports `expired` only for a signature of the sender's current key.
+   */
+  signedChainId?: Hex;
+}
+
 /**
- * Returns `result`, or `unknown` if it is an expiry and the sender's current key has signed the
- * transaction for a replaced chain. Such a transaction has another ID on this chain.
+ * Returns `result`, or `unknown` if it is the expiry of a transaction that may have been signed for a
+ * replaced chain. Such a transaction has another ID on this chain.
  */
 export async function confirmExpiry(
   reader: Reader,
   result: SendResult,
-  { signal }: CallOptions,
+  { signal, signedChainId }: SignedSendOptions,
 ): Promise<SendResult> {
-  const { previousChains } = reader.view.keys.genesis;
-  if (result.status !== 'expired' || !previousChains?.length) return result;
+  const { chainId, genesis } = reader.view.keys;
+  if (result.status !== 'expired' || !genesis.previousChains?.length) return result;
   const { transaction } = result;
-  try {
-    const { height, value } = await reader.getValue(ACCOUNT_TABLE, transaction.body.sender, {
-      signal,
-    });
-    const chain = previousChains.find(
-      ({ chainId }) => !hasInvalidSignature(chainId, transaction, 0, value.publicKey),
-    );
-    if (!chain) return result;
-    const message = `the transaction belongs to the replaced chain ${chain.chainId}, whose archives prove its outcome`;
-    return { ...result, status: 'unknown', cause: { code: 'invalid_signature', message, height } };
-  } catch (error) {
-    const isAbsent = error instanceof ClientError && error.code === 'not_found';
-    return isAbsent ? result : { ...result, status: 'unknown' };
-  }
+  const { sender } = transaction.body;
+  // A relaunch keeps every account.
+  if (signedChainId === chainId || sender >= genesis.state.ledger.accountCount) return result;
+  const account = await reader.getValue(ACCOUNT_TABLE, sender, { signal }).catch(() => undefined);
+  if (!account) return { ...result, status: 'unknown' };
+  const isSignedFor = (id: Hex) =>
+    !hasInvalidSignature(id, transaction, 0, account.value.publicKey);
+  if (isSignedFor(chainId)) return result;
+  const chain = genesis.previousChains.find((chain) => isSignedFor(chain.chainId));
+  const message = chain
+    ? `the transaction belongs to the replaced chain ${chain.chainId}, whose archives prove its outcome`
+    : `the signature is not that of account ${sender}'s current key, so a replaced chain may have executed the transaction; pass signedChainId`;
+  const { height } = account;
+  return { ...result, status: 'unknown', cause: { code: 'invalid_signature', message, height } };
 }

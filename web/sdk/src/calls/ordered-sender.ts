@@ -240,7 +240,7 @@ export class OrderedSend {
     if (!error || TRANSIENT_FAILURES.includes(error.code as Failure))
       return sender.sendTransactions(
         transactions,
-        { timeoutMs: Infinity, signal },
+        { timeoutMs: Infinity, signal, signedChainId: reader.view.keys.chainId },
         transactions.length,
       );
     const id = computeTransactionId(reader.view.keys.chainId, transaction.body);

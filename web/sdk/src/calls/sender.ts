@@ -23,7 +23,7 @@ import { copyPreconditionOptions, PRECONDITION_OPTION_KEYS } from '../transactio
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
-import { confirmExpiry } from './expiries.js';
+import { confirmExpiry, type SignedSendOptions } from './expiries.js';
 import {
   fetchPurchasedDraws,
   needsSimulation,
@@ -110,7 +110,7 @@ export class Sender {
 
   async sendTransactions(
     transactions: readonly Transaction[],
-    options: SendOptions,
+    options: SignedSendOptions,
     maxChunkLength?: number,
   ): Promise<SendResult[]> {
     const { view, endpoints } = this.reader;
@@ -128,7 +128,7 @@ export class Sender {
     return Promise.all(results.map((result) => confirmExpiry(this.reader, result, options)));
   }
 
-  async sendTransaction(transaction: Transaction, options: SendOptions): Promise<SendResult> {
+  async sendTransaction(transaction: Transaction, options: SignedSendOptions): Promise<SendResult> {
     const [result] = await this.sendTransactions([transaction], options);
     return result as SendResult;
   }
@@ -139,8 +139,9 @@ export class Sender {
     const transaction = await this.#createTransaction(steps, options, async (body, parties) => {
       error = await this.findPersistentFailure(body, parties, options);
     });
-    if (!error) return this.sendTransaction(transaction, options);
-    const id = computeTransactionId(this.reader.view.keys.chainId, transaction.body);
+    const signedChainId = this.reader.view.keys.chainId;
+    if (!error) return this.sendTransaction(transaction, { ...options, signedChainId });
+    const id = computeTransactionId(signedChainId, transaction.body);
     return { id, transaction, status: 'refused', error };
   }
 

@@ -551,7 +551,7 @@ async fn new_chain_id_proves_the_receipts_and_the_absences_of_an_uncertified_blo
     let workspace = Workspace::new();
     let (devnet, previous, (id, expiry)) =
         write_uncertified_chain(&workspace, |draw| draw.status != DrawStatus::Open).await;
-    let (_nodes, _, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    let (_nodes, chain_id, flags) = relaunch_chain(&workspace, &devnet, &previous);
     let result = workspace.run_command(&format!("receipt {id} --expiry {expiry} {flags}"));
     assert_eq!(
         (&result["status"], &result["height"]),
@@ -573,6 +573,19 @@ async fn new_chain_id_proves_the_receipts_and_the_absences_of_an_uncertified_blo
             let expected_text = format!("belongs to the replaced chain {}", previous.chain_id);
             workspace.assert_failure(&format!("resend {bytes} {flags}"), &expected_text);
         }
+    }
+    // For the client, another account's signature is the same as that of a replaced key.
+    let operation = Operation::Transfer { recipient: AccountId(3), amount: Amount(1) };
+    let mut transaction = signer.sign_operation(&chain_id, Height(1), operation);
+    let current_flags = flags.split_once(" --previous-endpoint").unwrap().0;
+    for (sender, prefix, expected_text) in [
+        (1, String::new(), r#""code":"expired""#),
+        (2, String::new(), "a replaced chain may have executed"),
+        (2, format!("{chain_id}:"), r#""code":"expired""#),
+    ] {
+        transaction.body.sender = AccountId(sender);
+        let bytes = hex::encode(encoding::encode(&transaction));
+        workspace.assert_failure(&format!("resend {prefix}{bytes} {current_flags}"), expected_text);
     }
     let absent_id = TransactionId([0x11; 32]);
     workspace.assert_failure(

@@ -61,7 +61,7 @@ pub enum SendOutcome {
     /// signed it and sent nothing. No answer of a node causes this outcome.
     Refused(ApiError),
     /// The timeout elapsed. The transaction may still execute: send it again, and do not sign again.
-    /// A transaction of a replaced chain has it too; see [`Client::connect_previous_chain`].
+    /// So has one that a replaced chain may have executed; see [`Client::send_with_chain_id`].
     Unknown,
 }
 
@@ -106,13 +106,31 @@ impl Client {
         transaction: &Transaction,
         options: SendOptions,
     ) -> (SendOutcome, Option<ApiError>) {
+        self.send_with_chain_id(transaction, None, options).await
+    }
+
+    /// Performs [`Self::send_with_cause`] for a `transaction` that was signed for `chain_id`.
+    ///
+    /// On a relaunched chain, [`SendOutcome::Expired`] needs evidence that the transaction was signed
+    /// for that chain: `chain_id`, or a signature of the sender's current key.
+    pub async fn send_with_chain_id(
+        &self,
+        transaction: &Transaction,
+        chain_id: Option<ChainId>,
+        options: SendOptions,
+    ) -> (SendOutcome, Option<ApiError>) {
         let mut result = (SendOutcome::Unknown, None);
         let on_event = |event| {
             if let SendEvent::Resolved { outcome, last_refusal, .. } = event {
                 result = (outcome, last_refusal);
             }
         };
-        self.send_with_events(std::slice::from_ref(transaction), options, on_event).await;
+        let transactions = std::slice::from_ref(transaction);
+        if chain_id == Some(self.config.chain_id) {
+            self.send_chunks(transactions, options, MAX_CHUNK_LENGTH, on_event).await;
+        } else {
+            self.send_with_events(transactions, options, on_event).await;
+        }
         result
     }
 
@@ -180,18 +198,9 @@ impl Client {
         transaction: &Transaction,
         deadline: Instant,
     ) -> (SendOutcome, Option<ApiError>) {
-        match timeout_at(deadline, self.find_signing_chain(transaction)).await {
+        match timeout_at(deadline, self.find_previous_chain_cause(transaction)).await {
             Ok(Ok(None)) => (SendOutcome::Expired, None),
-            Ok(Ok(Some(chain_id))) => {
-                let message = format!(
-                    "the transaction belongs to the replaced chain {chain_id}, whose archives prove its outcome"
-                );
-                let height = self.get_highest_height();
-                (
-                    SendOutcome::Unknown,
-                    Some(ApiError::new(ErrorCode::InvalidSignature, message, height)),
-                )
-            }
+            Ok(Ok(cause)) => (SendOutcome::Unknown, cause),
             Ok(Err(_)) | Err(_) => (SendOutcome::Unknown, None),
         }
     }
