@@ -9,6 +9,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [record-versions](record-versions.md): Record versions replace signing times.
 - [own-listings-in-typescript](own-listings-in-typescript.md): Which of its own listings a TypeScript call accepts.
 - [channels](channels.md): Payouts in order and exactly once.
+- [channel-order-in-a-block](channel-order-in-a-block.md): Restoring each channel's order within a block.
 - [confirmed-time](confirmed-time.md): Why the ledger holds jumps of time, and nodes no longer judge clock steps.
 - [safety-log-identity](safety-log-identity.md): Why a rolled-back validator counts as faulty.
 - [weights](weights.md): One weight for atomic groups in queues, lanes and blocks.
@@ -26,6 +27,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [lowest-odds](lowest-odds.md): Why a purchase shows its lowest odds.
 - [outdated-confirmations](outdated-confirmations.md): What a confirmation in the explorer is bound to.
 - [generated-api-types](generated-api-types.md): TypeScript's unverified types from the OpenAPI document.
+- [cost-of-version-4](cost-of-version-4.md): The latency and CPU time before and after these changes.
 - [distant-dual-stack-hosts](distant-dual-stack-hosts.md): Node.js 20 could not reach a distant host with two addresses.
 
 ## Consensus

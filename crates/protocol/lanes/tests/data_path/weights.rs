@@ -196,3 +196,12 @@ fn admits_one_group_that_exceeds_the_allowance_of_its_light_payer() {
     };
     check_light_payers(load, 100);
 }
+
+#[test]
+#[should_panic(expected = "known issue: lanes stay idle")]
+fn known_issue_overload_by_few_payers_leaves_lanes_idle() {
+    let select_payer = |salt| salt / 400;
+    let load = Load { select_payer, select_node: Some(select_payer), ..LARGE_GROUPS };
+    let block_count = load.offer_entries(|group| group).block_count;
+    assert!(block_count >= 13.0, "known issue: lanes stay idle: block_count {block_count}");
+}
