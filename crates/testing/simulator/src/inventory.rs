@@ -96,8 +96,15 @@ impl Inventory {
         }
     }
 
-    pub fn has_unreadable_file(&self) -> bool {
-        !self.unreadable_files.is_empty()
+    /// Returns whether a file without a substitute is unreadable: the last segment of a log, which
+    /// alone tells where that log ends, or a file outside the subdirectories.
+    pub fn lacks_essential_file(&self, disk: &MemoryFileSystem) -> bool {
+        self.unreadable_files.keys().any(|path| {
+            let directory = path.parent().expect("a file has a directory");
+            let is_segment = |path: &PathBuf| path.extension() == Some("segment".as_ref());
+            directory == Path::new(DATA_DIRECTORY)
+                || disk.list_files(directory).into_iter().rfind(is_segment).as_ref() == Some(path)
+        })
     }
 
     pub fn fail_reads(&mut self, disk: &MemoryFileSystem, path: &Path) {
