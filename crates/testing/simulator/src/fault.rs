@@ -108,6 +108,8 @@ pub enum Fault {
     SetLinkQuality(LinkQuality),
     /// Sets the longest time that a host takes to answer an action.
     SetHostDelay(Duration),
+    /// Delays what the executor of a node reports to its replica.
+    DelayReplicaInputs(NodeIndex, Duration),
     /// Sets the longest time of a write of the safety log, a beacon or a certificate.
     SetDiskDelay(Duration),
     /// Removes the partition and the filter, and makes the links synchronous.
@@ -144,6 +146,11 @@ impl Simulation {
             }
             Fault::DamageFile(index, path, damage) => self.damage_file(index, &path, damage)?,
             Fault::RestoreReads(index) => self.restore_reads(index),
+            Fault::DelayReplicaInputs(index, duration) => {
+                if let Some(process) = &mut self.nodes[index].process {
+                    process.input_resume_time = time + duration;
+                }
+            }
             Fault::StallDisks(index, duration) => {
                 if let Some(process) = &mut self.nodes[index].process {
                     process.disk_resume_time = process.disk_resume_time.max(time + duration);

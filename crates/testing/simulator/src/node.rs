@@ -71,6 +71,8 @@ pub(crate) struct Process {
     pub resume_time: Duration,
     /// Until this time, no write of the safety log, a block or a publication completes.
     pub disk_resume_time: Duration,
+    /// Until this time, the inputs in `channels.consensus` stay there.
+    pub input_resume_time: Duration,
     /// Indexed by [`Component`].
     pub poll_times: [PollTimes; 8],
     /// Indexed by [`LinkOwner`](dervanta_node_core::LinkOwner).

@@ -29,6 +29,8 @@ pub struct ConsensusDriver {
     chain: Arc<Chain>,
     host: Arc<dyn Host>,
     replica: Replica,
+    /// The confirmed time of the parent of the replica's height.
+    parent_time_ms: u64,
     monitor: Monitor,
     log_tracker: LogTracker,
     held_actions: HeldActions,
@@ -51,6 +53,7 @@ impl ConsensusDriver {
         let monitor_seed = hash_value("dervanta/diagnosis-seed", &config.seed);
         Self {
             monitor: Monitor::new(&chain.head.get_genesis().header.parameters, monitor_seed),
+            parent_time_ms: context.parent.time.get_confirmed_time_ms(),
             replica: Replica::new(config, safety, context, chain.head.get_clock().read_now()),
             chain,
             host,
@@ -155,6 +158,9 @@ impl ConsensusDriver {
         if let Input::LinkChanged { peer, is_connected } = input {
             self.monitor.neighbours.handle_link_change(peer, is_connected);
         }
+        if let Input::Executed(context) = &input {
+            self.parent_time_ms = context.parent.time.get_confirmed_time_ms();
+        }
         let now = self.read_now();
         if let Some(input) = self.host.get_extension().filter_input(now, input) {
             self.replica.handle_input(now, input);
@@ -206,7 +212,16 @@ impl ConsensusDriver {
     /// are ahead, and serves the blocks that it has.
     fn may_exchange(&self, message: &Message) -> bool {
         matches!(message, Message::Status(_) | Message::BlockRequest(_))
-            || self.chain.head.may_follow_chain()
+            || (self.chain.head.may_follow_chain() && !self.is_replica_at_expired_height())
+    }
+
+    /// The replica learns of a new tip only after the chain has it. Until then it would accept the
+    /// certificates of an expired height's validators.
+    fn is_replica_at_expired_height(&self) -> bool {
+        let head = &self.chain.head;
+        let age_ms = head.get_clock().get_unix_time_ms().saturating_sub(self.parent_time_ms);
+        age_ms > head.get_genesis().header.get_max_key_age_ms()
+            && self.replica.get_height() <= head.get_height()
     }
 
     fn perform_action(&mut self, action: Action) {

@@ -111,6 +111,7 @@ impl Simulation {
             start_time: self.get_time(),
             resume_time: Duration::ZERO,
             disk_resume_time: Duration::ZERO,
+            input_resume_time: Duration::ZERO,
             poll_times: Default::default(),
             persistent_peers: Default::default(),
             connected_peers: Default::default(),

@@ -55,6 +55,7 @@ impl Simulation {
             ExecutorInput | SafetyLogCommand | Publication => {
                 process.resume_time.max(process.disk_resume_time)
             }
+            EventKind::ConsensusInput => process.resume_time.max(process.input_resume_time),
             _ => process.resume_time,
         };
         if time < resume_time {

@@ -53,6 +53,8 @@ impl Schedule {
         let (start_time, height) = (self.simulation.get_time(), self.simulation.get_final_height());
         self.run_to_height(height.get_next())?;
         let max_resumption_time = self.simulation.get_time() - start_time;
+        // That block may date from before the faults, and leave the tip about to expire.
+        self.run_to_height(Height(height.0 + 2))?;
         let is_current = |state: &Simulation| {
             state.iter_correct_nodes().all(|index| state.nodes[index].height > height)
         };

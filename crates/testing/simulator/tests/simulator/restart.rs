@@ -241,3 +241,23 @@ fn new_log_stays_complete_after_a_fence_that_was_signed_during_catch_up() -> Tes
     assert!(!simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
     Ok(())
 }
+
+/// The validators of that height may have withdrawn their bonds, so its certificates prove nothing.
+#[test]
+fn replica_at_an_expired_height_accepts_nothing_although_the_tip_is_current() -> TestResult {
+    let mut config = SimulationConfig { has_real_keys: true, ..SimulationConfig::new(0, 4) };
+    config.parameters.evidence_period = 12;
+    let (mut simulation, height) = start_network(&config)?;
+    simulation.apply_fault(Fault::Crash(0));
+    run_to_height(&mut simulation, Height(height.0 + 16))?;
+    simulation.apply_fault(Fault::Start(0));
+    simulation.apply_fault(Fault::DelayReplicaInputs(0, TIMEOUT / 2));
+    simulation.run_for(TIMEOUT / 4)?;
+
+    let tip = simulation.get_status(0).unwrap().executed_tip.height;
+    assert!(tip.0 + config.parameters.evidence_period > simulation.get_final_height().0);
+    let status = simulation.get_replica(0).unwrap().get_status();
+    assert!(status.height == height && !status.has_commit_certificate, "{status:?}");
+    simulation.run_until_recovered(TIMEOUT)?;
+    Ok(())
+}
