@@ -201,6 +201,9 @@ def plant_statement_violations(record: Record) -> Iterator[Mutation]:
         yield create_mutation(name, message, change_response(statement, path, value))
     changed = change_response(statement, "entries.1.counterparty", UNKNOWN_ID)
     yield create_mutation("row that a restart changed", "another copy", statement, changed)
+    changed = change_response(change_response(statement, "first_height", 2), "from_height", 2)
+    changed = replace(changed, node=2, target=f"accounts/{statement.index}/statement")
+    yield create_mutation("shortened period", "from_height of the page", changed)
     changed = replace(change_response(statement, "first_height", 2), node=0)
     yield create_mutation("history that an archive lost", "first_height of an archive", changed)
 

@@ -154,7 +154,9 @@ def corrupt_reference(record: Record, chain: Chain) -> Iterator[Mutation]:
 
 def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     def create_mutation(name: str, check_name: str, message: str, *exchanges: Exchange) -> Mutation:
-        return Mutation(name, check_name, message, replace(record, exchanges=list(exchanges)))
+        # Without `waits`, no timeout excuses a height above the reference tip.
+        changed = replace(record, exchanges=list(exchanges), waits=[])
+        return Mutation(name, check_name, message, changed)
 
     def has_applied_result(exchange: Exchange) -> bool:
         return bool(exchange.response["results"][0]["status"] == "applied")

@@ -28,12 +28,20 @@ MALFORMED_REQUESTS: list[tuple[str, Json, int, str]] = [
 async def read_statement(
     workload: Workload, nodes: list[int], account_id: int, query: Json
 ) -> bool:
-    """Requests each page from a random one of `nodes`, and returns whether all pages arrived."""
+    """Requests each page from a random one of `nodes`, and returns whether all pages arrived.
+
+    After a 410 for the first page, requests the period from the error's `first_height`.
+    """
     while True:
         target = f"accounts/{account_id}/statement?{urlencode(query)}"
-        page = await workload.client.fetch_json(workload.random.choice(nodes), target)
-        if not page or page["next_cursor"] is None:
-            return bool(page)
+        exchange = await workload.client.send_request(workload.random.choice(nodes), target)
+        page = exchange.response
+        is_refusal = exchange.status == 410 and "cursor" not in query
+        if is_refusal and page.get("first_height", 0) > query.get("from_height", 1):
+            query = query | {"from_height": page["first_height"]}
+            continue
+        if exchange.status != 200 or page["next_cursor"] is None:
+            return exchange.status == 200
         period = {name: page[name] for name in ("from_height", "to_height")}
         query = query | period | {"cursor": page["next_cursor"]}
 

@@ -44,7 +44,7 @@ class StatementChecks:
         if exchange.node in ARCHIVE_NODES:
             require_equal("first_height of an archive", page["first_height"], 1)
         period = {name: int(query[name]) for name in ("from_height", "to_height") if name in query}
-        defaults = {"from_height": page["first_height"], "to_height": page["height"]}
+        defaults = {"from_height": 1, "to_height": page["height"]}
         require_fields("the page", page, defaults | period)
         closing_balance = self._get_balance(account_id, page["to_height"])
         require_equal("closing_balance", int(page["closing_balance"]), closing_balance)
