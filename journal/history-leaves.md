@@ -44,7 +44,7 @@ The first test of this exposed two more faults. A correct peer's refusals of the
 
 ## Reading a store
 
-A store's results are not imported. The history commits to receipts, retired IDs and finished draws, but not to the other fields, so an archive executes the blocks instead. A store's commit certificates are not stored below the tip either, since each child holds a verified one.
+A store's results are [imported](imported-results.md) only above a lost block. The history commits to receipts, retired IDs and finished draws, but not to the other fields, so an archive executes the blocks instead. A store's commit certificates are not stored below the tip either, since each child holds a verified one.
 
 Published objects are immutable. A returning archive that published at once would write partial segments for a gap that it is about to fill, so it waits until the repair has stalled for two minutes.
 

@@ -1,8 +1,8 @@
 //! The upper bound on the encoded size of a block's results.
 
 use dervanta_types::{
-    CLOSING_BUDGET, MAX_GROUP_LENGTH, MAX_PURCHASE_COUNT, MAX_REFUND_COUNT, MAX_RULE_COUNT,
-    MAX_WINNER_COUNT, SPACE_UNIT_BYTES,
+    CLOSING_BUDGET, HistoryEntry, MAX_GROUP_LENGTH, MAX_PURCHASE_COUNT, MAX_REFUND_COUNT,
+    MAX_RULE_COUNT, MAX_WINNER_COUNT, SPACE_UNIT_BYTES,
 };
 
 use crate::closing::{RULE_SETTLEMENT_COST, compute_settlement_cost};
@@ -48,6 +48,16 @@ pub const fn compute_max_results_bytes(max_block_bytes: u64) -> u64 {
         + MAX_BUCKET_LENGTH as u64 * MAX_RETIRED_ID_BYTES
         + 2 * queue_bytes
         + cancellation_bytes
+}
+
+/// Returns an upper bound on the versioned encoding of the `BlockResults` that `entry` commits to.
+pub fn compute_max_entry_results_bytes(entry: &HistoryEntry) -> usize {
+    let draw_bytes = compute_max_results_bytes(0) - MAX_BUCKET_LENGTH as u64 * MAX_RETIRED_ID_BYTES;
+    let receipt_bytes =
+        MAX_BYTES_PER_TRANSACTION + MAX_GROUP_LENGTH as u64 * MAX_BYTES_PER_GROUP_OPERATION;
+    (draw_bytes
+        + entry.receipt_root.leaf_count * receipt_bytes
+        + entry.retired_root.leaf_count * MAX_RETIRED_ID_BYTES) as usize
 }
 
 #[cfg(test)]

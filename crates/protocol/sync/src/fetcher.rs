@@ -6,6 +6,7 @@
 //! so no peer can stall a node here either.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +104,7 @@ pub struct Fetcher {
     download: Option<Download>,
     block_repair: BlockRepair,
     results_repair: ResultsRepair,
+    results_import: ResultsRepair,
     history_requests: HistoryRequests,
     /// It exists while the tip has expired below a checkpoint.
     proven_blocks: Option<ProvenBlocks>,
@@ -115,6 +117,7 @@ impl Fetcher {
         Self {
             block_repair: BlockRepair::new(&mut env),
             results_repair: ResultsRepair::default(),
+            results_import: ResultsRepair::default(),
             history_requests: HistoryRequests::default(),
             proven_blocks: None,
             env,
@@ -169,6 +172,7 @@ impl Fetcher {
                 download.handle_chunk(env, peer, id, chunk);
             }
             (SyncMessage::ResultsChunk(id, chunk), _) => {
+                self.results_import.handle_chunk(env, peer, id, chunk.clone());
                 self.results_repair.handle_chunk(env, peer, id, chunk)
             }
             (SyncMessage::LastBlock(Some(height)), _) => {
@@ -212,6 +216,18 @@ impl Fetcher {
     pub fn request_results(&mut self, now: Duration, digests: &[ResultsDigest]) {
         self.env.now = now;
         self.results_repair.request_results(&mut self.env, digests);
+    }
+
+    /// Keeps the block results of one of `heights` requested, which have no digest. The host verifies
+    /// each record, and removes its height from `heights` if it is true.
+    pub fn request_imports(
+        &mut self,
+        now: Duration,
+        heights: &[RangeInclusive<u64>],
+        read_max_bytes: impl FnOnce(Height) -> Option<usize>,
+    ) {
+        self.env.now = now;
+        self.results_import.request_import(&mut self.env, heights, read_max_bytes);
     }
 
     /// Bans the `supporters` of the snapshot of `height`, which did not match its anchor.

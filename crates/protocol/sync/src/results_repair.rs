@@ -1,7 +1,8 @@
-//! Fetches the block results that an archive has found damaged.
+//! Fetches the block results that an archive has found damaged, or cannot recompute.
 //!
 //! Only a whole record can be verified, so all its chunks come from one peer.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,14 +38,26 @@ impl ResultsDigest {
 
 struct ResultsDownload {
     peer: ValidatorId,
-    digest: ResultsDigest,
+    height: Height,
+    max_bytes: usize,
+    /// Without it, the host verifies the record.
+    digest: Option<ResultsDigest>,
     record: Vec<u8>,
     deadline: Duration,
 }
 
 impl ResultsDownload {
+    fn new(
+        peer: ValidatorId,
+        height: Height,
+        max_bytes: usize,
+        digest: Option<ResultsDigest>,
+    ) -> Self {
+        Self { peer, height, max_bytes, digest, record: Vec::new(), deadline: Duration::ZERO }
+    }
+
     fn get_next_chunk_id(&self) -> ChunkId {
-        ChunkId { height: self.digest.height, index: self.record.len() / RESULTS_CHUNK_BYTES }
+        ChunkId { height: self.height, index: self.record.len() / RESULTS_CHUNK_BYTES }
     }
 
     fn request_chunk(self, env: &mut Environment) -> Self {
@@ -56,30 +69,75 @@ impl ResultsDownload {
 #[derive(Default)]
 pub(crate) struct ResultsRepair {
     download: Option<ResultsDownload>,
-    /// The peer that delivered the last record, and so probably holds the next.
-    proven_peer: Option<ValidatorId>,
+    /// The peer that delivered the last record, and so probably holds the next, with its height.
+    last_delivery: Option<(ValidatorId, Height)>,
     next_search_time: Duration,
 }
 
 impl ResultsRepair {
     /// Keeps one of `digests` requested.
     pub fn request_results(&mut self, env: &mut Environment, digests: &[ResultsDigest]) {
-        if let Some(download) = self.download.take_if(|download| env.now >= download.deadline) {
-            env.record_failure(download.peer);
-        }
-        // `digests` lists a repaired record until the host has stored it.
-        let is_storing =
-            env.effects.iter().any(|effect| matches!(effect, Effect::RepairResults(..)));
-        if self.download.is_none()
-            && !is_storing
+        if self.poll_idle(env)
             && !digests.is_empty()
-            && let Some(peer) = self.proven_peer.take().or_else(|| self.sample_peer(env))
+            && let Some(peer) =
+                self.last_delivery.take().map(|(peer, _)| peer).or_else(|| self.sample_peer(env))
         {
             // A record that no peer holds must not delay the others for ever.
             let digest = digests[env.sample_seed() as usize % digests.len()];
-            let download = ResultsDownload { peer, digest, record: Vec::new(), deadline: env.now };
+            let download =
+                ResultsDownload::new(peer, digest.height, digest.size_bytes, Some(digest));
             self.download = Some(download.request_chunk(env));
         }
+    }
+
+    /// Keeps the record of one of `heights` requested.
+    pub fn request_import(
+        &mut self,
+        env: &mut Environment,
+        heights: &[RangeInclusive<u64>],
+        read_max_bytes: impl FnOnce(Height) -> Option<usize>,
+    ) {
+        if self.poll_idle(env)
+            && let Some((peer, height)) = self.select_import(env, heights)
+            && let Some(max_bytes) = read_max_bytes(height)
+        {
+            let download = ResultsDownload::new(peer, height, max_bytes, None);
+            self.download = Some(download.request_chunk(env));
+        }
+    }
+
+    /// Continues beside the last record if the host has accepted it, and otherwise samples a height.
+    fn select_import(
+        &mut self,
+        env: &mut Environment,
+        heights: &[RangeInclusive<u64>],
+    ) -> Option<(ValidatorId, Height)> {
+        let is_missing = |height: &Height| heights.iter().any(|run| run.contains(&height.0));
+        if let Some((peer, height)) = self.last_delivery.take() {
+            let mut neighbors = [height.get_next()].into_iter().chain(height.get_previous());
+            if is_missing(&height) {
+                env.record_failure(peer);
+            } else if let Some(height) = neighbors.find(is_missing) {
+                return Some((peer, height));
+            }
+        }
+        let peer = (!heights.is_empty()).then(|| self.sample_peer(env))??;
+        let run = heights[env.sample_seed() as usize % heights.len()].clone();
+        let (first_height, last_height) = run.into_inner();
+        let inner_height = first_height + env.sample_seed() % (last_height - first_height + 1);
+        // Peers may hold only a short part of the run, which is usually at one of its ends.
+        let candidates = [first_height, inner_height, last_height];
+        Some((peer, Height(candidates[env.sample_seed() as usize % candidates.len()])))
+    }
+
+    /// Ends a download at its deadline, and returns whether another one can start.
+    fn poll_idle(&mut self, env: &mut Environment) -> bool {
+        if let Some(download) = self.download.take_if(|download| env.now >= download.deadline) {
+            env.record_failure(download.peer);
+        }
+        // The host lists a delivered record as missing until it has stored it.
+        self.download.is_none()
+            && !env.effects.iter().any(|effect| matches!(effect, Effect::RepairResults(..)))
     }
 
     /// A false record bans nobody, because a correct peer's release may encode results differently.
@@ -93,16 +151,20 @@ impl ResultsRepair {
         let download = self
             .download
             .take_if(|download| download.peer == peer && download.get_next_chunk_id() == id);
-        let Some((mut download, chunk)) = download.zip(chunk) else { return };
-        let ResultsDigest { height, size_bytes, .. } = download.digest;
-        if chunk.len() != RESULTS_CHUNK_BYTES.min(size_bytes - download.record.len()) {
+        // A record whose size is a multiple of `RESULTS_CHUNK_BYTES` ends with a refusal.
+        let download = download.filter(|download| chunk.is_some() || !download.record.is_empty());
+        let Some(mut download) = download else { return };
+        let (height, chunk) = (download.height, chunk.unwrap_or_default());
+        if chunk.len() > RESULTS_CHUNK_BYTES.min(download.max_bytes - download.record.len()) {
             return env.record_failure(peer);
         }
         download.record.extend_from_slice(&chunk);
-        if download.record.len() < size_bytes {
+        let matches_record =
+            |digest| ResultsDigest::from_record(height, &download.record) == digest;
+        if chunk.len() == RESULTS_CHUNK_BYTES && download.record.len() < download.max_bytes {
             self.download = Some(download.request_chunk(env));
-        } else if ResultsDigest::from_record(height, &download.record) == download.digest {
-            self.proven_peer = Some(peer);
+        } else if download.digest.is_none_or(matches_record) {
+            self.last_delivery = Some((peer, height));
             env.effects.push(Effect::RepairResults(height, download.record));
         } else {
             env.record_failure(peer);

@@ -39,6 +39,8 @@ pub(super) type RetiredNeighbors = [Option<LeafProof<TransactionId>>; 2];
 /// A block's results, with what it takes to find and prove their entries.
 pub(super) struct IndexedResults {
     pub results: Arc<BlockResults>,
+    /// Imported results lack `inclusion_distances` and `draw_changes`.
+    pub is_imported: bool,
     /// The ID prefix and the index of each receipt, ascending.
     receipt_index: Vec<(u32, u32)>,
     receipt_tree: OnceLock<MerkleTree>,
@@ -62,6 +64,7 @@ impl From<BlockResults> for IndexedResults {
             receipt_tree,
             retired_tree,
             stored_ids: None,
+            is_imported: false,
         }
     }
 }
@@ -78,6 +81,10 @@ impl IndexedResults {
         let results = Self::from(results);
         let size_bytes = results.size_bytes + ids.id_count * RETIRED_TREE_BYTES;
         Self { stored_ids: Some(ids), size_bytes, ..results }
+    }
+
+    pub fn from_imported(results: BlockResults) -> Self {
+        Self { is_imported: true, ..results.into() }
     }
 
     pub fn has_stored_ids(&self) -> bool {

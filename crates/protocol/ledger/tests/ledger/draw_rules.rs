@@ -187,3 +187,51 @@ fn tickets_of_one_player_among_a_million_have_a_small_proof() {
     proofs[0].leaf.purchases[0].buyer = player;
     assert_eq!(draw.verify_tickets(player, &proofs), None);
 }
+
+#[test]
+fn no_altered_or_omitted_byte_changes_the_proven_results_of_a_refund_or_settlement() {
+    for (min_ticket_count, payout_height) in [(5, 5), (2, 6)] {
+        let mut fixture = create_fixture(&[DrawRule::MinTicketCount(min_ticket_count)]);
+        fixture.execute_operations(&[1, 2].map(|buyer| (buyer, build_ticket_purchase(0, 2))));
+        execute_until(&mut fixture, payout_height - 1);
+        let mut results = execute_until(&mut fixture, payout_height);
+        let transaction_id = TransactionId([7; 32]);
+        let outcome = create_sale_outcome(0);
+        results.receipts.push(Receipt {
+            transaction_id,
+            outcome,
+            fee: Some(Amount(1)),
+            group: None,
+        });
+        (results.retired_ids, results.inclusion_distances) = (vec![transaction_id].into(), vec![3]);
+        let entry = HistoryEntry {
+            block: HistoryBlock::AncestorOf(Height(9)),
+            receipt_root: results.build_receipt_tree().get_root(),
+            retired_root: results.build_retired_tree().get_root(),
+            draw_root: results.build_draw_tree().get_root(),
+            activated_keys: Vec::new(),
+            retired_groups: Vec::new(),
+        };
+        let mut history = History::default();
+        (1..payout_height).for_each(|_| _ = history.append_entry(entry.clone()));
+        let record = history.append_entry(entry);
+        let decode_results = |bytes: &[u8]| dervanta_ledger::decode_proven_results(bytes, &record);
+
+        let bytes = encoding::encode_versioned(&results);
+        let proven_bytes = bytes.len() - get_encoded_size(&results.draw_changes);
+        let expected =
+            BlockResults { inclusion_distances: Vec::new(), draw_changes: Vec::new(), ..results };
+        assert_eq!(expected.settled_draws[0].purchases.len(), 2);
+        assert_eq!(decode_results(&bytes).as_ref(), Some(&expected));
+        for index in 0..bytes.len() {
+            assert_eq!(decode_results(&bytes[..index]).is_some(), index >= proven_bytes);
+            for bit in 0..8 {
+                let mut altered = bytes.clone();
+                altered[index] ^= 1 << bit;
+                assert!(decode_results(&altered).is_none_or(|results| results == expected));
+            }
+        }
+        let without_lists = BlockResults { settled_draws: Vec::new(), ..expected };
+        assert_eq!(decode_results(&encoding::encode_versioned(&without_lists)), None);
+    }
+}

@@ -44,3 +44,35 @@ fn stores_only_the_true_record_among_faulty_peers() {
     }
     assert_eq!(asked_peers.len(), 6);
 }
+
+/// Peer 0 has only heights 5 to 7. The others send a false record, an oversized one or nothing.
+#[test]
+fn imports_records_of_unknown_size_among_faulty_peers() {
+    let max_bytes = 2 * RESULTS_CHUNK_BYTES + 9;
+    for size_bytes in [9, RESULTS_CHUNK_BYTES, max_bytes] {
+        let records = [vec![1; size_bytes], vec![2; size_bytes], vec![1; max_bytes + 1]];
+        let (mut env, mut repair) = (Environment::new(Hash::ZERO), ResultsRepair::default());
+        env.validators = (0..4).map(ValidatorId).collect();
+        let mut missing_heights = Vec::from_iter(3..=9);
+        while missing_heights != [3, 4, 8, 9] {
+            assert!(env.now < Duration::from_secs(1800), "{missing_heights:?} are missing");
+            env.now += Duration::from_millis(100);
+            let runs = missing_heights.chunk_by(|left, right| left + 1 == *right);
+            let runs = Vec::from_iter(runs.map(|run| run[0]..=run[run.len() - 1]));
+            repair.request_import(&mut env, &runs, |_| Some(max_bytes));
+            match env.effects.pop() {
+                Some(Effect::SendRequest(peer, SyncRequest::ResultsChunk(id))) => {
+                    let Some(record) = records.get(peer.to_index()) else { continue };
+                    let chunk = (record.chunks(RESULTS_CHUNK_BYTES).nth(id.index))
+                        .filter(|_| peer.0 > 0 || (5..=7).contains(&id.height.0));
+                    repair.handle_chunk(&mut env, peer, id, chunk.map(Bytes::copy_from_slice));
+                }
+                Some(Effect::RepairResults(height, record)) => {
+                    assert!(record.len() <= max_bytes);
+                    missing_heights.retain(|&missing| missing != height.0 || record != records[0]);
+                }
+                effect => assert!(effect.is_none(), "{effect:?}"),
+            }
+        }
+    }
+}

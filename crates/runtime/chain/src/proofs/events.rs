@@ -17,6 +17,7 @@ impl ProofService {
         let entry = self
             .stored
             .load_results(&recent, height, access)?
+            .filter(|entry| !entry.is_imported)
             .ok_or_else(|| self.stored.create_results_error("execution result", height))?;
         let changes = entry.results.draw_changes.get(offset..).unwrap_or_default();
         let (mut events, mut entry_count) = (Vec::new(), 0);

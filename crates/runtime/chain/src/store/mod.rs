@@ -11,6 +11,7 @@ mod results_digests;
 
 use dervanta_ledger::compute_max_results_bytes;
 use dervanta_membership::MAX_BLOCK_BYTES;
+use dervanta_state::migration::decode_results;
 use dervanta_storage::{
     DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, StorageError, StoragePath,
 };
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 
 pub use self::archive::BlockArchive;
 pub(crate) use self::archive::BlockLogs;
+use self::archive::read_log_record;
 use self::draw_index::DrawIndex;
 pub(crate) use self::leaves::LEAF_DIRECTORY_NAME;
 use self::leaves::LeafStore;
@@ -55,6 +57,8 @@ pub(crate) struct Store {
     pub manifest: ManifestFile,
     /// Only an archive has them, and so repairs its results.
     pub results_digests: Option<DigestFile>,
+    /// The proven part of the results that an archive cannot recompute.
+    pub imported_results: Option<HeightLog>,
     /// It grows with the chain's age, so only an archive has one.
     draw_index: Option<DrawIndex>,
     /// Held while pruning, and by a repair between its range check and its write.
@@ -83,6 +87,8 @@ impl Store {
         }
         if is_archive || was_archive {
             store.results_digests = Some(DigestFile::open(&store.directory)?);
+            store.imported_results =
+                Some(HeightLog::open(store.directory.join("imported-results"))?);
             store.draw_index = Some(DrawIndex::open(&store.directory)?);
         }
         Ok(store)
@@ -117,6 +123,7 @@ impl Store {
             snapshots: open_snapshots(directory.join("snapshots"))?,
             manifest: ManifestFile::open(&directory),
             results_digests: None,
+            imported_results: None,
             draw_index: None,
             pruning_lock: Mutex::default(),
             directory,
@@ -164,7 +171,34 @@ impl Store {
                 .then(|| IndexedResults::with_stored_ids(results, ids));
         }
         // This also reports a damaged record and queues its repair.
-        self.logs.read_results(height).map(IndexedResults::from)
+        (self.logs.read_results(height).map(IndexedResults::from))
+            .or_else(|| self.read_imported_results(height).map(IndexedResults::from_imported))
+    }
+
+    /// Returns the log of imported results, if it has a record of `height`.
+    pub fn find_imported_log(&self, height: Height) -> Option<&HeightLog> {
+        self.imported_results.as_ref().filter(|log| log.is_intact(height.0))
+    }
+
+    pub fn read_imported_record(&self, height: Height) -> Option<Vec<u8>> {
+        read_log_record(self.find_imported_log(height)?, "imported block results", height.0)
+    }
+
+    pub fn read_imported_results(&self, height: Height) -> Option<BlockResults> {
+        decode_results(&self.read_imported_record(height)?).ok()
+    }
+
+    /// Recovery does not restore the draw index for these `results`, so that is durable before them.
+    pub fn write_imported_results(&self, results: &BlockResults) -> Result<(), ChainError> {
+        let (Some(log), Some(index)) = (&self.imported_results, &self.draw_index) else {
+            return Ok(());
+        };
+        self.index_finished_draws(results)?;
+        index.sync_entries()?;
+        // The repairs from peers and from history stores run on different threads.
+        let _guard = self.pruning_lock.lock();
+        log.write(results.height.0, &encode_versioned(results))?;
+        Ok(log.sync()?)
     }
 
     /// Stores `record` at its height, with its leaf.

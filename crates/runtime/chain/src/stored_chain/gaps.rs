@@ -22,7 +22,7 @@ impl StoredChain {
     /// Finds the lost records of every log, without reading the others.
     pub fn find_lost_records(&self) {
         let logs = self.store.logs.list_logs().into_iter().chain([&self.store.leaves.pages]);
-        logs.for_each(HeightLog::find_lost_records);
+        logs.chain(&self.store.imported_results).for_each(HeightLog::find_lost_records);
     }
 
     /// Returns the ascending runs of heights whose blocks are missing.

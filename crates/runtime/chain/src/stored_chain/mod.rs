@@ -6,6 +6,7 @@ mod history_proofs;
 mod history_repair;
 mod leases;
 mod pruning;
+mod results_import;
 mod results_repair;
 mod results_replay;
 mod retention;
@@ -137,7 +138,9 @@ impl StoredChain {
 
     pub(crate) fn get_results_condition(&self, height: Height) -> RecordCondition {
         let log = &self.store.logs.results;
-        if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
+        if self.store.find_imported_log(height).is_some() {
+            RecordCondition::Intact
+        } else if !log.get_range().is_some_and(|range| range.contains(&height.0)) {
             RecordCondition::Absent
         } else if log.is_damaged(height.0) {
             RecordCondition::Damaged
@@ -187,6 +190,7 @@ impl StoredChain {
     ) -> ReadResult<Option<Arc<IndexedResults>>> {
         if let Some(results) =
             recent.get_results(height).cloned().or_else(|| recent.get_loaded_results(height))
+            && !(results.is_imported && self.store.logs.results.is_intact(height.0))
         {
             if results.has_stored_ids() {
                 access.require_disk()?;

@@ -2,14 +2,21 @@
 
 use dervanta_storage::RecordReader;
 use dervanta_sync::ResultsDigest;
-use dervanta_types::encoding::{Versioned, encode_versioned};
+use dervanta_types::encoding::{Versioned, encode_versioned, get_encoded_size};
 use dervanta_types::{BlockResults, Height};
 
 use crate::{BlockArchive, ChainError, StoredChain};
 
 impl StoredChain {
-    /// Returns the results of `height` in the current format, whichever release stored them.
+    /// Returns the complete results of `height`, or else the imported ones.
     pub fn read_results_record(&self, height: Height) -> Option<Vec<u8>> {
+        self.read_complete_results_record(height)
+            .or_else(|| self.store.read_imported_record(height))
+    }
+
+    /// Returns the results of `height` with all fields and in the current format, whichever release
+    /// stored them.
+    pub fn read_complete_results_record(&self, height: Height) -> Option<Vec<u8>> {
         let record = self.store.logs.read_results_bytes(height)?;
         if record.first() == Some(&BlockResults::FORMAT_VERSION) {
             return Some(record);
@@ -19,8 +26,10 @@ impl StoredChain {
 
     /// Opens the intact record of `height` for ranged reads, in the format in which it is stored.
     pub fn open_results_record(&self, height: Height) -> Option<RecordReader> {
-        let reader = self.store.logs.results.open_record(height.0).ok()??;
-        reader.verify_checksum().is_ok().then_some(reader)
+        let logs =
+            [&self.store.logs.results].into_iter().chain(self.store.find_imported_log(height));
+        logs.filter_map(|log| log.open_record(height.0).ok()?)
+            .find(|reader| reader.verify_checksum().is_ok())
     }
 
     /// Reads an archive's results of `height`, and restores their digest and their entries of the
@@ -28,7 +37,10 @@ impl StoredChain {
     pub fn scrub_results(&self, height: Height) -> Result<usize, ChainError> {
         let store = &self.store;
         let Some(digests) = &store.results_digests else { return Ok(0) };
-        let Some(results) = store.logs.read_results(height) else { return Ok(0) };
+        let Some(results) = store.logs.read_results(height) else {
+            let Some(results) = store.read_imported_results(height) else { return Ok(0) };
+            return store.index_finished_draws(&results).map(|()| get_encoded_size(&results));
+        };
         let digest = ResultsDigest::from_record(height, &encode_versioned(&results));
         if digests.read_digest(height) != Some(digest) {
             digests.write_digest(&digest)?;
@@ -55,7 +67,8 @@ impl StoredChain {
         heights.into_iter().filter_map(|height| self.read_digest(Height(height))).collect()
     }
 
-    /// Stores `record` if it has the digest of the missing results of `height`.
+    /// Stores `record` if it has the digest of the missing results of `height`, and otherwise
+    /// performs [`Self::import_results`].
     pub fn repair_results(&self, height: Height, record: &[u8]) -> Result<(), ChainError> {
         if self.get_missing_heights(&self.store.logs.results).contains(&height.0)
             && self.read_digest(height) == Some(ResultsDigest::from_record(height, record))
@@ -66,8 +79,9 @@ impl StoredChain {
                 height = height.0,
                 "repaired damaged block results"
             );
+            return Ok(());
         }
-        Ok(())
+        self.import_results(height, record).map(drop)
     }
 
     fn read_digest(&self, height: Height) -> Option<ResultsDigest> {

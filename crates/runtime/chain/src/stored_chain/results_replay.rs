@@ -110,7 +110,11 @@ impl StoredChain {
     }
 
     /// Returns the height of the newest stored state below `height`.
-    fn find_base_height(&self, height: u64, excluded_heights: &[Height]) -> Option<Height> {
+    pub(super) fn find_base_height(
+        &self,
+        height: u64,
+        excluded_heights: &[Height],
+    ) -> Option<Height> {
         let mut heights = std::iter::once(Height(0)).chain(self.list_snapshot_heights());
         heights.rfind(|base| base.0 < height && !excluded_heights.contains(base))
     }

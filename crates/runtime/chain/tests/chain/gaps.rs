@@ -372,3 +372,55 @@ async fn prunes_no_record_of_a_height_whose_block_it_retains() {
         node.api.get_json::<serde_json::Value>(path).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_imported_results_without_draw_events_until_their_blocks_arrive() {
+    let archive = Archive::create().await;
+    for (log_name, heights) in [("blocks", 1..=1), ("results", 1..=70)] {
+        let log = HeightLog::open(archive.fixture.get_data_path(log_name)).unwrap();
+        log.erase_records(heights).unwrap();
+    }
+    for name in ["results-digests", "draw-heights"] {
+        fs::remove_file(archive.fixture.get_data_path(name)).unwrap();
+    }
+    let node = archive.fixture.start_node().await;
+    let stored = node.chain.stored.clone();
+    stored.find_lost_records();
+    stored.set_unavailable_height(Some(Height(1)));
+    for height in (30..=70).chain(1..30) {
+        let import_record = |source_height| {
+            stored
+                .import_results(Height(height), &archive.records[&("results", source_height)])
+                .unwrap()
+        };
+        assert_eq!([height + 1, height, height].map(import_record), [false, true, false]);
+    }
+    drop(stored);
+    node.stop_node().await;
+
+    let mut node = archive.fixture.start_node().await;
+    node.certify_state();
+    node.api.get_json::<serde_json::Value>("/v1/draws/0?allow_stale=true").await;
+    let results: BlockResults =
+        encoding::decode_versioned(&archive.records[&("results", 5)]).unwrap();
+    let query =
+        api::ReceiptQuery { id: results.receipts[0].transaction_id, expiry: Some(Height(8)) };
+    let response = node.api.get_receipts(&[query], 0).await;
+    assert_eq!(
+        response.results[0].receipt_proof.as_ref().unwrap().receipt.leaf,
+        results.receipts[0]
+    );
+    let count_events = |node: &Node| {
+        let page = node.chain.create_backend().history.read_draw_events(
+            Height(1),
+            0,
+            10,
+            dervanta_api::Access::Disk,
+        );
+        page.ok().map(|page| page.events.len())
+    };
+    assert_eq!(count_events(&node), None);
+    archive.fill_gaps(&mut node).unwrap();
+    assert_eq!(count_events(&node), Some(2));
+    archive.assert_complete_after_repair(node, "after the import").await;
+}

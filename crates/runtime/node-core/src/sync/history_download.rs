@@ -24,6 +24,8 @@ const PEER_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const FAILURE_COST: Duration = Duration::from_secs(20);
 /// Each slower source gets about this fraction of the time.
 const COST_DECAY_DIVISOR: u32 = 16;
+/// Interval between two passes over the heights whose results the node cannot recompute.
+const IMPORT_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What the host passes to the executor before the next step.
 pub enum TipUpdate {
@@ -60,6 +62,9 @@ pub struct HistoryDownloader {
     rejected_snapshots: BTreeSet<(usize, Height)>,
     /// By the position of their source.
     searches: BTreeMap<usize, HistorySearch>,
+    /// The last height of the current pass over the importable results.
+    import_height: Option<u64>,
+    next_import_time: Duration,
 }
 
 impl HistoryDownloader {
@@ -83,6 +88,8 @@ impl HistoryDownloader {
             peer_progress_time: Duration::ZERO,
             rejected_snapshots: BTreeSet::new(),
             searches: BTreeMap::new(),
+            import_height: None,
+            next_import_time: Duration::ZERO,
             chain,
         }
     }
@@ -96,7 +103,8 @@ impl HistoryDownloader {
         free_bytes: u64,
     ) -> anyhow::Result<(Option<TipUpdate>, Duration)> {
         self.sort_sources(now);
-        let has_backfilled = self.backfill_gaps(now)? || self.search_gaps(now)?;
+        let has_backfilled =
+            self.backfill_gaps(now)? || self.search_gaps(now)? || self.import_results(now)?;
         let height = self.chain.head.get_height();
         if std::mem::replace(&mut self.expected_height, height) != height
             || self.chain.head.is_synced()
@@ -168,6 +176,34 @@ impl HistoryDownloader {
             }
         }
         Ok(is_searching)
+    }
+
+    /// Reads the results of the next importable height. Returns whether the pass continues.
+    fn import_results(&mut self, now: Duration) -> Result<bool, ChainError> {
+        if now < self.next_import_time {
+            return Ok(false);
+        }
+        let (stored, previous_height) = (self.chain.stored.clone(), self.import_height);
+        let min_height = previous_height.map_or(0, |height| height + 1);
+        let run = stored.get_importable_heights().into_iter().find(|run| *run.end() >= min_height);
+        self.import_height = run.map(|run| min_height.max(*run.start()));
+        let Some(height) = self.import_height.map(Height) else {
+            self.next_import_time = previous_height.map_or(now, |_| now + IMPORT_INTERVAL);
+            return Ok(false);
+        };
+        let Some(max_bytes) = stored.read_max_results_bytes(height) else { return Ok(true) };
+        for (index, source) in self.sources.iter().enumerate() {
+            let Some(bytes) = source.read_results_bytes(height, max_bytes) else { continue };
+            // A peer may have supplied the results during that read.
+            if stored.import_results(height, &bytes)?
+                || !stored.get_importable_heights().contains(&height.0)
+            {
+                self.record_success(now, index);
+                break;
+            }
+            source.report_failure(format!("its results of height {height} are not the final ones"));
+        }
+        Ok(true)
     }
 
     /// An archive needs every block anyway, so it takes a snapshot only if no store has the next one.

@@ -48,6 +48,11 @@ impl HistorySource {
         self.check_result(self.store.list_block_heights(height))
     }
 
+    /// Returns the unverified results of `height`, unless they exceed `max_bytes`.
+    pub fn read_results_bytes(&self, height: Height, max_bytes: usize) -> Option<Vec<u8>> {
+        self.check_result(self.store.read_record(height, RecordKind::Results, max_bytes))?
+    }
+
     pub fn read_offer(&self, height: Height) -> Option<SnapshotOffer> {
         let bytes = self.check_result(self.store.read_snapshot_descriptor(height))??;
         self.check_result(decode_versioned(&bytes))

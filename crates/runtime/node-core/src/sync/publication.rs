@@ -122,7 +122,8 @@ impl PublishedChain for PublishedRange<'_> {
         let stored = &self.chain.stored;
         match kind {
             RecordKind::Block => stored.read_final_block(height),
-            RecordKind::Results => stored.read_results_record(height),
+            // Imported results would differ from those of another publisher of the same object.
+            RecordKind::Results => stored.read_complete_results_record(height),
             RecordKind::HistoryRecord => {
                 Some(encode_versioned(&*stored.read_history_record(height)?))
             }

@@ -156,6 +156,10 @@ impl SyncService {
             .map(|gap| SyncRequest::LastBlock(Height(*gap.end())));
         self.fetcher.request_history(now, records.chain(leaves).chain(blocks).collect());
         self.fetcher.request_results(now, &stored.list_damaged_results());
+        let importable_heights = Vec::from_iter(stored.get_importable_heights());
+        (self.fetcher).request_imports(now, &importable_heights, |height| {
+            stored.read_max_results_bytes(height)
+        });
         self.requests.update_neighbours(&local_state.validators, local_state.local_id);
         let effects =
             self.fetcher.poll_effects(now, &mut self.checkpoints.trust_root, local_state)?;

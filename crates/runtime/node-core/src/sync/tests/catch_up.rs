@@ -11,6 +11,7 @@ use super::tip_trust::{configure_checkpoint, start_sources};
 use super::trust::{Fixture, LOG_NAMES, YEAR_MS};
 use crate::key_setup::FileStore;
 use crate::sync::checkpoint_sources::CheckpointConfig;
+use crate::sync::gaps::GapFiller;
 use crate::sync::service::{SyncConfig, SyncOutput, SyncService};
 use crate::sync::store_confirmation;
 use crate::wire::PeerMessage;
@@ -140,6 +141,11 @@ fn sync_across_lost_heights(log_names: &[&str]) -> [Fixture; 2] {
     let checkpoints = configure_checkpoint(get_checkpoint(&peer));
     let mut nodes = [node, peer, forger];
     run_services(&mut nodes, checkpoints.clone());
+    // The second step finds the gaps unchanged, and so reports their blocks as unavailable.
+    let mut gap_filler = GapFiller::new(None);
+    for now in [0, 60].map(Duration::from_secs) {
+        gap_filler.run_step(&nodes[0].chain.stored, now).unwrap();
+    }
     run_services(&mut nodes, checkpoints);
     let [node, peer, _] = nodes;
     while node.chain.stored.recompute_records(&mut Vec::new()).unwrap() {}
@@ -164,9 +170,15 @@ fn backfills_the_blocks_below_those_that_no_peer_has() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no results above a lost block")]
-fn known_issue_archive_restores_no_results_above_a_lost_block() {
-    let [results, expected] = sync_across_lost_heights(&LOG_NAMES)
-        .map(|node| node.chain.stored.read_results_record(Height(100)));
-    assert_eq!(results, Some(expected.unwrap()), "known issue: no results above a lost block");
+fn archive_restores_results_above_a_lost_block() {
+    for log_names in [&LOG_NAMES[..], &["blocks"]] {
+        let nodes = sync_across_lost_heights(log_names);
+        let [node, peer] = nodes.each_ref().map(|fixture| &fixture.chain.stored);
+        assert!(node.read_results_record(Height(100)).is_some());
+        for height in (1..=150).map(Height) {
+            // Nothing verifies the results of a height whose history record is lost.
+            let expected = peer.read_history_record(height).and(peer.read_results_record(height));
+            assert_eq!(node.read_results_record(height), expected, "height {height}");
+        }
+    }
 }

@@ -163,6 +163,37 @@ fn archive_takes_and_publishes_the_blocks_below_those_that_a_store_lacks() {
 }
 
 #[test]
+fn archive_imports_the_results_above_a_lost_block_from_a_store_and_publishes_none_of_them() {
+    let origin = Fixture::new(YEAR_MS);
+    let [node, peer] = [(); 2].map(|()| {
+        let mut archive = origin.create_peer();
+        extend_chain(&mut archive, 135, 0);
+        archive.lose_records(&LOG_NAMES, 20..=22)
+    });
+    let mut node = node.lose_records(&["results"], 23..=100);
+    let publish_with_gaps = |archive| {
+        let mut publisher = create_publisher(archive);
+        for seconds in [0, 120] {
+            publish_objects(&mut publisher, archive, seconds);
+        }
+    };
+    publish_with_gaps(&peer);
+    download_history(&mut node, &[&peer], None);
+    assert_eq!(node.chain.stored.read_results_record(Height(23)), None);
+
+    node.chain.stored.set_unavailable_height(Some(Height(22)));
+    download_history(&mut node, &[&peer], None);
+    publish_with_gaps(&node);
+    for height in (23..=100).map(Height) {
+        let expected = peer.chain.stored.read_results_record(height).unwrap();
+        assert_eq!(node.chain.stored.read_results_record(height), Some(expected));
+        let is_published =
+            |kind| open_store(&node).read_record(height, kind, 1 << 20).unwrap().is_some();
+        assert_eq!([RecordKind::Block, RecordKind::Results].map(is_published), [true, false]);
+    }
+}
+
+#[test]
 fn pruning_waits_for_a_failing_directory_while_the_disk_has_space() {
     let mut node = Fixture::new(0);
     fs::write(node.get_path("history"), []).unwrap();
