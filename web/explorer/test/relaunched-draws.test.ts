@@ -6,7 +6,7 @@ import { writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { promisify } from 'node:util';
 
-import { expect, onTestFinished, test, vi } from 'vitest';
+import { expect, onTestFinished, test } from 'vitest';
 
 import { BINARY_PATH, type Devnet } from '../../sdk/test/support/devnet.js';
 import { PHONE, registerSite } from './support/browser.js';
@@ -40,15 +40,10 @@ async function relaunchChain(devnet: Devnet): Promise<string> {
       { timeout: 60_000 },
     )
     .toBeGreaterThan(minHeight);
-  for (const { index } of nodes) devnet.signalNode(index, 'SIGKILL');
+  await devnet.killNodes();
   for (const { index, keyFlag, address, publicKey } of nodes) {
-    // A killed node holds the lock of its directories until it has exited.
-    await vi.waitFor(
-      () =>
-        runGenesis(
-          `register ${keyFlag} --network=second --owner-key=${publicKey} --address=${address} --previous-key-directory=nodes/${index}/keys`,
-        ),
-      60_000,
+    await runGenesis(
+      `register ${keyFlag} --network=second --owner-key=${publicKey} --address=${address} --previous-key-directory=nodes/${index}/keys`,
     );
   }
   const parameters = { round_interval_ms: 700, network_delay_ms: 100, group_count: 2 };
@@ -65,11 +60,17 @@ async function relaunchChain(devnet: Devnet): Promise<string> {
   const { chain_id } = await runGenesis(`finish --genesis=new-genesis ${previousFlags}`);
   for (const { index, keyFlag, address, endpoint } of nodes) {
     const command = `node --genesis=new-genesis ${keyFlag} --data-directory=data-${index} --threads=1 --archive --index --listen=${address} --api-listen=${new URL(endpoint).host}`;
-    const node = spawn(BINARY_PATH, command.split(' '), { ...options, stdio: 'ignore' });
+    const node = spawn(BINARY_PATH, command.split(' '), {
+      ...options,
+      env: { RUST_LOG: 'warn' },
+      stdio: 'inherit',
+    });
     const closed = once(node, 'close');
     onTestFinished(async () => {
+      const exitStatus = node.exitCode ?? node.signalCode;
       node.kill('SIGKILL');
       await closed;
+      expect(exitStatus, `exit status of node ${index}`).toBeNull();
     });
   }
   return chain_id;

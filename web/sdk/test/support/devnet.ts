@@ -19,7 +19,7 @@ const FIXTURE_FIRST_PORT = 12_999;
 const NODE_COUNT = 4;
 /** Three ports for each node, and one below them for the explorer. */
 const PORT_COUNT = 3 * NODE_COUNT + 1;
-const STARTUP_POLL_INTERVAL_MS = 50;
+const POLL_INTERVAL_MS = 50;
 
 /** Path of the `dervanta` binary. A relative one starts at `web/`. */
 export const BINARY_PATH = resolve(
@@ -46,6 +46,8 @@ export interface Devnet {
   getWalletPath: (account: number) => string;
   /** Sends `signal` to one node. */
   signalNode: (nodeIndex: number, signal: NodeJS.Signals) => void;
+  /** Kills every node, and waits for its exit. Until then it holds its locks and ports. */
+  killNodes: () => Promise<void>;
   /** Stops the nodes and deletes the directory. Fails if a node exited that no test killed. */
   stop: () => Promise<void>;
 }
@@ -153,6 +155,10 @@ async function runDevnet(
       if (signal === 'SIGKILL') killedNodes.add(nodeIndex);
       process.kill(node.pid, signal);
     },
+    async killNodes(this: Devnet) {
+      for (const nodeIndex of manifest.nodes.keys()) this.signalNode(nodeIndex, 'SIGKILL');
+      while (parseExitStatuses(output).size < manifest.nodes.length) await sleep(POLL_INTERVAL_MS);
+    },
     stop: stopDevnet,
   };
 }
@@ -162,7 +168,7 @@ async function waitForManifest(supervisor: ChildProcess, directory: string) {
   const path = join(directory, 'devnet.json');
   while (!existsSync(path)) {
     if (supervisor.exitCode !== null || supervisor.signalCode !== null) return undefined;
-    await sleep(STARTUP_POLL_INTERVAL_MS);
+    await sleep(POLL_INTERVAL_MS);
   }
   return JSON.parse(await readFile(path, 'utf8')) as DevnetManifest;
 }

@@ -31,7 +31,7 @@ export class Relauncher {
   async relaunchChain(): Promise<{ chainId: string; archiveUrl: string }> {
     const { devnet } = this;
     if (this.#validators) await Promise.all(this.#validators.map(killProcess));
-    else devnet.endpoints.forEach((_, index) => devnet.signalNode(index, 'SIGKILL'));
+    else await devnet.killNodes();
     const previous = this.#directory;
     const directory = (this.#directory = await mkdtemp(join(devnet.directory, 'chain-')));
     const chainId = await this.#runCeremony(previous);
