@@ -204,8 +204,10 @@ impl AddedNode {
 
 impl Drop for AddedNode {
     fn drop(&mut self) {
+        let exit_status = self.process.as_mut().map(Child::try_wait);
         self.kill_process();
         if std::thread::panicking() {
+            eprintln!("exit status of the node at {}: {exit_status:?}", self.address);
             // A whole log would push the panic message out of truncated test output.
             let tail = read_log_tail(&self.get_path("log"));
             eprintln!("end of the log of the node at {}:\n{tail}", self.address);
