@@ -27,7 +27,7 @@ fn has_group_file(devnet: &Devnet, index: usize, relative_path: &str) -> bool {
 /// Returns the groups that sign the next `count` beacons.
 async fn list_next_signers(node: &NodeClient, count: u64) -> BTreeSet<GroupId> {
     // The beacon after the tip is signed by a group that the tip may have retired.
-    let first_height = node.get_status().await.unwrap().height.0 + 2;
+    let first_height = node.get_status().await.unwrap().executed_tip.height.0 + 2;
     let mut group_ids = BTreeSet::new();
     for height in (first_height..first_height + count).map(Height) {
         wait_until("a block", async || node.get_status().await.unwrap().height >= height).await;

@@ -220,7 +220,7 @@ async fn check_forged_snapshots(network: &mut TestNetwork) {
     let count_warnings =
         || find_events(&node.get_path("log"), "checkpoint_url_failed").unwrap().len();
     wait_for_status(&forger, |_| count_warnings() >= 2).await;
-    assert_eq!(node.api.get_status().await.unwrap().height, Height(0));
+    assert_eq!(node.api.get_status().await.unwrap().executed_tip.height, Height(0));
 
     // The age of the keys is the only cause of the refusal, so a false confirmation ends it.
     let genesis = forger.get_genesis().await.unwrap();

@@ -62,7 +62,7 @@ async fn wait_for_one_missing_vote(node: &NodeClient, absent_indices: &[usize]) 
 /// Stops validators 8 to 12 between a beacon and its proposal, and waits until the others have voted
 /// skip.
 async fn pause_before_proposal(network: &mut TestNetwork, observer: &NodeClient) {
-    let height = wait_for_status(observer, |status| status.synced).await.height;
+    let height = wait_for_status(observer, |status| status.synced).await.executed_tip.height;
     wait_for_value(async || observer.get_beacon(height.get_next().get_next()).await, |_| true)
         .await;
     (8..NODE_COUNT).for_each(|index| network.devnet.kill_node(index));
@@ -170,7 +170,7 @@ async fn outsider_counts_the_shares_below_the_threshold() {
         (network.get_genesis_node(other_indices[0]), &member_indices[1..]);
 
     // A beacon appears at the start of its round, and the notarization only at the end.
-    let height = outsider.get_status().await.unwrap().height.get_next().get_next();
+    let height = outsider.get_status().await.unwrap().executed_tip.height.get_next().get_next();
     wait_for_value(async || outsider.get_beacon(height).await, |_| true).await;
     killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
     wait_for_diagnosis(&outsider, |diagnosis| diagnosis.view.0 > 0).await;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
+use dervanta_types::api::StatusResponse;
 use dervanta_types::{
     Created, FinalBlock, Height, Operation, ValidatorId, ValidatorOperation, View,
 };
@@ -30,6 +31,15 @@ async fn wait_for_block(
     panic!("none of the 20 epochs from height {height} has the expected block");
 }
 
+/// Waits until `voting` equals `is_voting`, and then until the certified state, which the other
+/// fields describe, includes the block that caused it.
+async fn wait_for_voting(node: &NodeClient, is_voting: bool) -> StatusResponse {
+    let tip = wait_for_status(node, |status| status.voting == is_voting).await.executed_tip;
+    let status = wait_for_status(node, |status| status.height >= tip.height).await;
+    assert_eq!(status.voting, is_voting);
+    status
+}
+
 fn list_operations(block: &FinalBlock, validator: ValidatorId) -> Vec<ValidatorOperation> {
     let bodies = block.block.iter_validator_transactions().map(|transaction| transaction.body);
     bodies.filter(|body| body.validator == validator).map(|body| body.operation).collect()
@@ -50,7 +60,7 @@ async fn node_bonds_votes_changes_address_and_exits() {
     let bond = Operation::Bond(Box::new(node.read_bond_request()));
     let validator = ValidatorId(4);
     assert_eq!(network.execute_operation(&node.api, bond).await, Created::Validator(validator));
-    let joined = wait_for_status(&node.api, |status| status.voting).await;
+    let joined = wait_for_voting(&node.api, true).await;
     assert_eq!(joined.validator_count, 5);
     let fence =
         wait_for_block(&archive, Height(1), |block| !list_operations(block, validator).is_empty())
@@ -62,7 +72,7 @@ async fn node_bonds_votes_changes_address_and_exits() {
 
     // The quorum is 4 of 5, so no block is final now without the new validator's vote.
     network.devnet.kill_node(3);
-    let height = archive.get_status().await.unwrap().height;
+    let height = archive.get_status().await.unwrap().executed_tip.height;
     wait_for_status(&archive, |status| status.height.0 >= height.0 + 3).await;
     let certificate = archive.get_block_body(Height(height.0 + 3)).await.unwrap().certificate;
     assert_eq!(certificate.signers.count_positions(), 4);
@@ -78,7 +88,7 @@ async fn node_bonds_votes_changes_address_and_exits() {
     wait_for_status(&node.api, |status| status.voting).await;
 
     network.execute_operation(&node.api, Operation::Exit { validator }).await;
-    let exited = wait_for_status(&node.api, |status| !status.voting).await;
+    let exited = wait_for_voting(&node.api, false).await;
     assert_eq!(exited.validator_count, 4);
     network.transfer_coin(&node.api).await;
 

@@ -100,11 +100,12 @@ async fn resumes_after_every_pause_once_a_needed_validator_has_synced() {
             cluster.devnet.kill_node(lagging)
         }
         // The lagging node must know no validator set of an anchor, and may be one block ahead.
-        let old_height = if is_erased { 0 } else { cluster.get_status(first).await.height.0 + 1 };
+        let old_height =
+            if is_erased { 0 } else { cluster.get_status(first).await.executed_tip.height.0 + 1 };
         cluster.wait_until_pruned(&indices[1..], Height(old_height + 2 * EPOCH_LENGTH)).await;
         wait_for_trigger(&cluster, first, trigger, &mut sampler).await;
         cluster.devnet.kill_node(crashed);
-        let paused_height = cluster.get_status(first).await.height;
+        let paused_height = cluster.get_status(first).await.executed_tip.height;
         restarted.iter().for_each(|&index| cluster.devnet.kill_node(index));
         restarted.iter().for_each(|&index| cluster.devnet.restart_node(index).unwrap());
 
@@ -140,7 +141,7 @@ async fn validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url
     cluster.devnet.restart_node(3).unwrap();
     let has_expired = async || cluster.count_log_events(3, "checkpoint_required") > 0;
     wait_until("the expiry of the tip", has_expired).await;
-    let expired_height = cluster.get_status(3).await.height;
+    let expired_height = cluster.get_status(3).await.executed_tip.height;
     wait_until("the diagnosis of the suspension", async || {
         cluster.get_client(3).get_diagnosis().await.is_ok_and(|diagnosis| {
             diagnosis.checkpoint_required && diagnosis.participation == Participation::AwaitingFence
@@ -152,7 +153,10 @@ async fn validator_with_an_expired_tip_accepts_blocks_only_with_a_checkpoint_url
     (0..3).for_each(|index| cluster.devnet.restart_node(index).unwrap());
     wait_for_height(&cluster, 0, Height(expired_height.0 + 10)).await;
     let status = cluster.get_status(3).await;
-    assert_eq!((status.height, status.synced, status.voting), (expired_height, false, false));
+    assert_eq!(
+        (status.executed_tip.height, status.synced, status.voting),
+        (expired_height, false, false)
+    );
 
     cluster.devnet.kill_node(3);
     cluster.devnet.edit_node_command(3, |edited_command| *edited_command = command);

@@ -12,7 +12,7 @@ async fn empty_and_old_directories_reach_the_state_of_live_nodes_after_pruning()
     cluster.send_load().await;
     let old_directory = cluster.directory.path().join("old");
     cluster.devnet.kill_node(3);
-    let old_height = cluster.get_status(0).await.height;
+    let old_height = cluster.get_status(0).await.executed_tip.height;
     fs::rename(cluster.get_data_directory(3), &old_directory).unwrap();
     cluster.wait_until_pruned(&[0, 1, 2], Height(old_height.0 + 2)).await;
 
