@@ -27,6 +27,10 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [lowest-odds](lowest-odds.md): Why a purchase shows its lowest odds.
 - [outdated-confirmations](outdated-confirmations.md): What a confirmation in the explorer is bound to.
 - [generated-api-types](generated-api-types.md): TypeScript's unverified types from the OpenAPI document.
+- [imported-results](imported-results.md): Verifying the results that an archive cannot recompute.
+- [durability-as-an-input](durability-as-an-input.md): Why the consensus thread waits for no fsync.
+- [node-core](node-core.md): One core for the node and the simulator, and what the storage schedules found.
+- [version-4-promise-audit](version-4-promise-audit.md): An independent check of the promises, from clients' records under faults.
 - [cost-of-version-4](cost-of-version-4.md): The latency and CPU time before and after these changes.
 - [distant-dual-stack-hosts](distant-dual-stack-hosts.md): Node.js 20 could not reach a distant host with two addresses.
 
