@@ -1,5 +1,7 @@
 //! The `node` command.
 
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,7 +16,10 @@ use serde_json::json;
 use crate::exit::LoggedError;
 use crate::options::GlobalOptions;
 
-const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The reader of a pipe, socket or terminal may never resume.
+const STREAM_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write to a regular file needs no reader, but an overloaded disk can delay it.
+const FILE_FLUSH_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct NodeCommand {
@@ -43,11 +48,19 @@ impl NodeCommand {
                 LoggedError.into()
             }
         });
-        if !log.wait_until_empty(LOG_FLUSH_TIMEOUT) {
+        if !log.wait_until_empty(select_flush_timeout(std::io::stderr())) {
             // A report would block as well, and a supervisor restarts only a process that exits.
             std::process::exit(1);
         }
         result
+    }
+}
+
+fn select_flush_timeout(output: impl AsFd) -> Duration {
+    let file = output.as_fd().try_clone_to_owned().map(File::from);
+    match file.and_then(|file| file.metadata()) {
+        Ok(metadata) if metadata.is_file() => FILE_FLUSH_TIMEOUT,
+        _ => STREAM_FLUSH_TIMEOUT,
     }
 }
 
@@ -72,4 +85,15 @@ fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
         "metrics_listen": node.metrics_listen,
         "seed_count": node.seeds.len(),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selects_the_flush_timeout_by_file_type() {
+        assert_eq!(select_flush_timeout(tempfile::tempfile().unwrap()), FILE_FLUSH_TIMEOUT);
+        assert_eq!(select_flush_timeout(std::io::pipe().unwrap().1), STREAM_FLUSH_TIMEOUT);
+    }
 }

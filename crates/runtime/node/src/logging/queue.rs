@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
@@ -18,14 +18,14 @@ pub(crate) fn count_dropped_lines() -> u64 {
 
 /// Takes one line in each write, and drops it if the queue is full.
 pub struct LogQueue {
-    sender: SyncSender<Vec<u8>>,
+    sender: Sender<Vec<u8>>,
     unwritten_count: Arc<AtomicU64>,
     exiting_thread: OnceLock<ThreadId>,
 }
 
 impl LogQueue {
     pub(super) fn start_thread(mut output: impl Write + Send + 'static) -> io::Result<Self> {
-        let (sender, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
+        let (sender, receiver) = channel::<Vec<u8>>();
         let queue =
             Self { sender, unwritten_count: Arc::default(), exiting_thread: OnceLock::new() };
         let unwritten_count = queue.unwritten_count.clone();
@@ -38,6 +38,7 @@ impl LogQueue {
     }
 
     /// Drops the later lines of all other threads, so that the caller writes the last one.
+    /// The caller's lines are exempt from `MAX_QUEUED_LINE_COUNT`.
     pub fn mute_other_threads(&self) {
         self.exiting_thread.get_or_init(|| thread::current().id());
     }
@@ -62,9 +63,12 @@ fn finish_line(unwritten_count: &AtomicU64, is_written: bool) {
 
 impl Write for &LogQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.unwritten_count.fetch_add(1, Ordering::SeqCst);
-        let is_muted = self.exiting_thread.get().is_some_and(|&id| id != thread::current().id());
-        if is_muted || self.sender.try_send(line.to_vec()).is_err() {
+        let queued_count = self.unwritten_count.fetch_add(1, Ordering::SeqCst);
+        let is_dropped = match self.exiting_thread.get() {
+            Some(&id) => id != thread::current().id(),
+            None => queued_count >= MAX_QUEUED_LINE_COUNT as u64,
+        };
+        if is_dropped || self.sender.send(line.to_vec()).is_err() {
             finish_line(&self.unwritten_count, false);
         }
         Ok(line.len())
@@ -86,10 +90,13 @@ mod tests {
         let (line, line_count) = (format!("{}\n", "x".repeat(999)), 3 * MAX_QUEUED_LINE_COUNT);
         (0..line_count).for_each(|_| (&queue).write_all(line.as_bytes()).unwrap());
         assert!(!queue.wait_until_empty(Duration::ZERO));
+        queue.mute_other_threads();
+        (&queue).write_all(b"cause of the exit\n").unwrap();
         drop(queue);
         let dropped_count = count_dropped_lines() as usize;
         assert!(dropped_count >= MAX_QUEUED_LINE_COUNT);
-        assert!(io::read_to_string(reader).unwrap() == line.repeat(line_count - dropped_count));
+        let expected = line.repeat(line_count - dropped_count) + "cause of the exit\n";
+        assert!(io::read_to_string(reader).unwrap() == expected);
 
         // A separate test would share `DROPPED_LINE_COUNT` with this one.
         let (reader, writer) = io::pipe().unwrap();
