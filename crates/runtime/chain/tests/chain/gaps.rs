@@ -424,3 +424,34 @@ async fn serves_imported_results_without_draw_events_until_their_blocks_arrive()
     assert_eq!(count_events(&node), Some(2));
     archive.assert_complete_after_repair(node, "after the import").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the imported receipt is not found")]
+async fn known_issue_imported_receipt_with_a_distant_expiry_is_not_found() {
+    let mut fixture = Fixture::with_parameters(Parameters::default());
+    fixture.options.snapshot_interval = 20;
+    let mut node = fixture.start_node().await;
+    node.commit_transactions(&[]);
+    node.commit_transactions(&[fixture.sign_transfer(0, 65, 1)]);
+    (3..=2 * BLOCK_COUNT).for_each(|_| _ = node.commit_transactions(&[]));
+    node.stop_node().await;
+    fixture.start_node().await.stop_node().await;
+    let records = read_records(&fixture);
+    for (log_name, heights) in [("blocks", 1..=1), ("results", 1..=70)] {
+        HeightLog::open(fixture.get_data_path(log_name)).unwrap().erase_records(heights).unwrap();
+    }
+    let node = fixture.start_node().await;
+    node.certify_state();
+    node.chain.stored.find_lost_records();
+    node.chain.stored.set_unavailable_height(Some(Height(1)));
+    for height in 1..=70 {
+        let record = &records[&("results", height)];
+        assert!(node.chain.stored.import_results(Height(height), record).unwrap());
+    }
+    let results: BlockResults = encoding::decode_versioned(&records[&("results", 2)]).unwrap();
+    let query =
+        api::ReceiptQuery { id: results.receipts[0].transaction_id, expiry: Some(Height(65)) };
+    let result = node.api.get_receipts(&[query], 0).await.results.remove(0);
+    assert!(result.expiry_proof.is_none());
+    assert!(result.receipt_proof.is_some(), "known issue: the imported receipt is not found");
+}
