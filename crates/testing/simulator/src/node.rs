@@ -14,7 +14,7 @@ use dervanta_node_core::{
 };
 use dervanta_storage::{SafetyLog, StoragePath};
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{Height, TransactionId, ValidatorId, Vote};
+use dervanta_types::{DrawId, Height, TransactionId, ValidatorId, Vote};
 use rand::RngExt;
 
 use crate::host::{SimulatedHost, SimulatedThread};
@@ -81,8 +81,8 @@ pub(crate) struct Process {
     pub has_link_event: bool,
     /// If set, the process crashes during a later write of its safety log, or right after it.
     pub crash_probability: Option<f64>,
-    /// Transactions that this process has accepted.
-    pub submitted_ids: Vec<TransactionId>,
+    /// Transactions that this process has accepted. A purchase that producers check has its draw.
+    pub submissions: Vec<(TransactionId, Option<DrawId>)>,
 }
 
 impl Process {

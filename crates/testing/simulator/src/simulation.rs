@@ -15,8 +15,8 @@ use dervanta_storage::StoragePath;
 use dervanta_types::api::{EncodedTransaction, StatusResponse, TransactionStatus};
 use dervanta_types::encoding::encode;
 use dervanta_types::{
-    AccountId, Entry, FinalBlock, Height, LaneSchedule, MAX_EXPIRY_DISTANCE, Operation, Outcome,
-    Receipt, Transaction, TransactionId, ValidatorId,
+    AccountId, DrawId, Entry, FinalBlock, Height, LaneSchedule, MAX_EXPIRY_DISTANCE, Operation,
+    Outcome, Receipt, Transaction, TransactionId, ValidatorId,
 };
 use rand::SeedableRng;
 
@@ -57,6 +57,8 @@ pub struct Simulation {
     /// Upper bound on the time from an input to the next poll.
     pub(crate) max_poll_delay: Duration,
     pub(crate) are_producers_stopped: bool,
+    /// Whether a node outside the validator set counts as recovered.
+    may_nodes_be_unbonded: bool,
     pub(crate) recorder: Option<Recorder>,
     pub(crate) queue: EventQueue<Event>,
     pub(crate) checker: Checker,
@@ -99,6 +101,7 @@ impl Simulation {
             max_poll_delay: network_delay / 10,
             link_model: LinkModel::default(),
             are_producers_stopped: false,
+            may_nodes_be_unbonded: config.spare_node_count > 0,
             recorder: None,
             queue: EventQueue::new(),
             checker: Checker::new(&keys, keys.select_inputs(ValidatorId(0), inputs), state),
@@ -206,10 +209,9 @@ impl Simulation {
         }
         // A producer drops a purchase once its draw has closed, and evidence once it is of no use.
         let operation = &transaction.body.operation;
-        let may_be_dropped =
-            operation.get_purchase().is_some() || matches!(operation, Operation::SubmitEvidence(_));
-        if !has_admission || !may_be_dropped {
-            process.submitted_ids.push(id);
+        if !has_admission || !matches!(operation, Operation::SubmitEvidence(_)) {
+            let draw = operation.get_purchase().filter(|_| has_admission).map(|(draw, _)| draw);
+            process.submissions.push((id, draw));
         }
         self.trace_event(format_args!("node {index} accepts {id}: {:?}", transaction.body));
         let result = self.finish_step(index, Ok(()));
@@ -245,7 +247,8 @@ impl Simulation {
     }
 
     /// Submits a transaction, and runs until every running correct node has executed a new block,
-    /// has a final fence, and has seen each transaction that it accepted become final.
+    /// has a final fence, and has seen each transaction that it accepted become final. With real
+    /// keys, a purchase is exempt once its draw's `close_time_ms` has passed.
     pub fn run_until_recovered(&mut self, timeout: Duration) -> Result<Duration, Violation> {
         let mut pending_nodes = Vec::from_iter(self.iter_correct_nodes());
         pending_nodes.iter().find_map(|&index| self.submit_transaction(index));
@@ -254,21 +257,31 @@ impl Simulation {
             let is_recovered = |index: &mut NodeIndex| {
                 let node = &simulation.nodes[*index];
                 let height = node.height;
-                let is_final = |id| {
-                    simulation
-                        .get_receipt_height(id)
-                        .is_some_and(|receipt_height| receipt_height <= height)
+                let is_final = |(id, draw): &(TransactionId, Option<DrawId>)| match simulation
+                    .get_receipt_height(id)
+                {
+                    Some(receipt_height) => receipt_height <= height,
+                    None => draw.is_some_and(|draw| simulation.has_close_time_passed(draw)),
                 };
                 node.process.as_ref().is_none_or(|process| {
                     height > old_height
                         && (process.core.consensus.get_replica().is_voting()
-                            || !simulation.is_validator(node.id))
-                        && process.submitted_ids.iter().all(is_final)
+                            || (simulation.may_nodes_be_unbonded
+                                && !simulation.is_validator(node.id)))
+                        && process.submissions.iter().all(is_final)
                 })
             };
             while pending_nodes.pop_if(is_recovered).is_some() {}
             pending_nodes.is_empty()
         })
+    }
+
+    fn has_close_time_passed(&self, draw: DrawId) -> bool {
+        let state = self.get_state();
+        state
+            .ledger
+            .get_draw(draw)
+            .is_some_and(|draw| draw.terms.close_time_ms < state.tip.timestamp_ms)
     }
 
     /// Returns the virtual time since genesis.

@@ -117,7 +117,7 @@ impl Simulation {
             connected_peers: Default::default(),
             has_link_event: false,
             crash_probability: None,
-            submitted_ids: Vec::new(),
+            submissions: Vec::new(),
         })
     }
 

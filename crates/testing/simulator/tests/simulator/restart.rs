@@ -237,6 +237,9 @@ fn new_log_stays_complete_after_a_fence_that_was_signed_during_catch_up() -> Tes
     run_to_height(&mut simulation, Height(8))?;
     simulation.set_filter(|envelope| !matches!(envelope.payload, PeerMessage::Sync(_)));
     simulation.run_until(TIMEOUT, "the fence", |state| state.get_status(0).unwrap().voting)?;
+    // A logged vote would raise the log's signed height, whatever the fence has recorded.
+    let is_vote = |record: &SafetyRecord| matches!(record, SafetyRecord::Vote(_));
+    assert!(!simulation.get_safety_records(0).iter().any(is_vote));
     restart_nodes(&mut simulation, [0]);
     assert!(!simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
     Ok(())

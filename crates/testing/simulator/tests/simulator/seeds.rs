@@ -28,6 +28,7 @@ fn random_schedules_with_real_keys_rotate_groups_and_sync_snapshots() -> TestRes
     assert!(statistics.group_count > REAL_KEY_SCHEDULE_COUNT, "{statistics:?}");
     assert!(statistics.snapshot_count >= REAL_KEY_SCHEDULE_COUNT, "{statistics:?}");
     assert!(statistics.slashing_count > 0, "{statistics:?}");
+    assert!(statistics.transaction_count > 4 * REAL_KEY_SCHEDULE_COUNT, "{statistics:?}");
     Ok(())
 }
 
