@@ -63,4 +63,4 @@ It also found [a copy of the safety records in each view](durability-as-an-input
 - One assumed pruning after 15 heights, but real logs prune 32 at a time. It now waits until the height is pruned.
 - One cut the power as soon as the replica voted, which was durable only while a sync took no time. It now waits for the status that the node serves.
 - One took the last commit vote of a log, whose order a restart changes. It now selects the height.
-- One silenced the lanes by dropping their messages. Producers then propose batches that nobody can get, which is another scenario. With the second host it met its bounds for only 2 of 24 seeds, and with the core the longest height took 345 s. It now stops the producers, runs three seeds, and executes 0 of 7 transactions without [its fix](silent-lanes-with-short-rounds.md).
+- One silenced the lanes by dropping their messages. Producers then propose batches that nobody can get, which is another scenario. With the second host it met its bounds for only 2 of 24 seeds. A height of 345 s was reported with the core, but did not reproduce: in 16 runs with 7 or 30 validators, each height ended by view 3, the first recovery view, within 31 s. With 7 validators, 27 heights together took 97 to 766 s. The test now stops the producers, runs three seeds, and executes 0 of 7 transactions without [its fix](silent-lanes-with-short-rounds.md).
