@@ -38,3 +38,5 @@ Eighteen stalled reads of one address delay its next disk read, and 26 in all de
 ## Retention
 
 With `--index-retention`, a change of partitions used to wait for all queries, so a stalled one blocked the index. Each query now keeps its own list of partitions. That alone is not enough: an expired keyspace is cleared for reuse, and the query would report that as damage. An expired partition is therefore hidden at once, and reused or deleted at the first change at which no list has it. Its successors wait too, which costs disk space during the stall, because a restart would otherwise find a gap and refill it.
+
+The soak test then once reported an index growth of 10.8%. The first guess was an expired partition that a query had kept. Four reruns refuted it: they stayed at 1,920 kB, so the failing run had been too small midway, at 1,740 kB, and not too large at its end. fjall deletes a cleared keyspace's tables only when some memtable rotates. If the index had just flushed for a snapshot, nothing rotated, and the expired tables stayed for another partition. That depended on the speed of the snapshot. A new partition now always rotates its own memtable.

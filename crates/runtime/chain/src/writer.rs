@@ -145,7 +145,7 @@ impl ChainWriter {
         Ok(true)
     }
 
-    /// Restores a block within [`StoredChain::list_block_gaps`], and ignores any other.
+    /// Restores a block within [`crate::StoredChain::list_block_gaps`], and ignores any other.
     ///
     /// The caller has verified the certificate and the body, as for [`Self::apply_block`].
     pub fn repair_block(&mut self, block: &FinalBlock) -> Result<(), ChainError> {

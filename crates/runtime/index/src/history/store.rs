@@ -269,6 +269,8 @@ impl HistoryStore {
         self.sync_journal()?;
         // An unflushed memtable would retain its memory, and every journal file from its first.
         previous_keyspace.rotate_memtable()?;
+        // fjall deletes cleared tables at a rotation, and the previous memtable can be empty.
+        partition.keyspace.rotate_memtable()?;
         Ok(partition)
     }
 
