@@ -130,6 +130,10 @@ async fn check_statements(cluster: &Cluster, first_height: Height) {
             from_height: Some(first_height),
             to_height: Some(statement.to_height),
         };
+        wait_until("node 0 at the height of node 1", async || {
+            cluster.get_status(0).await.height >= statement.to_height
+        })
+        .await;
         assert_eq!(archive.get_statement(account, period).await, Ok(statement));
     }
 }
