@@ -3,6 +3,7 @@
 import copy
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from urllib.parse import urlencode
 
 from audit.chain import Chain
 from audit.checker import CHAIN_CHECK
@@ -189,9 +190,12 @@ def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     page = find_answer(
         record,
         "items/N/trades",
-        lambda each: "cursor" not in each.query and each.response["next_cursor"],
+        lambda each: "cursor" not in each.query and each.response["entries"],
     )
-    changed = change_response(page, "next_cursor", None)
+    changed = change_response(page, "entries", page.response["entries"][:-1])
+    changed = change_response(changed, "next_cursor", None)
+    query = page.query | {"limit": str(len(changed.response["entries"]))}
+    changed = replace(changed, target=f"items/{page.index}/trades?{urlencode(query)}")
     yield create_mutation("truncated history", "history pages", "after the last page", changed)
     changed = replace(page, node=2, status=410, response=error)
     yield create_mutation("refusal of retained heights", "history refusals", "not above", changed)
