@@ -9,7 +9,8 @@ use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
     BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height, LaneSchedule,
-    Parameters, ProtocolVersion, StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
+    Parameters, ProtocolVersion, RoleCandidates, StateStatement, ValidatorId, View, Vote, VoteKind,
+    compute_quorum,
 };
 
 /// The local validator's secret keys.
@@ -166,6 +167,10 @@ pub struct HeightContext {
     pub parent_group: Arc<SigningGroup>,
     /// Validators of this height.
     pub validators: Arc<ValidatorSet>,
+    /// The candidates for the roles of the parent's height, such as `parent_group`'s collectors.
+    pub parent_role_candidates: RoleCandidates,
+    /// The candidates for the roles of this height.
+    pub role_candidates: RoleCandidates,
     /// Groups that this height's beacon selects from, ascending by ID.
     pub active_groups: Arc<[Arc<SigningGroup>]>,
     /// The terms of the lanes after the parent.
@@ -194,6 +199,8 @@ impl HeightContext {
             parent_validators: validators.clone(),
             parent_group: group.clone(),
             validators,
+            parent_role_candidates: RoleCandidates::default(),
+            role_candidates: RoleCandidates::default(),
             active_groups: Arc::new([group]),
             lane_schedule: LaneSchedule::default(),
             needs_state_signature: false,

@@ -55,6 +55,8 @@ impl ContextBuilder {
             parent_validators,
             parent_group,
             validators,
+            parent_role_candidates: membership.get_tip_role_candidates(),
+            role_candidates: membership.get_role_candidates(),
             active_groups,
             lane_schedule: membership.get_lane_schedule().clone(),
             needs_state_signature: membership.get_key_log().has_pending_changes()

@@ -8,8 +8,8 @@ use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::{Versioned, get_encoded_size, hash_value};
 use dervanta_types::{
     Amount, CertifiedState, ChainId, Entry, ExitWaitReason, GroupId, GroupKey, Height,
-    LaneSchedule, Parameters, Region, ValidatorId, ValidatorPriority, ValidatorTransaction,
-    ValidatorTransactionBody,
+    LaneSchedule, Parameters, Region, RoleCandidates, ValidatorId, ValidatorPriority,
+    ValidatorTransaction, ValidatorTransactionBody,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -150,6 +150,16 @@ impl Membership {
     /// other height gets the nearest of those sets.
     pub fn get_validator_set(&self, height: Height) -> &Arc<[ValidatorId]> {
         self.state.get_validator_set(height)
+    }
+
+    /// Returns the candidates for the roles of the next height.
+    pub fn get_role_candidates(&self) -> RoleCandidates {
+        self.state.get_role_candidates()
+    }
+
+    /// Returns the candidates for the roles of the last executed block's height.
+    pub fn get_tip_role_candidates(&self) -> RoleCandidates {
+        RoleCandidates::default()
     }
 
     /// Returns the producers of the lanes.

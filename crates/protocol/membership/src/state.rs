@@ -6,7 +6,9 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{GroupId, Height, LaneSchedule, Parameters, Region, ValidatorId};
+use dervanta_types::{
+    GroupId, Height, LaneSchedule, Parameters, Region, RoleCandidates, ValidatorId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::error::StateError;
@@ -123,6 +125,11 @@ impl State {
             std::cmp::Ordering::Equal => current_set,
             std::cmp::Ordering::Greater => next_set,
         }
+    }
+
+    /// Returns the candidates for the roles of the height after `self.height`.
+    pub fn get_role_candidates(&self) -> RoleCandidates {
+        RoleCandidates::default()
     }
 
     pub fn find_key_setup_index(&self, group_id: GroupId) -> Option<usize> {

@@ -137,6 +137,8 @@ impl Membership {
             parent_validators: self.get_validators(parent_height).clone(),
             parent_group: groups[self.get_group_index(parent_height)].clone(),
             validators: self.get_validators(parent_height.get_next()).clone(),
+            parent_role_candidates: state.membership.get_tip_role_candidates(),
+            role_candidates: state.membership.get_role_candidates(),
             active_groups: groups.clone(),
             lane_schedule: state.membership.get_lane_schedule().clone(),
             needs_state_signature: false,
