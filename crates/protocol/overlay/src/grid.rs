@@ -4,6 +4,9 @@ use dervanta_types::ValidatorId;
 
 /// Small sets get fewer, longer rows, so that no tolerated number of faults can isolate a node.
 const MIN_ROW_LENGTH: usize = 8;
+/// Number of equal runs of cells in row order. Rows are sorted by region, so a role with one holder
+/// in each sector is near every validator, and a false region gains no role.
+pub const SECTOR_COUNT: usize = 8;
 
 /// Geometry of the grid over the positions of a validator set.
 ///
@@ -45,6 +48,27 @@ impl Grid {
     pub fn iter_column(&self, column: usize) -> impl Iterator<Item = usize> + use<> {
         column * self.row_count..((column + 1) * self.row_count).min(self.position_count)
     }
+
+    /// Returns all positions, row by row.
+    pub fn iter_rows(&self) -> impl Iterator<Item = usize> + use<> {
+        let grid = *self;
+        (0..self.row_count).flat_map(move |row| grid.iter_row(row))
+    }
+
+    /// Returns the sector of `position`, which is below [`SECTOR_COUNT`].
+    pub fn get_sector(&self, position: usize) -> usize {
+        let row = self.get_row(position);
+        let long_row_count = self.position_count % self.row_count;
+        let row_start = row * (self.position_count / self.row_count) + row.min(long_row_count);
+        (row_start + self.get_column(position)) * SECTOR_COUNT / self.position_count
+    }
+
+    /// Returns the positions in `sector`, row by row. It can be empty only if the grid has fewer
+    /// than [`SECTOR_COUNT`] positions.
+    pub fn iter_sector(&self, sector: usize) -> impl Iterator<Item = usize> + use<> {
+        let grid = *self;
+        self.iter_rows().filter(move |&position| grid.get_sector(position) == sector)
+    }
 }
 
 /// Returns the others in the row and in the column of `local_id`, or `None` if it is not in `ids`.
@@ -59,4 +83,21 @@ pub fn list_line_peers(
         grid.iter_row(grid.get_row(position)).filter_map(get_peer).collect(),
         grid.iter_column(grid.get_column(position)).filter_map(get_peer).collect(),
     ])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn divides_rows_into_equal_consecutive_sectors() {
+        for position_count in (1..200).chain([9_999, 10_000, 10_080]) {
+            let grid = Grid::new(position_count);
+            let sectors: Vec<Vec<_>> =
+                (0..SECTOR_COUNT).map(|sector| grid.iter_sector(sector).collect()).collect();
+            assert_eq!(sectors.concat(), Vec::from_iter(grid.iter_rows()));
+            let sizes = position_count / SECTOR_COUNT..=position_count.div_ceil(SECTOR_COUNT);
+            assert!(sectors.iter().all(|sector| sizes.contains(&sector.len())));
+        }
+    }
 }

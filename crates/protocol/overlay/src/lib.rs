@@ -11,7 +11,7 @@ mod token_bucket;
 
 pub use ban::{BAN_DURATION, BanCause, BanFields};
 pub use clock::{Clock, Now, Retry};
-pub use grid::{Grid, list_line_peers};
+pub use grid::{Grid, SECTOR_COUNT, list_line_peers};
 pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
 pub use regions::sort_rows_by_region;
 pub use request_budget::RequestBudget;

@@ -15,8 +15,7 @@ pub fn sort_rows_by_region(
     sampler: &mut Sampler,
 ) {
     let grid = Grid::new(ids.len());
-    // The first column has one cell in each row.
-    let positions: Vec<_> = grid.iter_column(0).flat_map(|row| grid.iter_row(row)).collect();
+    let positions: Vec<_> = grid.iter_rows().collect();
     let mut regions: Vec<_> = ids.iter().map(|&id| get_region(id)).collect();
     regions.sort_unstable();
     let cells = positions.iter().copied().zip(regions.iter().copied());
@@ -59,7 +58,7 @@ mod tests {
             assert!(moved_count <= 2 * 8, "moved_count is {moved_count}");
 
             let grid = Grid::new(ids.len());
-            let positions = grid.iter_column(0).flat_map(|row| grid.iter_row(row));
+            let positions = grid.iter_rows();
             assert!(positions.map(|position| get_region(ids[position])).is_sorted());
             previous_ids.retain(|id| !ids.contains(id));
             assert_eq!(previous_ids, []);
