@@ -5,6 +5,7 @@
 //! AVX-512 IFMA, where it is about three times as fast.
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -18,6 +19,8 @@ use crate::{Ed25519PublicKey, Ed25519Signature};
 
 /// Number of signatures in each batch of the search in [`find_invalid`].
 const SEARCH_CHUNK_LENGTH: usize = 64;
+
+static IS_REFERENCE_VERIFIER_SELECTED: AtomicBool = AtomicBool::new(false);
 
 /// A secret key, which is zeroized on drop.
 #[derive(Clone, ZeroizeOnDrop)]
@@ -89,9 +92,16 @@ pub fn verify_batch(messages: &[SignedMessage<'_>]) -> bool {
     match messages {
         [] => true,
         [message] => message.verify_single(),
-        _ if has_avx512_ifma() => verify_batch_with_commonware(messages),
+        _ if has_avx512_ifma() && !IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed) => {
+            verify_batch_with_commonware(messages)
+        }
         _ => verify_batch_with_zebra(messages),
     }
+}
+
+/// Makes this process verify batches with the reference implementation, whatever its CPU.
+pub fn select_reference_verifier() {
+    IS_REFERENCE_VERIFIER_SELECTED.store(true, Ordering::Relaxed);
 }
 
 /// Returns the ascending indices of the messages with an invalid signature.

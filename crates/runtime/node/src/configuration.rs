@@ -202,6 +202,7 @@ fn translate_value(
     let value_type = argument.get_value_parser().type_id();
     let integer_types = [
         TypeId::of::<u8>(),
+        TypeId::of::<u16>(),
         TypeId::of::<u32>(),
         TypeId::of::<u64>(),
         TypeId::of::<NonZeroU64>(),

@@ -95,6 +95,14 @@ pub struct NodeOptions {
     /// A trusted URL that serves a current checkpoint, for when every other one has expired.
     #[arg(long = "checkpoint-url", value_name = "URL")]
     pub checkpoint_urls: Vec<String>,
+    /// Verify account signatures with ed25519-zebra also on a CPU with AVX-512 IFMA. That takes about
+    /// three times as long; use it if an advisory affects the default verifier.
+    // journal/mixed-fleet-emulation.md has the reasons.
+    #[arg(long)]
+    pub reference_verifier: bool,
+    /// For tests: time that each fsync takes in addition, except those of the index.
+    #[arg(long, value_name = "MILLISECONDS")]
+    pub fsync_delay_ms: Option<u16>,
     /// For tests: inject wide-area delays and cap the uplink at 100 Mbit/s.
     #[arg(long)]
     pub wan: bool,

@@ -50,6 +50,12 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     set_allocator_thresholds();
     // Threads inherit the mask, so a write past RLIMIT_FSIZE fails like any other write.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
+    if options.reference_verifier {
+        dervanta_crypto::ed25519::select_reference_verifier();
+    }
+    if let Some(delay_ms) = options.fsync_delay_ms {
+        dervanta_storage::set_fsync_delay(Duration::from_millis(delay_ms.into()));
+    }
     let rules = extension.get_rules();
     options.check_signal_version(&rules)?;
     // The other URLs may work, and a node with a recent tip needs none.

@@ -58,6 +58,7 @@ fn example_has_every_option_with_its_default() {
         checkpoint_file: None,
         checkpoint_urls: Vec::new(),
         partition_file: None,
+        fsync_delay_ms: None,
         ..complete
     };
     let shipped = resolve_options(directory.path(), EXAMPLE, &[]).unwrap();

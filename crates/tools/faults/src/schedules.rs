@@ -150,6 +150,7 @@ fn find_text(name: &str) -> Result<&'static str> {
 
 fn read_plan(path: &Path) -> Result<Plan> {
     let plan = Plan::read(path)?;
+    ensure!(plan.fleet.is_default(), "only `dervanta testnet` applies a plan's fleet");
     for phase in &plan.phases {
         for (key, is_set) in [
             ("rate", phase.rate.is_some()),

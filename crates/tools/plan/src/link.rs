@@ -23,6 +23,19 @@ impl LinkSettings {
     /// Values that are typical of links between cloud regions.
     pub const DEFAULT: Self = Self { loss_percent: 0.1, uplink_mbit_per_second: 100.0 };
 
+    /// Returns these settings with each value that is present.
+    #[must_use]
+    pub fn replace_values(
+        self,
+        loss_percent: Option<f64>,
+        uplink_mbit_per_second: Option<f64>,
+    ) -> Self {
+        Self {
+            loss_percent: loss_percent.unwrap_or(self.loss_percent),
+            uplink_mbit_per_second: uplink_mbit_per_second.unwrap_or(self.uplink_mbit_per_second),
+        }
+    }
+
     /// Checks each value against its range.
     pub fn check_values(&self) -> Result<()> {
         for (name, value, range) in [

@@ -67,11 +67,7 @@ pub struct Flood {
 impl Phase {
     /// Returns `defaults`, with the values that this phase replaces.
     pub fn resolve_link(&self, defaults: LinkSettings) -> LinkSettings {
-        LinkSettings {
-            loss_percent: self.loss_percent.unwrap_or(defaults.loss_percent),
-            uplink_mbit_per_second: (self.uplink_mbit_per_second)
-                .unwrap_or(defaults.uplink_mbit_per_second),
-        }
+        defaults.replace_values(self.loss_percent, self.uplink_mbit_per_second)
     }
 
     /// Returns the duration, or zero.

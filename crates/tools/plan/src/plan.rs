@@ -15,7 +15,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Conditions, NodeSets, Phase, Selector, Step};
+use crate::{Conditions, Fleet, NodeSets, Phase, Selector, Step};
 
 const PLAN_VERSION: u32 = 1;
 const MAX_PLAN_BYTES: u64 = 1 << 20;
@@ -45,6 +45,9 @@ pub struct Plan {
     /// The devnet that `dervanta faults` creates for the plan.
     #[serde(default)]
     pub setup: Setup,
+    /// How the machines of a testnet differ.
+    #[serde(default, skip_serializing_if = "Fleet::is_default")]
+    pub fleet: Fleet,
 }
 
 /// How a plan's devnet differs from the default. Explicit flags take precedence.
@@ -109,6 +112,7 @@ impl Plan {
         let mut plan: Self = toml::from_str(text)?;
         let version = plan.version;
         ensure!(version == PLAN_VERSION, "version is {version}; expected {PLAN_VERSION}");
+        plan.fleet.check_values().context("the fleet is invalid")?;
         let phase_count: usize = plan.phases.iter().map(Phase::count_expanded_phases).sum();
         plan.check_phases()?;
         ensure!(

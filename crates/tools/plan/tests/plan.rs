@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dervanta_devnet::ChainFlags;
 use dervanta_devnet::configuration::Configuration;
-use dervanta_plan::{ChurnKind, Conditions, NodeSets, Plan};
+use dervanta_plan::{ChurnKind, Conditions, Fleet, NodeSets, Plan};
 
 const NODE_COUNT: usize = 10_000;
 const PLAN: &str = r#"
@@ -112,6 +112,31 @@ fn shipped_plans_fit_a_large_testnet_and_survive_their_record() {
         let plan = Plan::read_timed(&path).unwrap();
         plan.list_feasible_requests(&configuration).unwrap();
         assert_eq!(Plan::parse_text(&toml::to_string(&plan).unwrap()).unwrap(), plan);
+    }
+}
+
+#[test]
+fn mixed_fleet_has_uneven_regions_and_independent_classes() {
+    let plan = Plan::read_timed(&get_plan_directory().join("mixed-fleet.toml")).unwrap();
+    let mut node_counts = [0; 8];
+    for region in plan.fleet.list_regions(NODE_COUNT) {
+        node_counts[usize::from(region)] += 1;
+    }
+    assert_eq!(node_counts, [1500, 800, 200, 4000, 2500, 200, 500, 300]);
+    assert_eq!(Fleet::default().list_regions(10), [0, 1, 2, 3, 4, 5, 6, 7, 0, 1]);
+
+    let sets = NodeSets::new(NODE_COUNT, &[], 0);
+    let profiles = plan.fleet.list_profiles(&sets);
+    let is_slow = |index: &usize| {
+        profiles[*index].list_node_arguments() == ["--fsync-delay-ms=20", "--reference-verifier"]
+    };
+    let slow_nodes: BTreeSet<_> = (0..NODE_COUNT).filter(is_slow).collect();
+    let blocked_nodes: BTreeSet<_> =
+        (0..NODE_COUNT).filter(|&index| profiles[index].is_inbound_blocked).collect();
+    assert_eq!([slow_nodes.len(), blocked_nodes.len()], [3334, 1000]);
+    for nodes in [blocked_nodes, plan.list_faulty_nodes(&sets)] {
+        let slow_percent = 100 * (&nodes & &slow_nodes).len() / nodes.len();
+        assert!((28..39).contains(&slow_percent), "slow_percent is {slow_percent}");
     }
 }
 

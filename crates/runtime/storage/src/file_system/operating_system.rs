@@ -7,12 +7,24 @@ use std::os::unix::fs::{
     DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown,
 };
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use super::interface::{EntryKind, FileSystem, OpenFile, OpenMode};
 
 /// The serial number of a virtio disk, of an NVMe disk, and of the disk of a partition of either.
 const SERIAL_PATHS: [&str; 4] = ["serial", "device/serial", "../serial", "../device/serial"];
+
+static FSYNC_DELAY: OnceLock<Duration> = OnceLock::new();
+
+/// Emulates a slow disk: adds `delay` to each fsync of [`OsFileSystem`]. Only the first call counts.
+pub fn set_fsync_delay(delay: Duration) {
+    FSYNC_DELAY.get_or_init(|| delay);
+}
+
+fn wait_for_fsync_delay() {
+    FSYNC_DELAY.get().copied().into_iter().for_each(std::thread::sleep);
+}
 
 /// The real file system.
 #[derive(Debug)]
@@ -73,6 +85,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        wait_for_fsync_delay();
         File::open(directory)?.sync_all()
     }
 
@@ -101,10 +114,12 @@ impl OpenFile for File {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        wait_for_fsync_delay();
         File::sync_data(self)
     }
 
     fn sync_all(&self) -> io::Result<()> {
+        wait_for_fsync_delay();
         File::sync_all(self)
     }
 }

@@ -16,6 +16,17 @@ phases = [
     { name = "flood", duration = "7s", flood = { account_count = 1, rate = 10 } },
 ]
 "#;
+const FLEET_PLAN: &str = r#"
+version = 1
+rate = 10
+phases = [{ name = "healthy", duration = "20s" }]
+fleet.region_weights = [0, 0, 0, 3, 1, 0, 0, 0]
+fleet.configured_regions = false
+fleet.classes = [
+    { name = "slow", fraction = 0.25, fsync_delay_ms = 20, reference_verifier = true },
+    { name = "unreachable", fraction = 0.5, inbound_blocked = true },
+]
+"#;
 const COMMAND: &str = "testnet emulate --plan plan.toml --output-directory run --nodes 4 \
     --load-count 1 --loss-percent 0 --accounts 100 --items 100 --group-count 2 --round-interval 1s \
     --threads 1 --start-delay 10s --drain-timeout 2m";
@@ -58,6 +69,19 @@ fn applies_each_phase_to_packets_or_names_the_missing_privilege() {
 }
 
 #[test]
+fn applies_the_classes_of_a_fleet_or_names_the_missing_privilege() {
+    let workspace = create_workspace(FLEET_PLAN);
+    if !can_create_machines() {
+        return workspace.assert_failure(COMMAND, "cannot create a ");
+    }
+    let report = workspace.run_command(COMMAND);
+    assert_eq!([&report["violations"], &report["unexpected_exit_count"]], [0; 2]);
+    assert!(report["total"]["applied"].as_u64() > Some(0), "{report}");
+    // The two blocked nodes keep dialling each other.
+    assert!(report["phases"][0]["network"]["blocked_count"].as_u64() > Some(0));
+}
+
+#[test]
 fn rejects_invalid_settings_before_creating_anything() {
     for (plan, flags, expected_text) in [
         (PLAN, "--uplink-mbit-per-second 0", "uplink_mbit_per_second is 0"),
@@ -65,6 +89,9 @@ fn rejects_invalid_settings_before_creating_anything() {
         (&PLAN.replace("loss_percent = 5", "loss_percent = 101"), "", "loss_percent is 101"),
         (&PLAN.replace("loss_percent", "churn_per_hour"), "", "no spare nodes"),
         (&PLAN.replace("rate = 30", "rate = 0"), "", "the plan's rate 0"),
+        (&FLEET_PLAN.replace("0.25", "25"), "", "fraction is 25"),
+        (&FLEET_PLAN.replace("3, 1", "0, 0"), "", "each of region_weights is 0"),
+        (&FLEET_PLAN.replace("unreachable", "slow"), "", "two classes have the name"),
     ] {
         let workspace = create_workspace(plan);
         workspace.assert_failure(&format!("{COMMAND} {flags}"), expected_text);

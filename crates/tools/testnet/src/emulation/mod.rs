@@ -20,12 +20,12 @@ use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::raise_open_file_limit;
 use dervanta_devnet::{ChainFlags, DevnetManifest, run_until_signal};
 use dervanta_load::Shard;
-use dervanta_plan::NodeSets;
+use dervanta_plan::{Fleet, NodeSets};
 use dervanta_types::Parameters;
 use dervanta_types::clock::get_unix_time_ms;
 
 use self::machines::Machines;
-use self::model::{NetworkState, Topology};
+use self::model::{NetworkState, Placement, Topology};
 use self::namespace::{Namespace, get_address};
 pub use self::options::EmulateOptions;
 use self::router::{Period, Router};
@@ -52,13 +52,14 @@ pub async fn run_emulation(options: &EmulateOptions) -> Result<TestnetReport> {
     let topology = Topology { node_count, load_count: options.load_count as usize };
     let (namespaces, devices): (Vec<_>, _) =
         (0..topology.count_machines()).map(Namespace::create_machine).collect::<Result<_>>()?;
-    let chain_id = prepare_directory(options, topology)?.chain_id;
+    let chain_id = prepare_directory(options, &plan.fleet, node_count)?.chain_id;
 
     let path = Layout(options.get_network_directory()).get_configuration_path();
     let sets = plan.resolve_nodes(&Configuration::read(&path)?)?;
     let start_time = (get_unix_time_ms() + start_delay.as_millis() as u64).div_ceil(1000);
     let periods = list_periods(options, &plan, &sets, Timeline { start_time });
-    let router = Router::start_workers(topology, devices, periods)?;
+    let placement = Placement::new(topology, &plan.fleet, &sets);
+    let router = Router::start_workers(placement, devices, periods)?;
     eprintln!("Starting {node_count} nodes; the first phase begins in {start_delay:?}");
     let mut machines = Machines::default();
     let result = run_until_signal(async {
@@ -119,9 +120,13 @@ fn resolve_start_delay(options: &EmulateOptions) -> Result<Duration> {
     Ok(delay)
 }
 
-fn prepare_directory(options: &EmulateOptions, topology: Topology) -> Result<DevnetManifest> {
-    let node_count = topology.node_count;
-    let regions = (0..node_count).map(|index| topology.get_region(index) as u8).collect();
+fn prepare_directory(
+    options: &EmulateOptions,
+    fleet: &Fleet,
+    node_count: usize,
+) -> Result<DevnetManifest> {
+    let regions =
+        if fleet.configured_regions { fleet.list_regions(node_count) } else { Vec::new() };
     let wide_area_delay = Duration::from_millis(Parameters::default().network_delay_ms);
     let network_delay = options.chain.network_delay.or(Some(wide_area_delay));
     let manifest = prepare_testnet(&PrepareOptions {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use dervanta_network::{LinkConditions, PeerId};
-use dervanta_plan::Conditions;
+use dervanta_plan::{Conditions, Fleet, MachineProfile, NodeSets};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -25,18 +25,29 @@ impl Topology {
     pub fn count_machines(self) -> usize {
         self.node_count + self.load_count
     }
+}
 
-    /// Nodes take the regions in turn, and load machines are spaced evenly over them.
-    pub fn get_region(self, machine_index: usize) -> usize {
-        match machine_index.checked_sub(self.node_count) {
-            None => machine_index % REGION_COUNT,
-            Some(load_index) => load_index * REGION_COUNT / self.load_count,
-        }
+/// The region and the profile of each machine.
+pub(super) struct Placement {
+    node_count: usize,
+    regions: Vec<u8>,
+    profiles: Vec<MachineProfile>,
+}
+
+impl Placement {
+    /// Load machines are spaced evenly over the regions, and belong to no class.
+    pub fn new(topology: Topology, fleet: &Fleet, sets: &NodeSets) -> Self {
+        let Topology { node_count, load_count } = topology;
+        let (mut regions, mut profiles) =
+            (fleet.list_regions(node_count), fleet.list_profiles(sets));
+        regions.extend((0..load_count).map(|index| (index * REGION_COUNT / load_count) as u8));
+        profiles.resize(topology.count_machines(), MachineProfile::default());
+        Self { node_count, regions, profiles }
     }
 
-    fn get_propagation_delay(self, source: usize, destination: usize) -> Duration {
+    fn get_propagation_delay(&self, source: usize, destination: usize) -> Duration {
         let [source, destination] =
-            [source, destination].map(|index| PeerId(self.get_region(index) as u32));
+            [source, destination].map(|index| PeerId(self.regions[index].into()));
         LinkConditions::compute_one_way_delay(source, destination, 0.0)
     }
 }
@@ -57,11 +68,24 @@ impl NetworkState {
         Self { settings, conditions: Conditions::default(), silent_nodes: BTreeSet::new() }
     }
 
-    fn is_blocked(&self, topology: Topology, ends: [usize; 2]) -> bool {
-        let is_between_nodes = ends.iter().all(|&index| index < topology.node_count);
-        (is_between_nodes && self.conditions.is_link_blocked(ends))
+    fn is_blocked(&self, placement: &Placement, source: usize, packet: PacketHeader) -> bool {
+        let ends = [source, packet.destination];
+        let is_between_nodes = ends.iter().all(|&index| index < placement.node_count);
+        let is_filtered = packet.is_connection_request
+            && placement.profiles[packet.destination].is_inbound_blocked;
+        (is_between_nodes && (is_filtered || self.conditions.is_link_blocked(ends)))
             || ends.iter().any(|index| self.silent_nodes.contains(index))
     }
+}
+
+/// The properties of a packet that the model uses.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct PacketHeader {
+    /// Index of the receiving machine.
+    pub destination: usize,
+    pub byte_count: usize,
+    /// Whether it is a TCP segment with SYN and without ACK.
+    pub is_connection_request: bool,
 }
 
 /// Reason that a packet does not arrive.
@@ -73,44 +97,49 @@ pub(super) enum DropCause {
 }
 
 /// The path from one machine to all others.
-pub(super) struct Uplink {
-    topology: Topology,
+pub(super) struct Uplink<'a> {
+    placement: &'a Placement,
     source: usize,
     /// Time at which the last queued packet has been transmitted.
     idle_time: Instant,
     rng: StdRng,
 }
 
-impl Uplink {
-    pub fn new(topology: Topology, source: usize, now: Instant) -> Self {
-        Self { topology, source, idle_time: now, rng: StdRng::seed_from_u64(source as u64) }
+impl<'a> Uplink<'a> {
+    pub fn new(placement: &'a Placement, source: usize, now: Instant) -> Self {
+        Self { placement, source, idle_time: now, rng: StdRng::seed_from_u64(source as u64) }
     }
 
-    /// Returns the time at which a packet of `byte_count` bytes, sent at `now`, reaches `destination`.
+    /// Returns the time at which `packet`, sent at `now`, reaches its destination.
     pub fn schedule_packet(
         &mut self,
         state: &NetworkState,
-        destination: usize,
-        byte_count: usize,
+        packet: PacketHeader,
         now: Instant,
     ) -> Result<Instant, DropCause> {
-        let LinkSettings { loss_percent, uplink_mbit_per_second } = state.settings;
+        let PacketHeader { destination, byte_count, .. } = packet;
+        let [sender, receiver] =
+            [self.source, destination].map(|index| &self.placement.profiles[index]);
+        let class_loss_percent =
+            sender.loss_percent.into_iter().chain(receiver.loss_percent).reduce(f64::max);
+        let LinkSettings { loss_percent, uplink_mbit_per_second } =
+            state.settings.replace_values(class_loss_percent, sender.uplink_mbit_per_second);
         if self.idle_time > now + MAX_QUEUE_DELAY {
             return Err(DropCause::QueueOverflow);
         }
         self.idle_time = self.idle_time.max(now);
         // A load machine represents many players, who do not share an uplink.
-        if self.source < self.topology.node_count {
+        if self.source < self.placement.node_count {
             let mbit_count = byte_count as f64 * 8.0 / 1e6;
             self.idle_time += Duration::from_secs_f64(mbit_count / uplink_mbit_per_second);
         }
-        if state.is_blocked(self.topology, [self.source, destination]) {
+        if state.is_blocked(self.placement, self.source, packet) {
             return Err(DropCause::Blocked);
         }
         if self.rng.random_bool(loss_percent / 100.0) {
             return Err(DropCause::RandomLoss);
         }
-        Ok(self.idle_time + self.topology.get_propagation_delay(self.source, destination))
+        Ok(self.idle_time + self.placement.get_propagation_delay(self.source, destination))
     }
 }
 
@@ -128,10 +157,27 @@ mod tests {
         [source, destination]: [usize; 2],
         packet_count: usize,
     ) -> Vec<Result<u128, DropCause>> {
+        send_packets(&create_placement(), state, source, create_packet(destination), packet_count)
+    }
+
+    fn create_placement() -> Placement {
+        Placement::new(TOPOLOGY, &Fleet::default(), &NodeSets::new(TOPOLOGY.node_count, &[], 0))
+    }
+
+    fn create_packet(destination: usize) -> PacketHeader {
+        PacketHeader { destination, byte_count: 1250, is_connection_request: false }
+    }
+
+    fn send_packets(
+        placement: &Placement,
+        state: &NetworkState,
+        source: usize,
+        packet: PacketHeader,
+        packet_count: usize,
+    ) -> Vec<Result<u128, DropCause>> {
         let now = Instant::now();
-        let mut uplink = Uplink::new(TOPOLOGY, source, now);
-        let results =
-            (0..packet_count).map(|_| uplink.schedule_packet(state, destination, 1250, now));
+        let mut uplink = Uplink::new(placement, source, now);
+        let results = (0..packet_count).map(|_| uplink.schedule_packet(state, packet, now));
         results.map(|result| result.map(|time| (time - now).as_millis())).collect()
     }
 
@@ -153,6 +199,36 @@ mod tests {
         let results = send_burst(&state, [16, 0], 100_000);
         let lost_count = results.iter().filter(|result| result.is_err()).count();
         assert!((900..1100).contains(&lost_count), "{lost_count}");
+    }
+
+    #[test]
+    fn applies_a_class_to_the_uplink_and_to_the_loss_in_both_directions() {
+        let mut placement = create_placement();
+        placement.profiles[2].uplink_mbit_per_second = Some(1.0);
+        placement.profiles[3].loss_percent = Some(100.0);
+        let send_packet = |[source, destination]: [usize; 2]| {
+            send_packets(
+                &placement,
+                &NetworkState::new(SETTINGS),
+                source,
+                create_packet(destination),
+                1,
+            )[0]
+        };
+        assert_eq!([[2, 13], [13, 2]].map(send_packet), [Ok(150), Ok(141)]);
+        assert_eq!([[3, 0], [0, 3]].map(send_packet), [Err(DropCause::RandomLoss); 2]);
+    }
+
+    #[test]
+    fn drops_only_the_connection_requests_of_nodes_to_a_blocked_machine() {
+        let mut placement = create_placement();
+        placement.profiles[2].is_inbound_blocked = true;
+        let is_blocked = |(source, destination, is_connection_request)| {
+            let packet = PacketHeader { is_connection_request, ..create_packet(destination) };
+            send_packets(&placement, &NetworkState::new(SETTINGS), source, packet, 1)[0].is_err()
+        };
+        let cases = [(0, 2, true), (0, 2, false), (2, 0, true), (16, 2, true)];
+        assert_eq!(cases.map(is_blocked), [true, false, false, false]);
     }
 
     #[test]

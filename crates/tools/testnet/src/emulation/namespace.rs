@@ -12,23 +12,35 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
+use super::model::PacketHeader;
+
 pub(super) const MTU_BYTES: usize = 1500;
 const SUBNET: &str = "10.200.0.0/16";
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
 const DEVICE_NAME: &str = "uplink";
 /// Packets that wait for the router. The limit is so high that only the router drops any.
 const DEVICE_QUEUE_LENGTH: usize = 20_000;
+const TCP_PROTOCOL_NUMBER: u8 = 6;
+const TCP_FLAGS_OFFSET: usize = 13;
+const SYN_FLAG: u8 = 0x02;
+const ACK_FLAG: u8 = 0x10;
 
 /// Returns the address of the emulated machine `machine_index`.
 pub(super) fn get_address(machine_index: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + machine_index as u32)
 }
 
-/// Returns the index of the machine to which the IPv4 `packet` is addressed.
-pub(super) fn find_destination(packet: &[u8]) -> Option<usize> {
+/// Returns `None` unless `packet` is an IPv4 packet to the address of a machine index.
+pub(super) fn parse_header(packet: &[u8]) -> Option<PacketHeader> {
     let header: &[u8; 20] = packet.first_chunk().filter(|header| header[0] >> 4 == 4)?;
     let address = u32::from_be_bytes(*header.last_chunk()?);
-    Some(address.checked_sub(FIRST_ADDRESS.to_bits())? as usize)
+    let flags = packet.get(4 * usize::from(header[0] & 0x0f) + TCP_FLAGS_OFFSET);
+    Some(PacketHeader {
+        destination: address.checked_sub(FIRST_ADDRESS.to_bits())? as usize,
+        byte_count: packet.len(),
+        is_connection_request: header[9] == TCP_PROTOCOL_NUMBER
+            && flags.is_some_and(|flags| flags & (SYN_FLAG | ACK_FLAG) == SYN_FLAG),
+    })
 }
 
 /// The network stack of one emulated machine.

@@ -16,8 +16,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::setpriority_process;
 use tun_rs::SyncDevice;
 
-use super::model::{DropCause, NetworkState, Topology, Uplink};
-use super::namespace::{MTU_BYTES, find_destination};
+use super::model::{DropCause, NetworkState, Placement, Uplink};
+use super::namespace::{MTU_BYTES, parse_header};
 use crate::PacketCounts;
 
 /// Time between two passes of a worker. A wake-up for each packet would cost more than the nodes do.
@@ -33,7 +33,7 @@ pub(super) struct Period {
 }
 
 struct Shared {
-    topology: Topology,
+    placement: Placement,
     devices: Vec<SyncDevice>,
     periods: Vec<Period>,
     is_stopped: AtomicBool,
@@ -48,17 +48,17 @@ pub(super) struct Router {
 impl Router {
     /// Takes each machine's device, and `periods` in order, of which the first has started.
     pub fn start_workers(
-        topology: Topology,
+        placement: Placement,
         devices: Vec<SyncDevice>,
         periods: Vec<Period>,
     ) -> Result<Self> {
         let core_count = thread::available_parallelism()?.get();
         let worker_count = core_count.div_ceil(CORES_PER_WORKER).min(devices.len());
-        let shared = Arc::new(Shared { topology, devices, periods, is_stopped: false.into() });
+        let shared = Arc::new(Shared { placement, devices, periods, is_stopped: false.into() });
         let mut router = Self { shared, workers: Vec::new() };
         for worker_index in 0..worker_count {
             let shared = router.shared.clone();
-            let sources = (worker_index..topology.count_machines()).step_by(worker_count).collect();
+            let sources = (worker_index..shared.devices.len()).step_by(worker_count).collect();
             let builder = thread::Builder::new().name("router".to_owned());
             router
                 .workers
@@ -120,10 +120,10 @@ impl<'a> Worker<'a> {
     fn route_packets(mut self, sources: Vec<usize>) -> Vec<PacketCounts> {
         // A user namespace does not permit this. The counts then show any late packets.
         let _ = setpriority_process(None, WORKER_NICE_VALUE);
-        let Shared { topology, devices, periods, is_stopped } = self.shared;
+        let Shared { placement, devices, periods, is_stopped } = self.shared;
         let mut poll_time = Instant::now();
         let mut uplinks: Vec<_> =
-            sources.iter().map(|&source| Uplink::new(*topology, source, poll_time)).collect();
+            sources.iter().map(|&source| Uplink::new(placement, source, poll_time)).collect();
         let mut descriptors: Vec<_> = (sources.iter())
             .map(|&source| PollFd::from_borrowed_fd(devices[source].as_fd(), PollFlags::IN))
             .collect();
@@ -158,19 +158,19 @@ impl<'a> Worker<'a> {
         let mut buffer = [0; MTU_BYTES];
         while let Ok(length) = device.recv(&mut buffer) {
             let (bytes, now) = (&buffer[..length], Instant::now());
-            let destination =
-                find_destination(bytes).filter(|&index| index < self.shared.devices.len());
-            let Some(destination) = destination else { continue };
+            let header =
+                parse_header(bytes).filter(|header| header.destination < self.shared.devices.len());
+            let Some(header) = header else { continue };
             counts.sent_count += 1;
             counts.sent_bytes += length as u64;
-            match uplink.schedule_packet(state, destination, length, now) {
+            match uplink.schedule_packet(state, header, now) {
                 Ok(arrival_time) => {
                     self.next_sequence_number += 1;
                     self.packets.push(Reverse(Packet {
                         arrival_time,
                         sequence_number: self.next_sequence_number,
                         read_delay: now - previous_poll_time,
-                        destination,
+                        destination: header.destination,
                         bytes: bytes.into(),
                     }));
                 }

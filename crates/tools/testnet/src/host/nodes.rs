@@ -14,6 +14,7 @@ use dervanta_devnet::process::{Process, ProcessSet};
 use dervanta_node::LogFormat;
 use dervanta_node::keys::{KeyDirectory, SigningHistory};
 use dervanta_node::upgrade_test_node;
+use dervanta_plan::MachineProfile;
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::ChainId;
 use rand::seq::IteratorRandom;
@@ -168,7 +169,8 @@ impl Host {
         let mut started_count = 0;
         for index in self.indices.clone() {
             if !self.is_running(index)? {
-                processes.insert_process(index, self.spawn_node(index, None, false)?);
+                let process = self.spawn_node(index, None, false, MachineProfile::default())?;
+                processes.insert_process(index, process);
                 started_count += 1;
             }
         }
@@ -192,6 +194,7 @@ impl Host {
         index: usize,
         executable: Option<&Path>,
         has_partition_file: bool,
+        profile: MachineProfile,
     ) -> Result<Process> {
         let Self { options, configuration, layout, .. } = self;
         let default_thread_count = compute_thread_count(configuration.get_nodes_per_host())?;
@@ -216,6 +219,7 @@ impl Host {
         let executable = executable.or(options.node_executable.as_deref());
         let mut command = builder.build_command(index, executable)?;
         command.extend(options.region.map(|region| format!("--region={region}")));
+        command.extend(profile.list_node_arguments());
         command.extend_from_slice(&options.node_arguments);
         let process = Process::spawn(&command, &layout.get_log_path(index))?;
         let pid_path = layout.get_node_directory(index).join("node.pid");

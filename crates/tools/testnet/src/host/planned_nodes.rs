@@ -9,7 +9,7 @@ use dervanta_devnet::files::ignore_missing;
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::ProcessSet;
 use dervanta_node::keys::SigningHistory;
-use dervanta_plan::{Conditions, Machine, NodeSets, Nodes, Plan, Step};
+use dervanta_plan::{Conditions, Machine, MachineProfile, NodeSets, Nodes, Plan, Step};
 
 use super::nodes::Host;
 use super::record::StartCause;
@@ -21,6 +21,8 @@ pub(super) struct PlannedNodes<'a> {
     has_partition_files: bool,
     /// The conditions of each phase.
     conditions: Vec<Conditions>,
+    /// The profile of each genesis validator.
+    profiles: Vec<MachineProfile>,
     /// The phase in progress, or 0 before the first.
     pub phase_index: usize,
     /// The nodes that have started at some time.
@@ -46,6 +48,7 @@ impl<'a> PlannedNodes<'a> {
             has_partition_files: !host.options.external_network_faults
                 && plan.iter_steps().any(is_partition),
             conditions: plan.list_conditions(sets),
+            profiles: plan.fleet.list_profiles(sets),
             phase_index: 0,
             indices: BTreeSet::new(),
             emptied_indices: BTreeSet::new(),
@@ -96,7 +99,8 @@ impl Machine for PlannedNodes<'_> {
             (false, false) => StartCause::Restart,
         };
         let executable = self.will_lie(index).then_some(&*self.byzantine_executable);
-        let process = self.host.spawn_node(index, executable, self.has_partition_files)?;
+        let profile = self.profiles.get(index).copied().unwrap_or_default();
+        let process = self.host.spawn_node(index, executable, self.has_partition_files, profile)?;
         self.processes.insert_process(index, process);
         self.recorder.record_start(index, cause);
         Ok(())

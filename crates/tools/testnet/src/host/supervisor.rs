@@ -56,6 +56,16 @@ impl<'a> Supervisor<'a> {
         timeline.check_remaining_time(convert_to_offset_ms(plan.get_duration()))?;
         let byzantine_executable =
             resolve_byzantine_executable(host.options.byzantine_executable.as_deref())?;
+        ensure!(
+            host.options.external_network_faults || !plan.fleet.has_network_settings(),
+            "the fleet sets regions or links, which a host cannot apply; \
+             use `testnet emulate`, or another tool with --external-network-faults"
+        );
+        ensure!(
+            plan.fleet.configured_regions
+                || host.configuration.get_region(0).or(host.options.region).is_none(),
+            "the fleet has configured_regions = false, which conflicts with --region, --regions and --wan"
+        );
         for phase in &plan.phases {
             ensure!(
                 host.options.external_network_faults
