@@ -19,9 +19,22 @@ These are compared by reasoning; nothing was measured.
 | Accept them if several sources agree | There may be one source, and agreement is no proof. |
 | Derive them | A distance needs the receipts of all earlier heights up to the longest expiry, which may be lost. A draw's closing depends on the state's queue and budget. |
 | Store the results without them in the results log | An empty list of events would be a wrong answer. The height would also count as repaired, and its digest would reject the complete record. |
-| **Store them in a log of their own** | Chosen. The height stays missing from the results log, so a replay still completes it if the block arrives. Events answer `unavailable`, and a receipt search scans the 60 heights below the expiry. |
+| **Store them in a log of their own** | Chosen. The height stays missing from the results log, so a replay still completes it if the block arrives. Events answer `unavailable`. |
 
 Imported results are not published. Objects are immutable, and a second publisher with the complete record would reject the object for ever.
+
+## Finding a receipt
+
+A query has an ID and an expiry, and the expiry block's `inclusion_distances` name the receipt's block. The first version dropped that unverified list and scanned 60 heights, although a transaction is valid for up to a day and by default for up to 120 heights. Such receipts were `unknown`. So were those whose expiry block was lost, which let one lost block cost the proofs of others.
+
+| Option | Verdict |
+| --- | --- |
+| Scan the whole window in one request | A day has 172,800 heights at 500 ms, and any invented ID with a lost expiry block would start that. |
+| Index the receipts of the day below each gap | About 1 GB at 3,000 transactions a second (estimated), with its own recovery and repair. |
+| Trust the source's distances | One faulty source would hide receipts permanently. |
+| **Read the stated block first, and otherwise scan with a cursor** | Chosen. A receipt has its own proof, so a false distance costs only time. |
+
+One request scans the free validity, which covers every default expiry. The node remembers where each of 65,536 scans stopped, answers `read_limit`, and continues at the next request or within `wait_ms`.
 
 ## When and from whom
 

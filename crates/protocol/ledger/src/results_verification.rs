@@ -10,8 +10,8 @@ use crate::compute_max_entry_results_bytes;
 /// Decodes the part of the versioned results in `bytes` that the proven `record` commits to. Returns
 /// `None` if that part is false or incomplete.
 ///
-/// No hash covers `inclusion_distances`, `draw_changes` or the ticket lists of a block of protocol
-/// version 1, so those lists are empty in the returned value.
+/// No hash covers `draw_changes` or the ticket lists of a block of protocol version 1, so those lists
+/// are empty in the returned value. Its `inclusion_distances` are unverified, and may only order a search.
 pub fn decode_proven_results(bytes: &[u8], record: &HistoryRecord) -> Option<BlockResults> {
     let (height, entry) = (record.get_height(), &record.entry);
     if bytes.len() > compute_max_entry_results_bytes(entry) {
@@ -20,7 +20,8 @@ pub fn decode_proven_results(bytes: &[u8], record: &HistoryRecord) -> Option<Blo
     let bytes = &mut bytes.strip_prefix(&[BlockResults::FORMAT_VERSION])?;
     let mut results = BlockResults::default();
     (results.height, results.receipts, results.retired_ids) = take_value(bytes)?;
-    let _inclusion_distances: Vec<u32> = take_value(bytes)?;
+    results.inclusion_distances = take_value(bytes)?;
+    results.inclusion_distances.truncate(results.retired_ids.count_ids());
     results.finished_draws = take_value(bytes)?;
     let is_proven = results.height == height
         // A leaf omits an absent `fee`, so a `group` without one could have the bytes of a true `fee`.

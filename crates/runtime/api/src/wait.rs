@@ -118,8 +118,13 @@ impl Context {
             if response.state.is_some() || Instant::now() >= deadline {
                 return Ok(response);
             }
+            let is_unfinished = (response.results.iter())
+                .any(|result| result.cause == Some(UnknownCause::ReadLimit));
             // A response takes ten times the memory of its queries.
             drop(response);
+            if is_unfinished {
+                continue;
+            }
             // Only a new certificate can make an outcome provable.
             let is_ready = |progress: &Progress| progress.height > read_progress.height;
             self.wait_for_progress(deadline, is_ready).await?;

@@ -39,7 +39,7 @@ pub(super) type RetiredNeighbors = [Option<LeafProof<TransactionId>>; 2];
 /// A block's results, with what it takes to find and prove their entries.
 pub(super) struct IndexedResults {
     pub results: Arc<BlockResults>,
-    /// Imported results lack `inclusion_distances` and `draw_changes`.
+    /// Imported results lack `draw_changes`, and their `inclusion_distances` are unverified.
     pub is_imported: bool,
     /// The ID prefix and the index of each receipt, ascending.
     receipt_index: Vec<(u32, u32)>,

@@ -215,7 +215,10 @@ fn no_altered_or_omitted_byte_changes_the_proven_results_of_a_refund_or_settleme
         let mut history = History::default();
         (1..payout_height).for_each(|_| _ = history.append_entry(entry.clone()));
         let record = history.append_entry(entry);
-        let decode_results = |bytes: &[u8]| dervanta_ledger::decode_proven_results(bytes, &record);
+        let decode_results = |bytes: &[u8]| {
+            let results = dervanta_ledger::decode_proven_results(bytes, &record)?;
+            Some(BlockResults { inclusion_distances: Vec::new(), ..results })
+        };
 
         let bytes = encoding::encode_versioned(&results);
         let proven_bytes = bytes.len() - get_encoded_size(&results.draw_changes);

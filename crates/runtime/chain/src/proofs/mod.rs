@@ -17,6 +17,7 @@ use dervanta_types::api::ApiError;
 use parking_lot::Mutex;
 
 pub(crate) use self::finished_draws::DroppedDraws;
+use self::receipts::ScanCursors;
 use self::validator_owners::ValidatorOwners;
 use self::version1_keys::Version1Keys;
 use crate::ChainState;
@@ -34,6 +35,7 @@ pub(crate) struct ProofService {
     pub validator_owners: ValidatorOwners,
     version1_keys: Version1Keys,
     dropped_draws: DroppedDraws,
+    scan_cursors: ScanCursors,
     /// It bounds the memory and the CPU time of ticket proofs, and is never held for a disk read.
     ticket_tree_lock: Mutex<()>,
 }
@@ -68,6 +70,7 @@ impl ProofService {
             validator_owners,
             version1_keys,
             dropped_draws,
+            scan_cursors: ScanCursors::default(),
             ticket_tree_lock: Mutex::default(),
         }
     }

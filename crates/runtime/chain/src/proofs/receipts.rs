@@ -1,20 +1,44 @@
 //! Finds and proves the outcomes of transactions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dervanta_api::{Access, ReadError, ReadResult, TransactionService};
 use dervanta_types::api::*;
 use dervanta_types::*;
+use quick_cache::sync::Cache;
 
 use super::ProofService;
 use crate::head::check_finality;
 use crate::recent::{IndexedResults, RECENT_BLOCK_COUNT, RecentBlocks, RetiredNeighbors};
 use crate::stored_chain::{RecordCondition, StoredChain};
 
-/// Maximum number of disk reads in each of a search's two passes. It exceeds the number of
-/// candidate heights of one query, so a client that repeats the unresolved queries makes progress.
-const MAX_DISK_READ_COUNT: usize = MAX_EXPIRY_DISTANCE as usize + 4;
+/// Maximum number of reads of expiry blocks, and of blocks that are known to hold a receipt.
+const MAX_DISK_READ_COUNT: usize = 64;
+const MAX_SCAN_CURSOR_COUNT: usize = 1 << 16;
+
+/// For each ID and expiry, the highest height that the scan of its validity window has yet to read.
+pub(super) struct ScanCursors(Cache<(TransactionId, Height), u64>);
+
+impl Default for ScanCursors {
+    fn default() -> Self {
+        Self(Cache::new(MAX_SCAN_CURSOR_COUNT))
+    }
+}
+
+/// The blocks that can hold a receipt.
+#[derive(Clone, Copy)]
+enum Location {
+    /// This node has executed the transaction at this height.
+    Known(Height),
+    /// An untrusted source states this height.
+    Claimed(Height),
+    /// At most [`MAX_EXPIRY_DISTANCE`] below the expiry, or in a recent block without an expiry.
+    Near,
+    /// Anywhere in the validity window. This request scans it downward from this height.
+    Window(u64),
+}
 
 /// What a search knows about one transaction.
 enum Finding {
@@ -22,8 +46,8 @@ enum Finding {
     Pending,
     /// Not included, and it can still be.
     NotIncluded,
-    /// Possibly included, but no receipt has been found. Holds the height of its block, if known.
-    Unresolved(Option<Height>),
+    /// Possibly included, but no receipt has been found.
+    Unresolved(Location),
     /// Possibly included, but the search could not read a block that it needs.
     Incomplete(UnknownCause),
     /// Its expiry is height 0, at which nothing executes and which has no history entry to prove.
@@ -151,18 +175,32 @@ impl ProofService {
                 Finding::NotIncluded
             }
             _ => Finding::Unresolved(
-                expiry.and_then(|expiry| state.ledger.find_inclusion_height(id, expiry)),
+                (expiry.and_then(|expiry| state.ledger.find_inclusion_height(id, expiry)))
+                    .map_or(Location::Near, Location::Known),
             ),
         });
         let (findings, recent) = (findings.collect(), state.recent.clone());
+        let parameters = state.get_parameters();
+        let (scan_distance, max_expiry_distance) =
+            (parameters.get_free_expiry_distance(), parameters.get_max_expiry_distance());
         drop((pending, state));
 
-        let causes = vec![None; queries.len()];
-        let mut search =
-            Search { stored: &self.stored, recent, tip_height, access, queries, findings, causes };
+        let mut search = Search {
+            stored: &self.stored,
+            cursors: &self.scan_cursors,
+            recent,
+            tip_height,
+            scan_distance,
+            max_expiry_distance,
+            access,
+            queries,
+            findings,
+            causes: vec![None; queries.len()],
+        };
         search.find_cached_receipts();
         search.find_expired_transactions()?;
         search.find_stored_receipts()?;
+        search.advance_cursors();
         search.record_unindexed_blocks()?;
         Ok(search.into_findings())
     }
@@ -211,8 +249,12 @@ fn build_result(
 /// A search of the blocks up to `tip_height`. It holds no lock.
 struct Search<'a> {
     stored: &'a StoredChain,
+    cursors: &'a ScanCursors,
     recent: Arc<RecentBlocks>,
     tip_height: Height,
+    /// Distance between the ends of the part of a validity window that one request scans.
+    scan_distance: u64,
+    max_expiry_distance: u64,
     access: Access,
     queries: &'a [ReceiptQuery],
     findings: Vec<Finding>,
@@ -221,10 +263,16 @@ struct Search<'a> {
 }
 
 /// The disk reads of one pass. Damaged records count separately, so that they starve no intact one.
-#[derive(Default)]
 struct ReadCounts {
+    limit: usize,
     intact: usize,
     damaged: usize,
+}
+
+impl Default for ReadCounts {
+    fn default() -> Self {
+        Self { limit: MAX_DISK_READ_COUNT, intact: 0, damaged: 0 }
+    }
 }
 
 impl Search<'_> {
@@ -254,7 +302,14 @@ impl Search<'_> {
         });
         self.scan_results(indices_by_height, &mut ReadCounts::default(), |results, id| {
             Some(match results.search_retired_ids(id)? {
-                Ok(index) => Finding::Unresolved(results.results.get_inclusion_height(index)),
+                Ok(index) => {
+                    Finding::Unresolved(match results.results.get_inclusion_height(index) {
+                        height if results.is_imported => {
+                            Location::Claimed(height.unwrap_or(results.results.height))
+                        }
+                        height => height.map_or(Location::Near, Location::Known),
+                    })
+                }
                 Err(index) => {
                     Finding::Expired(results.results.height, results.prove_neighbors(index)?)
                 }
@@ -262,25 +317,64 @@ impl Search<'_> {
         })
     }
 
-    /// Reads first the blocks that are known to hold a receipt, then the candidates of included
+    /// Reads first the blocks that are stated to hold a receipt, then the candidates of included
     /// transactions, and last those of transactions whose expiry block is lost.
     fn find_stored_receipts(&mut self) -> ReadResult<()> {
-        let get_priority = |entry: (&Finding, &Option<UnknownCause>)| match entry {
-            (_, Some(UnknownCause::ReadLimit)) => None,
-            (Finding::Unresolved(Some(_)), _) => Some(0),
-            (_, None) => Some(1),
-            (_, Some(_)) => Some(2),
-        };
-        let priorities = Vec::from_iter(self.findings.iter().zip(&self.causes).map(get_priority));
+        let has_expiry_block = Vec::from_iter(self.causes.iter().map(Option::is_none));
         let mut read_counts = ReadCounts::default();
-        for priority in (0..3).map(Some) {
+        let indices_by_height = self.group_unresolved_queries(|index| match self.findings[index] {
+            Finding::Unresolved(Location::Known(height) | Location::Claimed(height)) => {
+                Some(height)
+            }
+            _ => None,
+        });
+        self.scan_results(indices_by_height, &mut read_counts, find_receipt)?;
+
+        let is_deferred =
+            Vec::from_iter(self.causes.iter().map(|&cause| cause == Some(UnknownCause::ReadLimit)));
+        for (index, &ReceiptQuery { id, expiry }) in self.queries.iter().enumerate() {
+            let needs_window = match self.findings[index] {
+                Finding::Unresolved(Location::Claimed(_)) => true,
+                Finding::Unresolved(Location::Near) => !has_expiry_block[index],
+                _ => false,
+            };
+            if let Some(expiry) = expiry.filter(|_| needs_window) {
+                let last_height = self.cursors.0.get(&(id, expiry)).unwrap_or(expiry.0);
+                self.findings[index] = Finding::Unresolved(Location::Window(last_height));
+            }
+        }
+        // The limit exceeds the candidates of one query, so that each repetition makes progress.
+        read_counts.limit = self.scan_distance as usize + 4;
+        for is_included in [true, false] {
             let indices_by_height = self.group_unresolved_queries(|index| {
-                let is_selected = priorities[index] == priority;
+                let is_selected = has_expiry_block[index] == is_included
+                    && !is_deferred[index]
+                    && !matches!(self.findings[index], Finding::Unresolved(Location::Known(_)));
                 is_selected.then(|| self.iter_candidate_heights(index)).into_iter().flatten()
             });
             self.scan_results(indices_by_height, &mut read_counts, find_receipt)?;
         }
         Ok(())
+    }
+
+    /// Makes the next request continue each unfinished scan, and restart each finished one.
+    fn advance_cursors(&mut self) {
+        for (index, &ReceiptQuery { id, expiry }) in self.queries.iter().enumerate() {
+            if let (Finding::Unresolved(Location::Window(_)), Some(expiry)) =
+                (&self.findings[index], expiry)
+                && self.causes[index] != Some(UnknownCause::ReadLimit)
+            {
+                let first_height = *self.get_candidate_range(index).start();
+                if first_height <= self.get_first_valid_height(expiry)
+                    || self.stored.are_results_pruned(Height(first_height))
+                {
+                    self.cursors.0.remove(&(id, expiry));
+                } else {
+                    self.cursors.0.insert((id, expiry), first_height - 1);
+                    self.causes[index] = Some(UnknownCause::ReadLimit);
+                }
+            }
+        }
     }
 
     /// A query without an expiry searches only `recent`, so it is incomplete if that lacks a block.
@@ -302,19 +396,33 @@ impl Search<'_> {
         self.tip_height.0.saturating_sub(RECENT_BLOCK_COUNT as u64) + 1
     }
 
+    fn get_first_valid_height(&self, expiry: Height) -> u64 {
+        expiry.0.saturating_sub(self.max_expiry_distance).max(1)
+    }
+
+    /// Returns the heights that this request searches for the query at `index`.
+    fn get_candidate_range(&self, index: usize) -> RangeInclusive<u64> {
+        let Some(expiry) = self.queries[index].expiry else {
+            return self.get_first_recent_height()..=self.tip_height.0;
+        };
+        match self.findings[index] {
+            Finding::Unresolved(Location::Known(height) | Location::Claimed(height)) => {
+                height.0..=height.0
+            }
+            Finding::Unresolved(Location::Window(last_height)) => {
+                let first_height = last_height.saturating_sub(self.scan_distance);
+                first_height.max(self.get_first_valid_height(expiry))..=last_height
+            }
+            _ => {
+                expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE).max(1)..=expiry.min(self.tip_height).0
+            }
+        }
+    }
+
     /// Returns the heights that may hold the receipt of the query at `index`, newest first.
     fn iter_candidate_heights(&self, index: usize) -> impl Iterator<Item = Height> + use<'_> {
         let ReceiptQuery { id, expiry } = self.queries[index];
-        let first_height = match expiry {
-            Some(expiry) => expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE),
-            None => self.get_first_recent_height(),
-        };
-        let last_height = expiry.unwrap_or(self.tip_height).min(self.tip_height);
-        let heights = match self.findings[index] {
-            Finding::Unresolved(Some(height)) => height.0..=height.0,
-            _ => first_height.max(1)..=last_height.0,
-        };
-        heights.rev().map(Height).filter(move |&height| {
+        self.get_candidate_range(index).rev().map(Height).filter(move |&height| {
             self.recent.may_contain_receipt(height, &id).unwrap_or(expiry.is_some())
         })
     }
@@ -360,6 +468,10 @@ impl Search<'_> {
                             self.findings[index] = finding;
                         }
                     }
+                    // A repetition can still find the receipt, whatever else was unreadable.
+                    Err(UnknownCause::ReadLimit) => {
+                        self.causes[index] = Some(UnknownCause::ReadLimit)
+                    }
                     Err(cause) => _ = self.causes[index].get_or_insert(*cause),
                 }
             }
@@ -380,7 +492,7 @@ impl Search<'_> {
                 RecordCondition::Damaged => (&mut read_counts.damaged, UnknownCause::Unavailable),
                 RecordCondition::Intact => (&mut read_counts.intact, UnknownCause::ReadLimit),
             };
-            if *read_count == MAX_DISK_READ_COUNT {
+            if *read_count >= read_counts.limit {
                 return Ok(Err(cause));
             }
             *read_count += 1;

@@ -426,8 +426,7 @@ async fn serves_imported_results_without_draw_events_until_their_blocks_arrive()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the imported receipt is not found")]
-async fn known_issue_imported_receipt_with_a_distant_expiry_is_not_found() {
+async fn imported_receipt_with_a_distant_expiry_is_found() {
     let mut fixture = Fixture::with_parameters(Parameters::default());
     fixture.options.snapshot_interval = 20;
     let mut node = fixture.start_node().await;
@@ -453,5 +452,49 @@ async fn known_issue_imported_receipt_with_a_distant_expiry_is_not_found() {
         api::ReceiptQuery { id: results.receipts[0].transaction_id, expiry: Some(Height(65)) };
     let result = node.api.get_receipts(&[query], 0).await.results.remove(0);
     assert!(result.expiry_proof.is_none());
-    assert!(result.receipt_proof.is_some(), "known issue: the imported receipt is not found");
+    assert!(result.receipt_proof.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_a_receipt_whose_expiry_block_is_lost_or_states_a_false_inclusion_height() {
+    const EXPIRY: u64 = 400;
+    for claimed_distance in [None, Some(0), Some(7), Some(EXPIRY as u32 - 1), Some(u32::MAX)] {
+        let mut fixture = Fixture::with_parameters(Parameters::default());
+        fixture.options.snapshot_interval = 110;
+        let mut node = fixture.start_node().await;
+        let transaction = [fixture.sign_transfer(0, EXPIRY, 1)];
+        let query = [fixture.create_query(&transaction[0])];
+        node.commit_transactions(&[]);
+        node.commit_transactions(&transaction);
+        node.commit_empty_blocks(560);
+        node.stop_node().await;
+        let open_log = |name| HeightLog::open(fixture.get_data_path(name)).unwrap();
+        let read_results = |height| open_log("results").read(height).unwrap().unwrap();
+        let receipt_record = read_results(2);
+        let mut results: BlockResults = encoding::decode_versioned(&read_results(EXPIRY)).unwrap();
+        for log_name in ["blocks", "results"] {
+            for heights in [1..=2, EXPIRY..=EXPIRY] {
+                open_log(log_name).erase_records(heights).unwrap();
+            }
+        }
+        let node = fixture.start_node().await;
+        let stored = &node.chain.stored;
+        node.certify_state();
+        stored.find_lost_records();
+        stored.set_unavailable_height(Some(Height(EXPIRY)));
+        assert!(stored.import_results(Height(2), &receipt_record).unwrap());
+        if let Some(distance) = claimed_distance {
+            results.inclusion_distances = vec![distance];
+            assert!(
+                stored
+                    .import_results(Height(EXPIRY), &encoding::encode_versioned(&results))
+                    .unwrap()
+            );
+        }
+
+        let result = node.api.get_receipts(&query, 0).await.results.remove(0);
+        assert_eq!(result.cause, Some(api::UnknownCause::ReadLimit), "{claimed_distance:?}");
+        let result = node.api.get_receipts(&query, api::MAX_WAIT_MS).await.results.remove(0);
+        assert_eq!(result.receipt_proof.unwrap().receipt.leaf.transaction_id, query[0].id);
+    }
 }
