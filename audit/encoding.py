@@ -285,6 +285,7 @@ FAILURE_NAMES = """
     recovery_key_required unknown_collection not_collection_issuer supply_cap_exceeded
     royalty_bypassed admission_key_required account_limit_exceeded version_conflict
     precondition_required channel_number_used channel_number_early sales_suspended
+    key_change_limit_exceeded
 """
 CREATED = define_variants(
     nothing=UNIT,

@@ -6,9 +6,16 @@ from audit.items import get_item
 from audit.state import State, fail_unless
 from audit.transactions import EMPTY_GROUP, Body
 
+OPTIONAL_VERSION_OPERATIONS = (
+    "transfer_item",
+    "burn_item",
+    "create_draw",
+    "create_draw_with_rules",
+)
 
-def list_required_records(body: Body) -> set[tuple[str, int]]:
-    """Returns the kind and the record's ID of each precondition that `body` needs."""
+
+def list_versioned_records(body: Body) -> set[tuple[str, int]]:
+    """Returns the kind and the ID of each record whose version `body` may need to state."""
     records: set[tuple[str, int | None]] = set()
     key_holders: dict[str, int | None] = {}  # None stands for an account that `body` creates.
     for entry in body.operations:
@@ -21,8 +28,7 @@ def list_required_records(body: Body) -> set[tuple[str, int]]:
             key_holders[fields["public_key"]] = account
         if name in ("recover_account", "set_recovery_key"):
             records.add(("recovery", account))
-        is_listing_change = name in ("list_item", "cancel_listing")
-        if is_listing_change or (body.group is not EMPTY_GROUP and name != "buy_item"):
+        if name != "buy_item":
             holders = [fields, *fields.get("terms", fields).get("prizes", [])]
             item_ids = [each["item"] for each in holders if "item" in each]
             records |= {("item", each) for bit, each in enumerate(item_ids) if not mask >> bit & 1}
@@ -53,7 +59,18 @@ def check_preconditions(state: State, body: Body) -> None:
             version = state.get_recovery_version(fields["account"])
             fail_unless(version == fields["version"], "version_conflict")
             stated_records.add((kind, fields["account"]))
-    fail_unless(list_required_records(body) <= stated_records, "precondition_required")
+    for _, record_id in list_versioned_records(body) - stated_records:
+        fail_unless(_may_omit_version(state, body, record_id), "precondition_required")
+
+
+def _may_omit_version(state: State, body: Body, record_id: int) -> bool:
+    name, _ = split_variant(body.operations[0]["operation"])
+    if body.group is not EMPTY_GROUP or name not in OPTIONAL_VERSION_OPERATIONS:
+        return False
+    if record_id >= len(state.items):
+        return True
+    item = state.items[record_id]
+    return bool(item["version"] == "0" or item["owner"] != body.signers[0])
 
 
 def index_channels(state: State) -> dict[int, Json]:

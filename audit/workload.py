@@ -10,7 +10,7 @@ from nacl.signing import SigningKey
 from audit.client import Client
 from audit.encoding import Json
 from audit.groups import Signer, Step, build_group
-from audit.preconditions import list_required_records
+from audit.preconditions import list_versioned_records
 from audit.record import get_time_ms
 from audit.state import read_version
 from audit.transactions import EMPTY_GROUP, FIRST_SALT, Body, Transaction, sign_transaction
@@ -121,7 +121,7 @@ class Workload:
     def _add_versions(self, body: Body) -> Body:
         """Adds the required preconditions, with the last known versions."""
         preconditions: list[Json] = []
-        for kind, record_id in sorted(list_required_records(body)):
+        for kind, record_id in sorted(list_versioned_records(body)):
             version = self.known_versions.get((kind, record_id), "0")
             if kind == "item":
                 versions = sorted(

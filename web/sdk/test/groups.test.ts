@@ -228,6 +228,7 @@ describe.concurrent('keys', () => {
     expect(await client.sendTransaction(delayed)).toMatchObject({ failure: 'version_conflict' });
     expect((await client.getKeyHistory(id)).value.replacedKeys).toMatchObject([
       { keyPrefix: signer.publicKey.slice(0, 16) },
+      { keyPrefix: '00'.repeat(8) },
     ]);
   });
 

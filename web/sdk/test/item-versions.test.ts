@@ -5,9 +5,10 @@ import {
   computeTransactionId,
   getListingVersion,
   listPreconditions,
+  type Operation,
   type Transaction,
 } from '../src/index.js';
-import { startFixture } from './support/fixture.js';
+import { describeDraw, startFixture } from './support/fixture.js';
 import { startProxy } from './support/proxy.js';
 
 const {
@@ -52,6 +53,44 @@ async function connectSlowClient() {
   const options = { endpoints: [proxy], readTimeoutMs: 120_000, requestTimeoutMs: 120_000 };
   return { slowClient: await connectClient(options), releaseReads };
 }
+
+test('a default transfer, burn or prize fails after its item has left and returned', async () => {
+  const { item } = await mintItem();
+  const gift = { type: 'transfer_item', item, recipient: buyer.account } as const;
+  const operations: Operation[] = [
+    gift,
+    { type: 'burn_item', item },
+    { ...describeDraw(1), prizes: [{ type: 'item', id: item }] },
+  ];
+  for (const failure of ['precondition_required', 'version_conflict']) {
+    const delayed = await Promise.all(
+      operations.map((entry) => client.signOperation(seller, entry, { validForMs: 600_000 })),
+    );
+    expect(await client.executeOperation(seller, gift)).toMatchObject(APPLIED);
+    const refund = { ...gift, recipient: seller.account };
+    expect(await client.executeOperation(buyer, refund)).toMatchObject(APPLIED);
+    for (const transaction of delayed)
+      expect(await client.predictFailure(transaction)).toMatchObject({ code: failure });
+    expect(await client.sendTransactions(delayed)).toMatchObject(delayed.map(() => ({ failure })));
+  }
+});
+
+test('an ordered list transfers new, traded and just bought items without stated versions', async () => {
+  const { item: tradedItem } = await mintItem();
+  await applyOperation(seller, { type: 'cancel_listing', item: tradedItem });
+  const item = await createRecord(buyer, { type: 'mint_item', name: 'Shield' });
+  await applyOperation(buyer, { type: 'list_item', item, price: 5n });
+  const operations: Operation[] = [
+    { type: 'mint_item', name: 'Shield' },
+    { type: 'transfer_item', item: item + 1, recipient: 2 },
+    { type: 'transfer_item', item: tradedItem, recipient: 2 },
+    { type: 'buy_item', item, price: 5n },
+    { type: 'transfer_item', item, recipient: 2 },
+  ];
+  const entries = operations.map((operation) => ({ operation }));
+  const result = await client.sendInOrder(seller, entries, { channel: 9, firstNumber: 0 });
+  expect(result).toMatchObject({ status: 'applied', appliedCount: operations.length });
+});
 
 test('signs nothing without the version that the caller has read', async () => {
   const transfer = { type: 'transfer_item', item: 0, recipient: 1 } as const;

@@ -1,7 +1,11 @@
 //! The operations that change an account's keys.
 
+use std::sync::Arc;
+
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::{AccountId, Failure, Height, RecordVersion, TransactionBody};
+use dervanta_types::{
+    AccountId, Failure, Height, KeyAuthority, RecordVersion, ReplacedKey, TransactionBody,
+};
 
 use crate::execution::BlockScope;
 use crate::keys::KeyRecords;
@@ -17,18 +21,25 @@ impl Ledger {
         &mut self,
         account: AccountId,
         key: Ed25519PublicKey,
+        authority: KeyAuthority,
         context: &BlockContext,
     ) -> Result<(), Failure> {
         let BlockContext { version, height, parameters, .. } = *context;
         let (old_key, _) = self.accounts.get_layout().get_keys(account);
         if version.has_key_history() && key != old_key {
+            let mut history = Arc::unwrap_or_clone(self.key_histories.get_record(account));
             // A plain transaction has no precondition, so a change back would revive it.
-            if self.key_histories.get_record(account).has_replaced_key(key, height) {
+            if history.has_replaced_key(key, height) {
                 return Err(Failure::WeakPublicKey);
             }
             let last_height = Height(height.0 + parameters.get_max_expiry_distance());
-            (self.key_histories)
-                .edit_record(account, |history| history.add_replaced_key(old_key, last_height));
+            let entry = ReplacedKey::new(old_key, last_height);
+            if version.retains_replaced_keys() {
+                history.add_replaced_key(entry, authority, height)?;
+            } else {
+                history.add_version_3_key(entry);
+            }
+            self.key_histories.edit_record(account, |record| *record = history);
         }
         self.accounts
             .edit_keys(account, |keys| (keys.public_key, keys.change.height) = (key, height));
@@ -60,7 +71,7 @@ impl Ledger {
     ) -> Result<(), Failure> {
         self.check_recovery_cosigner(body, account)?;
         let version = self.compute_recovery_version(scope, body, account)?;
-        self.change_key(account, key, scope.context)?;
+        self.change_key(account, key, KeyAuthority::RecoveryKey, scope.context)?;
         self.set_recovery_version(account, version);
         Ok(())
     }

@@ -65,7 +65,9 @@ impl Ledger {
                 self.set_listing(scope, body, sender, item, None)?
             }
             Operation::BuyItem { item, price } => self.buy_item(sender, item, price)?,
-            Operation::ChangeKey { public_key } => self.change_key(sender, public_key, context)?,
+            Operation::ChangeKey { public_key } => {
+                self.change_key(sender, public_key, KeyAuthority::AccountKey, context)?
+            }
             Operation::SetRecoveryKey { recovery_key } => {
                 self.set_recovery_key(scope, body, sender, recovery_key)?;
             }

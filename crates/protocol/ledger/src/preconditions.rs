@@ -1,6 +1,8 @@
 //! The checks of a transaction's preconditions, and the channels that it advances.
 
-use dervanta_types::{Failure, Owner, Precondition, PreconditionKey, TransactionBody};
+use dervanta_types::{
+    Failure, ItemId, Owner, Precondition, PreconditionKey, RecordVersion, TransactionBody,
+};
 
 use crate::Ledger;
 
@@ -10,7 +12,23 @@ impl Ledger {
         for precondition in body.get_preconditions() {
             precondition.check_value(self.read_value(precondition.get_key())?)?;
         }
-        body.find_missing_precondition().map_or(Ok(()), |_| Err(Failure::PreconditionRequired))
+        (body.find_missing_precondition())
+            .or_else(|| self.iter_missing_item_versions(body).next())
+            .map_or(Ok(()), |_| Err(Failure::PreconditionRequired))
+    }
+
+    /// Returns the unversioned items of `body` that may have left its sender and returned. An item
+    /// of another owner fails its operation instead.
+    fn iter_missing_item_versions(
+        &self,
+        body: &TransactionBody,
+    ) -> impl Iterator<Item = PreconditionKey> {
+        let needs_version = |item: &ItemId| {
+            (self.items.get_row(item.0)).is_some_and(|row| {
+                row.owner == Owner::Account(body.sender) && row.version != RecordVersion(0)
+            })
+        };
+        body.list_unversioned_items().into_iter().filter(needs_version).map(PreconditionKey::Item)
     }
 
     /// No write set covers the channels, so this follows the last check of `body`.
@@ -24,8 +42,9 @@ impl Ledger {
 
     /// Adds each precondition that `body` requires, with its value in this state.
     pub fn add_current_versions(&self, body: TransactionBody) -> TransactionBody {
-        let keys = body.list_required_preconditions().into_iter();
-        body.with_preconditions(keys.map(|key| self.create_precondition(key)))
+        let mut keys = body.list_required_preconditions();
+        keys.extend(self.iter_missing_item_versions(&body));
+        body.with_preconditions(keys.into_iter().map(|key| self.create_precondition(key)))
     }
 
     /// Returns the precondition with the value of `key` in this state, or 0 for a missing record.

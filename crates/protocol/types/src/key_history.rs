@@ -4,10 +4,16 @@ use dervanta_crypto::{Ed25519PublicKey, define_byte_array};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Height, RecordVersion};
+use crate::{Failure, Height, RecordVersion};
 
-/// A recovery pays for no state and works in a full one, so the record has a fixed bound.
-const MAX_REPLACED_KEY_COUNT: usize = 16;
+/// Maximum number of unexpired keys that `ChangeKey` has replaced since the last recovery.
+pub const MAX_KEY_CHANGE_COUNT: usize = 32;
+/// Maximum number of unexpired keys that `RecoverAccount` has replaced.
+pub const MAX_RECOVERY_COUNT: usize = 16;
+/// Number of entries that protocol version 3 retains.
+const VERSION_3_ENTRY_COUNT: usize = 16;
+/// The `key_prefix` of the entry that follows a key which a recovery has replaced.
+const RECOVERY_MARKER: KeyPrefix = KeyPrefix([0; 8]);
 
 define_byte_array!(
     /// The first bytes of a key. A collision only makes an account choose another key.
@@ -20,7 +26,7 @@ define_byte_array!(
 pub struct KeyHistory {
     /// The version that a `RecoverAccount` or `SetRecoveryKey` must state, and that each replaces.
     pub recovery_version: RecordVersion,
-    /// The last 16 replaced keys, oldest first.
+    /// The replaced keys, oldest first. An entry with a `key_prefix` of zeros marks a recovery.
     pub replaced_keys: Vec<ReplacedKey>,
 }
 
@@ -33,6 +39,22 @@ pub struct ReplacedKey {
     pub last_height: Height,
 }
 
+impl ReplacedKey {
+    /// Returns the entry of `key`, whose signatures expire by `last_height`.
+    pub fn new(key: Ed25519PublicKey, last_height: Height) -> Self {
+        Self { key_prefix: KeyPrefix(key.0.as_chunks().0[0]), last_height }
+    }
+}
+
+/// The key that authorizes the replacement of an account's key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum KeyAuthority {
+    /// The account's key signs a `ChangeKey`.
+    AccountKey,
+    /// The recovery key signs a `RecoverAccount`.
+    RecoveryKey,
+}
+
 impl KeyHistory {
     /// Returns whether a signature from before a replacement of `key` can be valid at `height`.
     pub fn has_replaced_key(&self, key: Ed25519PublicKey, height: Height) -> bool {
@@ -40,12 +62,41 @@ impl KeyHistory {
             .any(|entry| key.0.starts_with(&entry.key_prefix.0) && height <= entry.last_height)
     }
 
-    /// Records that `key` is replaced, and that its signatures expire by `last_height`.
-    pub fn add_replaced_key(&mut self, key: Ed25519PublicKey, last_height: Height) {
-        if self.replaced_keys.len() >= MAX_REPLACED_KEY_COUNT {
+    /// Appends `entry` at `height`, and removes only the entries that have expired.
+    ///
+    /// Each `authority` has its own limit, and a recovery resets that of the account's key. A thief
+    /// of that key thus uses up neither the recoveries nor the changes that follow one.
+    pub fn add_replaced_key(
+        &mut self,
+        entry: ReplacedKey,
+        authority: KeyAuthority,
+        height: Height,
+    ) -> Result<(), Failure> {
+        let is_unexpired = |entry: &ReplacedKey| height <= entry.last_height;
+        let is_marker = |entry: &&ReplacedKey| entry.key_prefix == RECOVERY_MARKER;
+        let entries = self.replaced_keys.iter().filter(|entry| is_unexpired(entry));
+        let is_at_limit = match authority {
+            KeyAuthority::AccountKey => {
+                entries.rev().take_while(|entry| !is_marker(entry)).count() >= MAX_KEY_CHANGE_COUNT
+            }
+            KeyAuthority::RecoveryKey => entries.filter(is_marker).count() >= MAX_RECOVERY_COUNT,
+        };
+        if is_at_limit {
+            return Err(Failure::KeyChangeLimitExceeded);
+        }
+        self.replaced_keys.retain(is_unexpired);
+        self.replaced_keys.push(entry);
+        if authority == KeyAuthority::RecoveryKey {
+            self.replaced_keys.push(ReplacedKey { key_prefix: RECOVERY_MARKER, ..entry });
+        }
+        Ok(())
+    }
+
+    /// Appends `entry` in a block of protocol version 3, which evicts even an unexpired entry.
+    pub fn add_version_3_key(&mut self, entry: ReplacedKey) {
+        if self.replaced_keys.len() >= VERSION_3_ENTRY_COUNT {
             self.replaced_keys.remove(0);
         }
-        let key_prefix = KeyPrefix(key.0.as_chunks().0[0]);
-        self.replaced_keys.push(ReplacedKey { key_prefix, last_height });
+        self.replaced_keys.push(entry);
     }
 }

@@ -106,6 +106,11 @@ impl ProtocolVersion {
         self >= Self::V3
     }
 
+    /// Returns whether a key history retains every replaced key until its signatures have expired.
+    pub fn retains_replaced_keys(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether preconditions order listings and recoveries, instead of sequence numbers.
     pub fn has_record_versions(self) -> bool {
         self >= Self::V4

@@ -108,6 +108,8 @@ pub enum Failure {
     ChannelNumberEarly,
     #[error("the block's timestamp is past the draw's close time, but is not confirmed yet")]
     SalesSuspended,
+    #[error("the account has reached its daily limit of key changes or of recoveries")]
+    KeyChangeLimitExceeded,
 }
 
 /// What an applied transaction created.

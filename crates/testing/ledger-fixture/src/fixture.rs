@@ -267,7 +267,7 @@ impl Fixture {
         let (expiry, mut block) = (self.ledger.get_height().0 + 1, Vec::new());
         for ((sender, operation), salt) in operations.iter().cloned().zip(0..) {
             let mut transaction = build_transaction(sender, expiry, salt, operation);
-            if transaction.body.find_missing_precondition().is_some() {
+            if !transaction.body.list_versioned_records().is_empty() {
                 let mut fixture = self.clone();
                 fixture.execute_block(&block);
                 transaction = fixture.add_current_versions(transaction);

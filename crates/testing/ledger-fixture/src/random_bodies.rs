@@ -68,7 +68,10 @@ impl Draft<'_> {
             body.extensions = Default::default();
         }
         body.expiry = self.ledger.get_height().get_next();
-        let mut keys = body.list_required_preconditions();
+        let mut keys = match self.rng.random_bool(0.5) {
+            true => body.list_versioned_records(),
+            false => body.list_required_preconditions(),
+        };
         keys.extend(
             self.rng.random_bool(0.1).then_some(PreconditionKey::Channel(payer, ChannelId(1))),
         );

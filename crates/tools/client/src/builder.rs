@@ -20,7 +20,7 @@ pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation
 #[derive(Debug, Clone)]
 #[must_use]
 pub struct TransactionBuilder {
-    sender: AccountId,
+    pub(crate) sender: AccountId,
     operation: Operation,
     group: AtomicGroup,
     memo: Option<String>,
@@ -123,10 +123,30 @@ impl TransactionBuilder {
 
     /// Returns each of [`TransactionBody::list_versioned_records`] once.
     pub fn list_versioned_records(&self) -> Vec<PreconditionKey> {
+        BTreeSet::from_iter(self.create_outline().list_versioned_records()).into_iter().collect()
+    }
+
+    /// Returns the items that a plain transaction gives up without a stated version.
+    pub(crate) fn list_unversioned_items(&self) -> Vec<ItemId> {
+        let body = self.create_outline();
+        let mut items = body.list_unversioned_items();
+        let required_keys = body.list_required_preconditions();
+        items.retain(|&item| {
+            let key = PreconditionKey::Item(item);
+            !self.preconditions.contains_key(&key) && !required_keys.contains(&key)
+        });
+        items
+    }
+
+    /// Returns a body with only the signers and the operations.
+    pub(crate) fn create_outline(&self) -> TransactionBody {
         let body =
             TransactionBody::new(self.sender, Height(0), 0, Amount(0), self.operation.clone());
-        let keys = body.with_group(self.group.clone()).list_versioned_records();
-        BTreeSet::from_iter(keys).into_iter().collect()
+        if self.has_group() { body.with_group(self.group.clone()) } else { body }
+    }
+
+    fn has_group(&self) -> bool {
+        !self.group.cosigners.is_empty() || !self.group.operations.is_empty()
     }
 
     /// Returns whether `signer` must sign the transaction.
@@ -143,8 +163,8 @@ impl TransactionBuilder {
         self = new_keys.into_iter().fold(self, Self::add_cosigning_key);
 
         let expiry = self.select_expiry(quote)?;
-        let mut extensions = Vec::from_iter(self.memo.map(TransactionExtension::Memo));
-        if !self.group.cosigners.is_empty() || !self.group.operations.is_empty() {
+        let mut extensions = Vec::from_iter(self.memo.take().map(TransactionExtension::Memo));
+        if self.has_group() {
             extensions.push(TransactionExtension::Group(Box::new(self.group)));
         }
         if !self.preconditions.is_empty() {

@@ -74,16 +74,26 @@ impl Client {
         signer: &Signer,
         builder: TransactionBuilder,
     ) -> Result<Transaction, ClientError> {
+        self.sign_versioned_builder(signer, self.read_item_versions(builder).await?).await
+    }
+
+    /// Performs [`Self::sign_builder`], but reads no version.
+    pub(crate) async fn sign_versioned_builder(
+        &self,
+        signer: &Signer,
+        builder: TransactionBuilder,
+    ) -> Result<Transaction, ClientError> {
         let has_items = builder.iter_versioned_items().next().is_some();
         let _guard = OptionFuture::from(has_items.then(|| self.signing_mutex.lock())).await;
-        let mut transaction = self.prepare_transaction(builder).await?;
+        let mut transaction = self.prepare_versioned_builder(builder).await?.0;
         signer.sign_transaction(&self.config.chain_id, &mut transaction)?;
         self.record_listings(&transaction.body);
         Ok(transaction)
     }
 
     /// Returns the unsigned transaction of `builder` at the current prices. The precondition of each
-    /// item also accepts the client's [earlier listings](Self::record_listings).
+    /// item also accepts the client's [earlier listings](Self::record_listings). A plain transfer,
+    /// burn or draw gets the current version of each item for which it states none.
     pub async fn prepare_transaction(
         &self,
         builder: TransactionBuilder,
@@ -93,6 +103,13 @@ impl Client {
 
     /// Performs [`Self::prepare_transaction`], and also returns the quote.
     pub async fn prepare_quoted_transaction(
+        &self,
+        builder: TransactionBuilder,
+    ) -> Result<(Transaction, Quote), ClientError> {
+        self.prepare_versioned_builder(self.read_item_versions(builder).await?).await
+    }
+
+    async fn prepare_versioned_builder(
         &self,
         mut builder: TransactionBuilder,
     ) -> Result<(Transaction, Quote), ClientError> {

@@ -36,6 +36,7 @@ mod files;
 mod height_cache;
 mod height_store;
 mod history;
+mod item_versions;
 mod keys;
 mod marketplace;
 mod node;

@@ -3,6 +3,9 @@
 //! The channel's next number is the only record of progress, so the sender stores nothing. It signs
 //! a window of transactions from that number, waits for their outcomes, and reads the number again.
 
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+
 use dervanta_types::api::MAX_REQUEST_ENTRY_COUNT;
 use dervanta_types::*;
 use tokio::time::Instant;
@@ -38,7 +41,9 @@ impl Client {
         builders: &[TransactionBuilder],
         mut on_applied: impl FnMut(usize, Option<Execution>),
     ) -> Result<(), ClientError> {
-        let sender = OrderedSender { client: self, signer, position, builders };
+        let versioned_builders = BTreeMap::new();
+        let mut sender =
+            OrderedSender { client: self, signer, position, builders, versioned_builders };
         sender.check_forms().await?;
         let (mut start_index, mut window_length) = (0, MAX_REQUEST_ENTRY_COUNT);
         let (mut executions, mut progress_time) = (Vec::new(), Instant::now());
@@ -86,6 +91,8 @@ struct OrderedSender<'a> {
     signer: &'a Signer,
     position: ChannelPosition,
     builders: &'a [TransactionBuilder],
+    /// The unapplied builders whose item versions have been read, by index.
+    versioned_builders: BTreeMap<usize, TransactionBuilder>,
 }
 
 impl OrderedSender<'_> {
@@ -122,21 +129,57 @@ impl OrderedSender<'_> {
         Ok(applied_count.min(self.builders.len() as u64) as usize)
     }
 
+    /// Reads the item versions that the builders at `indices` lack. Returns the leading indices whose
+    /// versions cannot depend on an unapplied transaction of the list, and at least one.
+    async fn read_versions(&mut self, indices: Range<usize>) -> Result<Range<usize>, ClientError> {
+        let (client, start_index) = (self.client, indices.start);
+        self.versioned_builders = self.versioned_builders.split_off(&start_index);
+        if self.versioned_builders.is_empty() {
+            let builder = client.read_item_versions(self.create_builder(start_index)).await?;
+            self.versioned_builders.insert(start_index, builder);
+        }
+        let (mut named_ids, mut unread_entries) = (HashSet::new(), Vec::new());
+        for index in indices.clone() {
+            if !self.versioned_builders.contains_key(&index) {
+                let items = self.builders[index].list_unversioned_items();
+                if items.iter().any(|&item| named_ids.contains(&RecordId::Item(item))) {
+                    break;
+                }
+                unread_entries.push((index, items));
+            }
+            named_ids.extend(self.builders[index].create_outline().list_named_ids());
+        }
+        let items = Vec::from_iter(unread_entries.iter().flat_map(|entry| &entry.1).copied());
+        let states = client.read_item_states(&items).await?;
+        let sender = Owner::Account(self.signer.get_account());
+        for (index, items) in unread_entries {
+            // An item that does not exist yet will have version 0.
+            if items.iter().filter_map(|&item| states.get_owner(item)).any(|owner| owner != sender)
+            {
+                break;
+            }
+            let builder = client.add_item_versions(self.create_builder(index), &states);
+            self.versioned_builders.insert(index, builder);
+        }
+        Ok(start_index..indices.end.min(start_index + self.versioned_builders.len()))
+    }
+
     /// A window of several ends within `balance`. Nodes would drop the transactions that follow an
     /// emptied account, and their outcomes would take until their expiry.
     async fn sign_window(
-        &self,
+        &mut self,
         start_index: usize,
         max_length: usize,
         balance: Amount,
     ) -> Result<Vec<Transaction>, ClientError> {
         let (mut transactions, mut size_bytes, mut cost) = (Vec::new(), 0, 0);
-        for index in (start_index..self.builders.len()).take(max_length) {
+        let end_index = self.builders.len().min(start_index + max_length);
+        for index in self.read_versions(start_index..end_index).await? {
             if size_bytes + MAX_TRANSACTION_BYTES > MAX_CHUNK_BYTES {
                 break;
             }
-            let transaction =
-                self.client.sign_builder(self.signer, self.create_builder(index)).await?;
+            let builder = self.versioned_builders[&index].clone();
+            let transaction = self.client.sign_versioned_builder(self.signer, builder).await?;
             cost += sum_stated_coins(&transaction.body);
             if cost > balance.0.into() && !transactions.is_empty() {
                 break;

@@ -44,7 +44,7 @@ impl Request {
     pub(crate) fn with_current_versions(self, model: &Model) -> Self {
         let body =
             TransactionBody::new(self.sender, Height(0), 0, Amount(0), self.operation.clone());
-        body.list_required_preconditions().into_iter().fold(self, |request, key| {
+        body.list_versioned_records().into_iter().fold(self, |request, key| {
             request.with_precondition(key, model.read_precondition_value(key).unwrap_or(0))
         })
     }

@@ -49,6 +49,7 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   precondition_required: 'The transaction does not state the version of a record that it changes',
   channel_number_used: 'The channel has already applied this number',
   channel_number_early: 'The channel has not applied all lower numbers yet',
+  key_change_limit_exceeded: 'The account has reached its daily limit of key changes',
   sales_suspended: 'The chain’s time is past the draw’s close, but is not confirmed yet',
 };
 

@@ -19,8 +19,16 @@ import { copyData } from '../transaction/copy.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { measureTransaction } from '../transaction/fees.js';
 import { createPlan } from '../transaction/parties.js';
+import { isReference, listIds } from '../transaction/references.js';
 import type { Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
+import {
+  hasOwner,
+  listUnversionedItems,
+  readItems,
+  readOwnedItems,
+  selectVersions,
+} from './item-versions.js';
 import type { Reader } from './reader.js';
 import type { Sender, SignOptions } from './sender.js';
 
@@ -201,6 +209,40 @@ export class OrderedSend {
     return this.reader.retryRead(() => read().catch(recordCause), signal);
   }
 
+  /**
+   * Stores the missing item versions in the next `maxLength` operations. Returns the leading ones whose
+   * versions cannot depend on an unapplied operation, and at least one.
+   */
+  async #readVersions(maxLength: number, signal: AbortSignal): Promise<OrderedOperation[]> {
+    const signer = { type: 'account', id: this.signer.account } as const;
+    const namedItems = new Set<number>();
+    const candidates: { entry: OrderedOperation; items: number[] }[] = [];
+    for (const entry of this.#operations.slice(
+      this.#appliedCount,
+      this.#appliedCount + maxLength,
+    )) {
+      const { operation, itemVersions } = entry;
+      const items = listUnversionedItems([{ signer, operation }], itemVersions);
+      if (items.some((item) => namedItems.has(item))) break;
+      candidates.push({ entry, items });
+      for (const { kind, id } of listIds(operation))
+        if (kind === 'item' && !isReference(id)) namedItems.add(id);
+    }
+    const [firstItems = [], ...laterItems] = candidates.map(({ items }) => items);
+    const firstRecords = await readOwnedItems(this.reader, firstItems, signer.id, { signal });
+    const laterRecords = await readItems(this.reader, laterItems.flat(), { signal });
+    const entries: OrderedOperation[] = [];
+    for (const { entry, items } of candidates) {
+      const records = entries.length === 0 ? firstRecords : laterRecords;
+      // An item that does not exist yet will have version 0.
+      const existingRecords = items.flatMap((item) => records.get(item) ?? []);
+      if (entries.length > 0 && !existingRecords.every((item) => hasOwner(item, signer.id))) break;
+      entry.itemVersions = [...(entry.itemVersions ?? []), ...selectVersions(items, records)];
+      entries.push(entry);
+    }
+    return entries;
+  }
+
   /** It ends where the balance may, since nodes drop a transaction whose sender cannot pay its fee. */
   async #signWindow(maxLength: number, signal: AbortSignal): Promise<Transaction[]> {
     const [{ channel, firstNumber, maxFee }, { signer }] = [this.#options, this];
@@ -208,10 +250,8 @@ export class OrderedSend {
     const readAccount = () => this.reader.getValue(ACCOUNT_TABLE, signer.account, { signal });
     let { balance } = (await this.#retryRead(readAccount, signal)).value;
     let byteCount = 0;
-    for (const { operation, ...options } of this.#operations.slice(
-      this.#appliedCount,
-      this.#appliedCount + maxLength,
-    )) {
+    const entries = await this.#retryRead(() => this.#readVersions(maxLength, signal), signal);
+    for (const { operation, ...options } of entries) {
       const number = firstNumber + this.#appliedCount + transactions.length;
       const transaction = await this.sender.signSteps([{ signer, operation }], {
         ...options,

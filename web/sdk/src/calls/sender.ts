@@ -6,10 +6,10 @@ import { Semaphore } from '../semaphore.js';
 import { Pacing } from '../send/pacing.js';
 import { type SendOptions, type SendResult, sendTransactions } from '../send/send.js';
 import { type CallOptions, waitUntil } from '../timing.js';
-import { type BodyOptions, createBody } from '../transaction/body.js';
+import { type BodyOptions, createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { getDefaultExpiryDistance, type Quote, quoteBody } from '../transaction/fees.js';
-import { createUnsignedTransaction, listSigners } from '../transaction/group.js';
+import { createUnsignedTransaction, listSigners, type Plan } from '../transaction/group.js';
 import {
   createPlan,
   type GroupStep,
@@ -18,12 +18,13 @@ import {
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
-import { addOwnListings, signInCallOrder } from '../transaction/own-listings.js';
+import { addOwnListings, hasOwnListings, signInCallOrder } from '../transaction/own-listings.js';
 import { copyPreconditionOptions, PRECONDITION_OPTION_KEYS } from '../transaction/preconditions.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
 import { confirmExpiry, type SignedSendOptions } from './expiries.js';
+import { listUnversionedItems, readOwnedItems, selectVersions } from './item-versions.js';
 import {
   fetchPurchasedDraws,
   needsSimulation,
@@ -78,6 +79,8 @@ export class Sender {
     // A caller can quote a transaction with the options that will execute it.
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
     const plan = createPlan(steps, options);
+    options = { ...options, ...copyPreconditionOptions(options) };
+    if (needsVersionRead(plan, options)) options = await this.#addItemVersions(plan, options);
     options.itemVersions = addOwnListings(this.reader.view.keys.chainId, options);
     const context = await this.#getContext(options);
     const body = createBody(plan, context, options);
@@ -153,6 +156,18 @@ export class Sender {
     return { ...context, ...(options.salt !== undefined && { fixedPrices: basePrices }) };
   }
 
+  async #addItemVersions(plan: Plan, options: SignOptions): Promise<SignOptions> {
+    const { itemVersions = [] } = options;
+    const { sender } = createBody(plan, OFFLINE_CONTEXT, { itemVersions });
+    const items = listUnversionedItems(plan.steps, itemVersions);
+    const records = await readOwnedItems(this.reader, items, sender, options);
+    // Version 0 needs no precondition, unless a listing of this process can replace it.
+    const readVersions = selectVersions(items, records).filter(
+      ({ item, version }) => version !== 0n || hasOwnListings(this.reader.view.keys.chainId, item),
+    );
+    return { ...options, itemVersions: [...itemVersions, ...readVersions] };
+  }
+
   /** Builds the body of `steps`, awaits `checkBody`, and signs it. */
   async #createTransaction(
     steps: readonly GroupStep[],
@@ -168,6 +183,7 @@ export class Sender {
         'an explicit salt needs the option expiry; with the default, a repeated call would execute again',
       );
     }
+    if (needsVersionRead(plan, options)) options = await this.#addItemVersions(plan, options);
     // The expiry counts from the state's height, so the age of that state shortens the validity.
     const validityMs =
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
@@ -217,4 +233,9 @@ export class Sender {
     const releasePermit = await this.#precheckPermits.acquirePermit(options.signal);
     return predictFailure(this.reader, body, scope, options).finally(releasePermit);
   }
+}
+
+/** An explicit salt requests the same body each time, so its versions must not depend on the state. */
+function needsVersionRead({ steps }: Plan, { salt, itemVersions }: SignOptions): boolean {
+  return salt === undefined && listUnversionedItems(steps, itemVersions).length > 0;
 }

@@ -21,6 +21,8 @@ const ACCOUNT_ID_PAGE = definePage(defineRecord({ id: U32 }));
 export interface RecordLookup<R> {
   state: CertifiedState;
   record: R | undefined;
+  /** All records of its verified leaf. */
+  leaf?: R[];
 }
 
 /** Proves the current value of the record at `index` in `table`, or its absence. */
@@ -61,7 +63,7 @@ async function fetchProvenRecord<R>(
     const { state } = response.proof;
     await view.acceptCurrentState(node, state, query, signal);
     const record = verifyRecord(state.summary, table, index, response.proof.record);
-    if (record !== undefined) lookup = { state, record };
+    if (record !== undefined) lookup = { state, record, leaf: response.proof.record.leaf };
   }
   // Only draws leave the state, and `R` is then `Draw`.
   if (table.kind === 'draw')

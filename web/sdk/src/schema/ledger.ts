@@ -53,13 +53,25 @@ export const ACCOUNT = defineRecord<Account>({
 export interface KeyHistory {
   /** The version that a `recover_account` or `set_recovery_key` must state, and that each replaces. */
   recoveryVersion: bigint;
-  /** The first 8 bytes of each key to which the account cannot return until after `lastHeight`. */
+  /**
+   * The first 8 bytes of each key to which the account cannot return until after `lastHeight`. A
+   * prefix of zeros marks a recovery.
+   */
   replacedKeys: { keyPrefix: Hex; lastHeight: number }[];
 }
 
+/** Maximum number of `change_key` operations in a day, since the account's last recovery. */
+export const MAX_KEY_CHANGE_COUNT = 32;
+/** Maximum number of an account's recoveries in a day. */
+export const MAX_RECOVERY_COUNT = 16;
+const MAX_ENTRY_COUNT = (MAX_RECOVERY_COUNT + 1) * MAX_KEY_CHANGE_COUNT + 2 * MAX_RECOVERY_COUNT;
+
 export const KEY_HISTORY = defineRecord<KeyHistory>({
   recoveryVersion: U64,
-  replacedKeys: defineList(defineRecord({ keyPrefix: defineByteArray(8), lastHeight: U53 }), 16),
+  replacedKeys: defineList(
+    defineRecord({ keyPrefix: defineByteArray(8), lastHeight: U53 }),
+    MAX_ENTRY_COUNT,
+  ),
 });
 
 /** A counter that orders an account's transactions. One that is not listed has the next number 0. */

@@ -56,6 +56,7 @@ const FAILURES = [
   'channel_number_used',
   'channel_number_early',
   'sales_suspended',
+  'key_change_limit_exceeded',
 ] as const;
 
 /** Reason that an included transaction had no effect beyond its fee. */

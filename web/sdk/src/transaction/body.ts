@@ -10,7 +10,7 @@ import {
   checkPreconditionForm,
   createMissingVersionError,
   createPreconditions,
-  findMissingPrecondition,
+  listMissingPreconditions,
   type PreconditionOptions,
 } from './preconditions.js';
 
@@ -61,7 +61,7 @@ export function createBody(
   if (group) extensions.push({ type: 'group', ...group });
   const preconditions = createPreconditions(sender, options);
   checkPreconditionForm(preconditions, [{ type: 'account', id: sender }]);
-  const missingKey = findMissingPrecondition(plan.steps, group !== undefined, preconditions);
+  const [missingKey] = listMissingPreconditions(plan.steps, group !== undefined, preconditions);
   if (missingKey) throw createMissingVersionError(missingKey);
   if (preconditions.length > 0) extensions.push({ type: 'preconditions', preconditions });
   const expiry = options.expiry ?? height + getExpiryDistance(roundIntervalMs, options.validForMs);

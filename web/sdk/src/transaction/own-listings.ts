@@ -61,6 +61,12 @@ export function listOwnListings(chainId: Hex, item: number): bigint[] {
   return listingVersions.get(formatKey(chainId, item)) ?? [];
 }
 
+/** Returns whether `item` has a recorded listing, or a running call that may sign one. */
+export function hasOwnListings(chainId: Hex, item: number): boolean {
+  const key = formatKey(chainId, item);
+  return listingVersions.has(key) || pendingVersions.has(key);
+}
+
 /** Returns `options.itemVersions`, in which each version has the listings that can follow it. */
 export function addOwnListings(
   chainId: Hex,

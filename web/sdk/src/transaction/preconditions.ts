@@ -33,7 +33,10 @@ export type ItemVersion = { item: number; version: bigint } | { item: number; ve
 
 /** The state that a transaction expects. In any other, it fails. */
 export interface PreconditionOptions {
-  /** A listing or a cancellation needs its item's, and a group those of the items that it gives up. */
+  /**
+   * A listing or a cancellation needs its item's, and a group those of the items that it gives up. For
+   * a plain transfer, burn or draw, a `Client` reads the missing ones, and an offline signer assumes 0.
+   */
   itemVersions?: readonly ItemVersion[];
   /** A `set_recovery_key` or `recover_account` needs the `recoveryVersion` of `Client.getKeyHistory`. */
   recoveryVersions?: readonly { account: number; version: bigint }[];
@@ -179,15 +182,15 @@ export function listRequiredPreconditions(
   ];
 }
 
-/** Returns the first record whose version `steps` need, and `preconditions` lack. */
-export function findMissingPrecondition(
+/** Returns the records whose versions `steps` need, and `preconditions` lack. */
+export function listMissingPreconditions(
   steps: readonly Step[],
   isGroup: boolean,
   preconditions: readonly Precondition[],
-): PreconditionKey | undefined {
+): PreconditionKey[] {
   const getId = (value: Precondition | PreconditionKey) =>
     value.type === 'item' ? value.item : value.account;
-  return listRequiredPreconditions(steps, isGroup).find(
+  return listRequiredPreconditions(steps, isGroup).filter(
     (key) => !preconditions.some((other) => other.type === key.type && getId(other) === getId(key)),
   );
 }

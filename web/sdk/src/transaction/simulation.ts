@@ -15,15 +15,19 @@ import {
   type Channel,
   type Item,
   type KeyHistory,
+  MAX_KEY_CHANGE_COUNT,
+  MAX_RECOVERY_COUNT,
 } from '../schema/ledger.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
 import type { Precondition } from '../schema/transaction.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
-import { findMissingPrecondition } from './preconditions.js';
+import { listMissingPreconditions } from './preconditions.js';
 import { type Reference, resolveReferences } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
+
+const RECOVERY_MARKER = '00'.repeat(8);
 
 interface RecordByKind {
   account: Account;
@@ -124,11 +128,12 @@ export class Simulation {
   #checkPreconditions(): void {
     const { steps, signers, preconditions } = this.description;
     for (const precondition of preconditions) this.#checkPrecondition(precondition);
-    const key = findMissingPrecondition(
-      steps,
-      steps.length > 1 || signers.length > 1,
-      preconditions,
-    );
+    const isGroup = steps.length > 1 || signers.length > 1;
+    const key =
+      listMissingPreconditions(steps, isGroup, preconditions)[0] ??
+      listMissingPreconditions(steps, true, preconditions).find(
+        (key) => key.type === 'item' && this.#needsVersion(key.item),
+      );
     if (!key) return;
     const subject =
       key.type === 'item' ? `item ${key.item}` : `the recovery key of account ${key.account}`;
@@ -136,6 +141,12 @@ export class Simulation {
       'precondition_required',
       `the transaction does not state the version of ${subject}`,
     );
+  }
+
+  /** Returns whether a plain transaction that gives up the item `id` must state its version. */
+  #needsVersion(id: number): boolean {
+    const { owner, version } = this.records.item.get(id) ?? BURNED_ITEM;
+    return owner.type === 'account' && owner.id === this.description.payer && version !== 0n;
   }
 
   #checkPrecondition(precondition: Precondition): void {
@@ -179,7 +190,7 @@ export class Simulation {
         this.records.collection.set(newId, { issuer: signer, terms: operation, mintedCount: 0 });
         break;
       case 'change_key':
-        this.#changeKey(signer, operation.publicKey);
+        this.#changeKey(signer, operation);
         break;
       case 'transfer':
         this.#getRecord('account', operation.recipient);
@@ -223,7 +234,7 @@ export class Simulation {
         break;
       case 'recover_account':
         this.#checkRecoveryKey(operation.account);
-        this.#changeKey(operation.account, operation.publicKey);
+        this.#changeKey(operation.account, operation);
         break;
       case 'mint_editions':
         this.#mintEditions(signer, operation, newId);
@@ -239,20 +250,29 @@ export class Simulation {
     return true;
   }
 
-  #changeKey(id: number, publicKey: Hex): void {
+  #changeKey(id: number, { type, publicKey }: OperationOf<'change_key' | 'recover_account'>): void {
     const account = this.#getRecord('account', id);
     if (publicKey !== account.publicKey) {
       const history = this.records.keyHistory.get(id) ?? { recoveryVersion: 0n, replacedKeys: [] };
-      const isRevived = history.replacedKeys.some(
-        ({ keyPrefix, lastHeight }) =>
-          publicKey.startsWith(keyPrefix) && this.block.height < lastHeight,
-      );
-      if (isRevived)
+      const prefixes = history.replacedKeys
+        .filter(({ lastHeight }) => this.block.height < lastHeight)
+        .map(({ keyPrefix }) => keyPrefix);
+      if (prefixes.some((prefix) => publicKey.startsWith(prefix)))
         throw new Rejection(
           'weak_public_key',
           `account ${id} has replaced the key ${publicKey} within a day`,
         );
-      history.replacedKeys.push({ keyPrefix: account.publicKey, lastHeight: Infinity });
+      const isRecovery = type === 'recover_account';
+      const [count, maxCount] = isRecovery
+        ? [prefixes.filter((prefix) => prefix === RECOVERY_MARKER).length, MAX_RECOVERY_COUNT]
+        : [prefixes.length - 1 - prefixes.lastIndexOf(RECOVERY_MARKER), MAX_KEY_CHANGE_COUNT];
+      if (count >= maxCount)
+        throw new Rejection(
+          'key_change_limit_exceeded',
+          `account ${id} has reached its daily limit of ${maxCount} ${type} operations`,
+        );
+      for (const keyPrefix of [account.publicKey, ...(isRecovery ? [RECOVERY_MARKER] : [])])
+        history.replacedKeys.push({ keyPrefix, lastHeight: Infinity });
       this.records.keyHistory.set(id, history);
     }
     account.publicKey = publicKey;

@@ -1,5 +1,7 @@
 //! The versions of items and of recoveries.
 
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::Failure::*;
 use dervanta_types::Outcome::Failed;
 use dervanta_types::encoding::hash_value;
@@ -76,17 +78,29 @@ fn cancellation_and_each_change_of_owner_revoke_a_listing_and_a_swap_for_good() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a transfer without a version applies")]
-fn known_issue_transfer_without_a_version_applies_after_the_item_returns() {
-    let mut fixture = Fixture::new();
-    let delayed = build_transaction(0, 1_000, 0, build_item_transfer(0, 1));
-    let operations = [(0, build_item_transfer(0, 2)), (2, build_item_transfer(0, 0))];
-    assert_eq!(fixture.execute_operations(&operations), [APPLIED; 2]);
-    assert_ne!(
-        fixture.execute_transactions(&[delayed]),
-        [APPLIED],
-        "known issue: a transfer without a version applies"
-    );
+fn transfer_without_a_version_fails_after_the_item_returns() {
+    let (item, price) = (ItemId(0), Amount(5));
+    let draw = build_draw(1, 1, 9, &[Prize::Item(item)]);
+    let gift = (2, build_item_transfer(0, 0));
+    let round_trips = [
+        vec![(0, build_item_transfer(0, 2)), gift.clone()],
+        vec![(0, build_listing(0, 5)), (2, Operation::BuyItem { item, price }), gift],
+        vec![(0, draw.clone()), (0, Operation::CancelDraw { draw: DrawId(0) })],
+    ];
+    let is_applied = |outcome: &Outcome| matches!(outcome, Outcome::Applied(_));
+    for operation in [build_item_transfer(0, 1), Operation::BurnItem { item }, draw] {
+        for round_trip in &round_trips {
+            let mut fixture = Fixture::new();
+            let [delayed, later] =
+                [0, 1].map(|salt| build_transaction(0, 1_000, salt, operation.clone()));
+            let delayed = [delayed];
+            assert!(is_applied(&fixture.clone().execute_transactions(&delayed)[0]));
+            assert!(fixture.execute_operations(round_trip).iter().all(is_applied));
+            assert_eq!(fixture.execute_transactions(&delayed), [Failed(PreconditionRequired)]);
+            let later = fixture.add_current_versions(later);
+            assert!(is_applied(&fixture.execute_transactions(&[later])[0]));
+        }
+    }
 }
 
 #[test]
@@ -261,18 +275,60 @@ fn neither_a_thief_nor_a_failed_group_invalidates_a_signed_recovery() {
     assert_eq!(fixture.execute_transactions(&[recovery]), [APPLIED]);
 }
 
+fn derive_numbered_key(number: u32) -> Ed25519PublicKey {
+    SigningKey::from_seed(&hash_value("test/key", &number).0).get_public_key()
+}
+
+fn change_key(fixture: &mut Fixture, public_key: Ed25519PublicKey) -> Outcome {
+    let change = GroupBuilder::new(1, Operation::ChangeKey { public_key }).add_key(public_key);
+    execute_in_next_block(fixture, change)
+}
+
+fn recover_account(fixture: &mut Fixture, public_key: Ed25519PublicKey) -> Outcome {
+    let operation = Operation::RecoverAccount { account: AccountId(1), public_key };
+    let recovery = GroupBuilder::new(2, operation).add_key(public_key).add_key(derive_key(50));
+    execute_in_next_block(fixture, recovery)
+}
+
+fn execute_in_next_block(fixture: &mut Fixture, group: GroupBuilder) -> Outcome {
+    let mut transaction = fixture.add_current_versions(group.build());
+    transaction.body.expiry = fixture.ledger.get_height().get_next();
+    fixture.execute_transactions(&[transaction])[0]
+}
+
 #[test]
-#[should_panic(expected = "known issue: the 17th key change forgets a replaced key")]
-fn known_issue_frequent_key_changes_forget_a_replaced_key() {
+fn frequent_key_changes_forget_no_replaced_key() {
     let mut fixture = create_protected_fixture();
-    let mut change_key = |public_key| {
-        let change = GroupBuilder::new(1, Operation::ChangeKey { public_key }).add_key(public_key);
-        fixture.execute_group(change).outcome
+    for seed_byte in 100..117 {
+        assert_eq!(change_key(&mut fixture, derive_key(seed_byte)), APPLIED);
+    }
+    assert_eq!(change_key(&mut fixture, get_public_key()), Failed(WeakPublicKey));
+}
+
+#[test]
+fn thief_at_the_limit_of_changes_blocks_neither_a_recovery_nor_a_later_change() {
+    let mut fixture = create_protected_fixture();
+    fixture.parameters.round_interval_ms = 86_400_000 / 700;
+    let last_height = Height(fixture.ledger.get_height().0 + 1 + 700);
+    let (mut keys, limit) = ((0..).map(derive_numbered_key), Failed(KeyChangeLimitExceeded));
+    for recovery_count in 0..=MAX_RECOVERY_COUNT {
+        for key in keys.by_ref().take(MAX_KEY_CHANGE_COUNT) {
+            assert_eq!(change_key(&mut fixture, key), APPLIED);
+        }
+        let key = keys.next().unwrap();
+        assert_eq!(change_key(&mut fixture, key), limit);
+        let expected_outcome = if recovery_count < MAX_RECOVERY_COUNT { APPLIED } else { limit };
+        assert_eq!(recover_account(&mut fixture, key), expected_outcome);
+    }
+    fixture.ledger = restore_snapshot(&fixture.ledger);
+    while fixture.ledger.get_height() < last_height {
+        assert_eq!(recover_account(&mut fixture, get_public_key()), Failed(WeakPublicKey));
+    }
+    let count_entries = |fixture: &Fixture| {
+        fixture.ledger.prove_key_history(AccountId(1)).unwrap().leaf[0].replaced_keys.len()
     };
-    (100..117).for_each(|seed_byte| assert_eq!(change_key(derive_key(seed_byte)), APPLIED));
-    assert_eq!(
-        change_key(get_public_key()),
-        Failed(WeakPublicKey),
-        "known issue: the 17th key change forgets a replaced key"
-    );
+    assert_eq!(count_entries(&fixture), 576);
+    (0..700).for_each(|_| drop(fixture.execute_block(&[])));
+    assert_eq!(change_key(&mut fixture, get_public_key()), APPLIED);
+    assert_eq!(count_entries(&fixture), 1);
 }

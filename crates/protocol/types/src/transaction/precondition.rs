@@ -167,13 +167,11 @@ impl TransactionBody {
 
     /// Returns the first of [`Self::list_required_preconditions`] that the body lacks.
     pub fn find_missing_precondition(&self) -> Option<PreconditionKey> {
-        let preconditions = self.get_preconditions();
-        (self.list_required_preconditions().into_iter())
-            .find(|key| preconditions.binary_search_by_key(key, Precondition::get_key).is_err())
+        self.list_required_preconditions().into_iter().find(|&key| !self.has_precondition(key))
     }
 
-    /// Returns the preconditions without which the transaction fails, in the order of its
-    /// operations. A record that the transaction creates needs none.
+    /// Returns the preconditions without which the transaction fails in every state, in the order of
+    /// its operations. A record that the transaction creates needs none.
     pub fn list_required_preconditions(&self) -> Vec<PreconditionKey> {
         // A counterparty can hold a group back, so the owner of its items must be able to revoke it.
         self.list_version_keys(self.get_group().is_some())
@@ -182,6 +180,21 @@ impl TransactionBody {
     /// Returns [`Self::list_required_preconditions`], and the items that a plain transaction gives up.
     pub fn list_versioned_records(&self) -> Vec<PreconditionKey> {
         self.list_version_keys(true)
+    }
+
+    /// Returns the items of [`Self::list_versioned_records`] that have no precondition. A plain
+    /// transaction can give up such an item only at version 0, which no change of owner restores.
+    pub fn list_unversioned_items(&self) -> Vec<ItemId> {
+        (self.list_versioned_records().into_iter())
+            .filter_map(|key| match key {
+                PreconditionKey::Item(item) if !self.has_precondition(key) => Some(item),
+                _ => None,
+            })
+            .collect()
+    }
+
+    fn has_precondition(&self, key: PreconditionKey) -> bool {
+        self.get_preconditions().binary_search_by_key(&key, Precondition::get_key).is_ok()
     }
 
     fn list_version_keys(&self, is_group: bool) -> Vec<PreconditionKey> {

@@ -123,9 +123,9 @@ impl Workload {
         create_body((sender, operation), expiry, random)
     }
 
-    /// Signs `body` with the preconditions that it requires, as they hold in `state`.
+    /// Signs `body` with the versions that its records have in `state`.
     pub fn sign_body(&mut self, state: &State, body: TransactionBody) -> Transaction {
-        let keys = body.list_required_preconditions();
+        let keys = body.list_versioned_records();
         let body = match keys.is_empty() {
             true => body,
             false => {

@@ -91,6 +91,7 @@ impl AssumedState {
                     records.items.entry(id).or_insert(Item {
                         owner: Owner::Account(owner),
                         price,
+                        version: RecordVersion(0),
                         ..item
                     });
                 }

@@ -26,7 +26,14 @@ pub(super) fn explain_body_failure(
                 records.accounts.get(&payer)?.balance
             ))
         }
-        PreconditionRequired => Some(format!("it lacks {}", body.find_missing_precondition()?)),
+        PreconditionRequired => {
+            let key = body.find_missing_precondition().or_else(|| {
+                (body.list_unversioned_items().into_iter())
+                    .find(|id| records.items.get(id).is_some_and(|item| item.version.0 != 0))
+                    .map(PreconditionKey::Item)
+            });
+            Some(format!("it lacks {}", key?))
+        }
         StateFull | BlockLimitExceeded => {
             Some(format!("the state has {} bytes", quote.state_bytes))
         }
@@ -77,6 +84,10 @@ pub(super) fn explain_operation_failure(
             key if is_weak_key(&key) => format!("public_key is {key}"),
             key => format!("a change back to {key} would revive what that key has signed"),
         }),
+        KeyChangeLimitExceeded => Some(format!(
+            "a day allows {MAX_RECOVERY_COUNT} recoveries, and {MAX_KEY_CHANGE_COUNT} key changes \
+             since the last recovery"
+        )),
         RecoveryKeyRequired => {
             let id = if let [RecordId::Account(id)] = ids[..] { id } else { requester? };
             Some(match ledger.get_account(id)?.key_change.and_then(|keys| keys.recovery_key) {

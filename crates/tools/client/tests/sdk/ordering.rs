@@ -28,10 +28,10 @@ fn create_market() -> SharedChain {
 fn execute_offline(chain: &SharedChain, sender: u8, operation: Operation) {
     let chain_id = chain.lock().chain_id;
     let expiry = chain.lock().get_height().get_next();
-    let outcome = execute_transaction(
-        chain,
-        &create_signer(sender).sign_operation(&chain_id, expiry, operation),
-    );
+    let signer = create_signer(sender);
+    let body = signer.sign_operation(&chain_id, expiry, operation).body;
+    let body = chain.lock().ledger.add_current_versions(body);
+    let outcome = execute_transaction(chain, &signer.sign_body(&chain_id, body));
     assert!(matches!(outcome, Outcome::Applied(_)), "{outcome:?}");
 }
 
@@ -78,6 +78,37 @@ async fn signs_nothing_without_the_version_that_the_caller_read() {
         let result = client.execute_operation(&create_signer(1), operation).await;
         assert_eq!(result, Err(ClientError::MissingPrecondition(key)));
     }
+}
+
+const GIFT: Operation = Operation::TransferItem { item: ITEM, recipient: AccountId(2) };
+
+async fn transfer_item(chain: &SharedChain, client: &Client, sender: u8, recipient: u32) {
+    let operation = Operation::TransferItem { item: ITEM, recipient: AccountId(recipient) };
+    let transaction = client.sign_operation(&create_signer(sender), operation).await.unwrap();
+    assert_eq!(execute_transaction(chain, &transaction), APPLIED);
+}
+
+#[tokio::test]
+async fn default_transfer_and_burn_fail_after_the_item_returns() {
+    for operation in [GIFT, Operation::BurnItem { item: ITEM }] {
+        let chain = create_market();
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        for expected_outcome in [Outcome::Failed(Failure::PreconditionRequired), CONFLICT] {
+            let delayed = client.sign_operation(&create_signer(1), operation.clone()).await;
+            transfer_item(&chain, &client, 1, 2).await;
+            transfer_item(&chain, &client, 2, 1).await;
+            assert_eq!(execute_transaction(&chain, &delayed.unwrap()), expected_outcome);
+        }
+    }
+}
+
+#[tokio::test]
+async fn default_transfer_follows_a_pending_listing_of_its_client() {
+    let chain = create_market();
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let listing = sign_change(&client, INITIAL_VERSION, Some(5)).await;
+    let gift = client.sign_operation(&create_signer(1), GIFT).await.unwrap();
+    assert_eq!([listing, gift].map(|entry| execute_transaction(&chain, &entry)), [APPLIED; 2]);
 }
 
 #[tokio::test]

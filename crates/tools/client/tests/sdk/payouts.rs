@@ -16,10 +16,18 @@ const POSITION: ChannelPosition = ChannelPosition { channel: ChannelId(3), first
 
 /// Returns a chain whose blocks have the pending transactions in the order that `arrange` leaves.
 fn start_arranged_chain(
-    mut arrange: impl FnMut(&mut Vec<Transaction>) + Send + 'static,
+    arrange: impl FnMut(&mut Vec<Transaction>) + Send + 'static,
 ) -> SharedChain {
     let chain = create_chain(60_000);
-    let weak_chain = Arc::downgrade(&chain);
+    start_blocks(&chain, arrange);
+    chain
+}
+
+fn start_blocks(
+    chain: &SharedChain,
+    mut arrange: impl FnMut(&mut Vec<Transaction>) + Send + 'static,
+) {
+    let weak_chain = Arc::downgrade(chain);
     tokio::spawn(async move {
         while let Some(chain) = weak_chain.upgrade() {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -32,7 +40,6 @@ fn start_arranged_chain(
             }
         }
     });
-    chain
 }
 
 fn build_payouts(amounts: impl IntoIterator<Item = u64>) -> Vec<TransactionBuilder> {
@@ -82,6 +89,63 @@ async fn pays_once_across_a_crash_with_a_window_in_flight() {
     assert_eq!((result, reports.len(), reports[0], reports[2_499]), (Ok(()), 2_500, false, true));
     assert_eq!(send_payouts(&chain, &payouts).await, (Ok(()), vec![false; 2_500]));
     assert_eq!(get_paid_amount(&chain), 2_500 * 2_501 / 2);
+}
+
+fn build_list(operations: impl IntoIterator<Item = Operation>) -> Vec<TransactionBuilder> {
+    operations.into_iter().map(|operation| TransactionBuilder::new(TREASURY, operation)).collect()
+}
+
+fn build_item_transfer(item: u64, recipient: AccountId) -> Operation {
+    Operation::TransferItem { item: ItemId(item), recipient }
+}
+
+#[tokio::test]
+async fn transfers_new_and_traded_items_in_full_windows_without_stated_versions() {
+    let chain = start_arranged_chain(|_| ());
+    let mint = Operation::MintItem { name: String::new() };
+    let mints = (0..500).flat_map(|item| [mint.clone(), build_item_transfer(item, TREASURY)]);
+    let gifts = (0..500).map(|item| build_item_transfer(item, AccountId(2)));
+    // The gift of item 0 depends on the version that this transfer leaves.
+    let payouts = build_list(mints.chain([build_item_transfer(0, TREASURY)]).chain(gifts));
+    let start_height = chain.lock().get_height();
+    assert_eq!(send_payouts(&chain, &payouts).await, (Ok(()), vec![true; 1_501]));
+    assert_eq!(chain.lock().get_height().0 - start_height.0, 3);
+}
+
+#[tokio::test]
+async fn reads_no_new_version_of_an_item_that_has_left_and_returned() {
+    let chain = create_chain(60_000);
+    let [first_client, client] = [
+        connect_client(&chain, &[Fault::Honest]).await,
+        connect_client(&chain, &[Fault::Honest]).await,
+    ];
+    let execute_operation = async |sender, operation| {
+        let transaction = client.sign_operation(&create_signer(sender), operation).await.unwrap();
+        chain.lock().produce_block(&[transaction]);
+    };
+    execute_operation(1, Operation::MintItem { name: String::new() }).await;
+    let (signer, payouts) = (create_signer(1), build_list([build_item_transfer(0, AccountId(0))]));
+    let mut call = Box::pin(first_client.send_in_order(&signer, POSITION, &payouts, |_, _| ()));
+    let take_pending = async {
+        loop {
+            if let Some((_, transaction)) = chain.lock().pending.drain().next() {
+                return transaction;
+            }
+            tokio::task::yield_now().await;
+        }
+    };
+    let delayed = tokio::select! {
+        result = &mut call => panic!("the sender finished: {result:?}"),
+        transaction = take_pending => transaction,
+    };
+    execute_operation(1, build_item_transfer(0, AccountId(2))).await;
+    execute_operation(2, build_item_transfer(0, TREASURY)).await;
+    while chain.lock().get_height() <= delayed.body.expiry {
+        chain.lock().produce_block(&[]);
+    }
+    start_blocks(&chain, |_| ());
+    let (channel, failure) = (POSITION.channel, Failure::PreconditionRequired);
+    assert_eq!(call.await, Err(ClientError::ChannelStopped { channel, number: 0, failure }));
 }
 
 #[tokio::test]

@@ -8,17 +8,35 @@ use super::model::Model;
 use super::operations::require;
 
 impl Model {
-    pub(super) fn set_key(&mut self, id: AccountId, key: Ed25519PublicKey) -> Result<(), Failure> {
+    pub(super) fn set_key(
+        &mut self,
+        id: AccountId,
+        key: Ed25519PublicKey,
+        authority: KeyAuthority,
+    ) -> Result<(), Failure> {
         let (height, old_key) =
             (self.get_height(), self.accounts.get_records()[id.to_index()].public_key);
         if self.version >= 3 && key != old_key {
             let day_length = 86_400_000_u64.div_ceil(self.parameters.round_interval_ms).max(60);
             let replaced_keys = &mut self.key_histories.entry(id).or_default().replaced_keys;
-            let is_revived = (replaced_keys.iter().rev().take(16)).any(|(other, other_height)| {
-                other.0[..8] == key.0[..8] && height.0 - other_height <= day_length
-            });
-            require(!is_revived, WeakPublicKey)?;
-            replaced_keys.push((old_key, height.0));
+            let entries =
+                (replaced_keys.iter().rev()).take_while(|entry| height.0 - entry.1 <= day_length);
+            require(entries.clone().all(|entry| entry.0.0[..8] != key.0[..8]), WeakPublicKey)?;
+            let is_below_limit = match authority {
+                KeyAuthority::AccountKey => {
+                    entries.take_while(|entry| entry.2 == authority).count() < 32
+                }
+                KeyAuthority::RecoveryKey => {
+                    entries.filter(|entry| entry.2 == authority).count() < 16
+                }
+            };
+            if self.version == 3 {
+                replaced_keys.drain(..replaced_keys.len().saturating_sub(15));
+                replaced_keys.push((old_key, height.0, KeyAuthority::AccountKey));
+            } else {
+                require(is_below_limit, KeyChangeLimitExceeded)?;
+                replaced_keys.push((old_key, height.0, authority));
+            }
         }
         self.edit_key_change(id).height = height;
         self.accounts.edit_record(id.to_index()).public_key = key;
@@ -47,7 +65,9 @@ impl Model {
     ) -> Result<(), Failure> {
         let key = self.get_recovery_key(id)?;
         require(key.is_some_and(|key| body.has_cosigning_key(key)), RecoveryKeyRequired)?;
-        self.apply_in_recovery_order(body, id, |model| model.set_key(id, public_key))
+        self.apply_in_recovery_order(body, id, |model| {
+            model.set_key(id, public_key, KeyAuthority::RecoveryKey)
+        })
     }
 
     /// Runs `apply` and replaces the recovery version of the account `id`. In version 3, it fails if

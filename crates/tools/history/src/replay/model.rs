@@ -80,8 +80,8 @@ pub struct Model {
 pub(super) struct KeyHistory {
     /// Before protocol version 4, the recovery height.
     pub recovery_version: u64,
-    /// Every replaced key, with the height of its replacement.
-    pub replaced_keys: Vec<(Ed25519PublicKey, u64)>,
+    /// Every replaced key, with the height of its replacement and the key that authorized it.
+    pub replaced_keys: Vec<(Ed25519PublicKey, u64, KeyAuthority)>,
 }
 
 /// What the current block has used of its limits, and its proposer's reward.

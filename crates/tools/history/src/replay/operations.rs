@@ -88,7 +88,9 @@ impl Model {
                 self.credit_account(seller, price.0 - royalty);
                 self.trade_item(item, seller, sender);
             }
-            Operation::ChangeKey { public_key } => self.set_key(sender, public_key)?,
+            Operation::ChangeKey { public_key } => {
+                self.set_key(sender, public_key, KeyAuthority::AccountKey)?
+            }
             Operation::SetRecoveryKey { recovery_key } => {
                 self.set_recovery_key(body, sender, recovery_key)?;
             }

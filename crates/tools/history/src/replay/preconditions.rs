@@ -41,10 +41,11 @@ impl Model {
                 }
             }
         }
-        require(
-            self.version < 4 || body.find_missing_precondition().is_none(),
-            PreconditionRequired,
-        )
+        let is_complete = body.find_missing_precondition().is_none()
+            && (body.list_unversioned_items().into_iter())
+                .filter_map(|id| self.items.get_record(id.to_index()))
+                .all(|item| item.version.0 == 0 || item.owner != Owner::Account(body.sender));
+        require(self.version < 4 || is_complete, PreconditionRequired)
     }
 
     pub(super) fn advance_channels(&mut self, body: &TransactionBody) {

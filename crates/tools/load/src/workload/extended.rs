@@ -147,7 +147,7 @@ impl Workload {
     fn create_draw_with_rules(&mut self, now_ms: u64) -> Request {
         let is_timed = self.rng.random_bool(0.3);
         let kind = if is_timed { DrawKind::Timed } else { DrawKind::SellOut };
-        let (sender, terms) = self.generate_draw(kind, now_ms);
+        let (sender, terms, preconditions) = self.generate_draw(kind, now_ms);
         let winner_count =
             (terms.ticket_cap - terms.prizes.len() as u32).min(MAX_TIER_WINNER_COUNT);
         let revenue_share_ppm = self.rng.random_range(0..=MAX_SHARE_PPM);
@@ -159,7 +159,8 @@ impl Workload {
         rules.extend(is_timed.then_some(DrawRule::MinTicketCount(terms.ticket_cap)));
         rules.extend((!is_timed).then_some(DrawRule::AccountLimit(ACCOUNT_LIMIT)));
         rules.extend(self.rng.random_bool(0.2).then_some(DrawRule::FixedDate));
-        Request::new(sender, Operation::CreateDrawWithRules { terms, rules })
+        let operation = Operation::CreateDrawWithRules { terms, rules };
+        Request { preconditions, ..Request::new(sender, operation) }
     }
 }
 

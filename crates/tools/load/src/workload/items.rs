@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use dervanta_history::replay::Model;
-use dervanta_types::{AccountId, Amount, ItemId, Operation, Owner, PreconditionKey, RecordVersion};
+use dervanta_types::{AccountId, Amount, ItemId, Operation, Owner, Precondition, RecordVersion};
 use rand_chacha::ChaCha8Rng;
 
 use super::zipf::sample_zipf_rank;
@@ -24,8 +24,12 @@ pub(super) struct ReservedItem {
 impl ReservedItem {
     /// Returns the owner's request of `operation`, which states the item's version.
     pub fn create_request(self, operation: Operation) -> Request {
-        Request::new(self.owner, operation)
-            .with_precondition(PreconditionKey::Item(self.id), self.version.0)
+        let preconditions = vec![self.create_precondition()];
+        Request { preconditions, ..Request::new(self.owner, operation) }
+    }
+
+    pub fn create_precondition(self) -> Precondition {
+        Precondition::Item { item: self.id, versions: vec![self.version] }
     }
 }
 

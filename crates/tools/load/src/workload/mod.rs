@@ -18,7 +18,7 @@ use std::sync::Arc;
 use dervanta_history::replay::{Model, ReplayedBlock};
 use dervanta_types::{
     AccountId, Amount, CollectionId, Cosigner, Created, DrawTerms, Operation, Outcome, Parameters,
-    Prize,
+    Precondition, Prize,
 };
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -188,12 +188,16 @@ impl Workload {
     }
 
     fn create_draw(&mut self, kind: DrawKind, now_ms: u64) -> Request {
-        let (sender, terms) = self.generate_draw(kind, now_ms);
-        Request::new(sender, Operation::CreateDraw(terms))
+        let (sender, terms, preconditions) = self.generate_draw(kind, now_ms);
+        Request { preconditions, ..Request::new(sender, Operation::CreateDraw(terms)) }
     }
 
-    /// Returns the creator and the terms of a new draw.
-    fn generate_draw(&mut self, kind: DrawKind, now_ms: u64) -> (AccountId, Box<DrawTerms>) {
+    /// Returns the creator and the terms of a new draw, and the preconditions of its prizes.
+    fn generate_draw(
+        &mut self,
+        kind: DrawKind,
+        now_ms: u64,
+    ) -> (AccountId, Box<DrawTerms>, Vec<Precondition>) {
         let has_item_prize = self.rng.random_bool(0.3);
         let item = has_item_prize.then(|| self.items.take_unlisted(&mut self.rng)).flatten();
         let mut prizes: Vec<Prize> = item.iter().map(|item| Prize::Item(item.id)).collect();
@@ -205,7 +209,7 @@ impl Workload {
             None => self.accounts.sample_account(&mut self.rng),
         };
         let terms = self.draws.generate_terms(&mut self.rng, kind, prizes, now_ms);
-        (sender, Box::new(terms))
+        (sender, Box::new(terms), Vec::from_iter(item.map(|item| item.create_precondition())))
     }
 
     fn buy_item(&mut self) -> Option<Request> {
@@ -230,7 +234,7 @@ impl Workload {
         let item = self.items.take_unlisted(&mut self.rng)?;
         let recipient = self.accounts.sample_account(&mut self.rng);
         let operation = Operation::TransferItem { item: item.id, recipient };
-        Some(Request::new(item.owner, operation))
+        Some(item.create_request(operation))
     }
 
     fn mint_item(&mut self) -> Request {
