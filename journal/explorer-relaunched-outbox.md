@@ -7,3 +7,7 @@ It now also reads the outbox of each chain that shares a wallet with the current
 The cost is that the start waits for the other chains' databases. The outcome itself needs an archive of the old chain.
 
 Tests in `web/explorer/test/relaunch.test.ts`: `a pending payment of the previous chain stays visible, and its repeat warns` and `a payment on an unrelated chain is no repeat`.
+
+## Lookups at an archive
+
+The new genesis now commits to the old chain's roots, so the site's `previous_endpoints` need no trust. The notice, the receipt's page and a request's link show the proven outcome, and a finished draw's page recomputes its winners. An ID alone is not looked up, because a proof of absence needs the expiry from the transaction's body. The test is in `web/explorer/test/relaunched-draws.test.ts`.

@@ -13,6 +13,8 @@ export interface Config {
   checkpointUrl: string | undefined;
   /** The collections that the host vouches for. */
   officialCollections: number[] | undefined;
+  /** The archives of each chain that a relaunch has replaced, by its ID. */
+  previousEndpoints: Map<Hex, string[]>;
 }
 
 /** Downloads and validates the site's configuration. */
@@ -40,17 +42,13 @@ export function parseConfig(json: unknown, origin: string): Config {
     checkpoint,
     checkpoint_url,
     official_collections,
+    previous_endpoints,
   } = json as Record<string, unknown>;
   if (version !== CONFIG_VERSION) rejectValue('version', String(CONFIG_VERSION));
-  if (typeof chain_id !== 'string' || !/^[0-9a-f]{64}$/i.test(chain_id)) {
-    rejectValue('chain_id', '64 hex digits');
-  }
-  if (!Array.isArray(endpoints) || endpoints.length < 1 || endpoints.length > MAX_ENDPOINT_COUNT) {
-    rejectValue('endpoints', `a list of 1 to ${MAX_ENDPOINT_COUNT} URLs`);
-  }
   return {
-    chainId: chain_id.toLowerCase(),
-    endpoints: endpoints.map((url, index) => parseEndpoint(`endpoints[${index}]`, url, origin)),
+    chainId: parseChainId('chain_id', chain_id),
+    endpoints: parseEndpoints('endpoints', endpoints, origin),
+    previousEndpoints: parsePreviousEndpoints(previous_endpoints ?? {}, origin),
     faucetUrl: faucet_url == null ? undefined : parseUrl('faucet_url', faucet_url, origin),
     checkpoint:
       checkpoint == null
@@ -69,8 +67,11 @@ export function parseConfig(json: unknown, origin: string): Config {
  * Limits requests to the site's own origin and the configured ones. The policy in `index.html`
  * cannot name them, and a browser enforces the intersection of both policies.
  */
-export function restrictConnections({ endpoints, faucetUrl, checkpointUrl }: Config): void {
-  const urls = [...endpoints, faucetUrl, checkpointUrl].filter((url) => url !== undefined);
+export function restrictConnections(config: Config): void {
+  const endpoints = [config.endpoints, ...config.previousEndpoints.values()].flat();
+  const urls = [...endpoints, config.faucetUrl, config.checkpointUrl].filter(
+    (url) => url !== undefined,
+  );
   // A policy has no syntax for an IPv6 address, so only the scheme can permit one.
   const sources = urls
     .map((url) => new URL(url))
@@ -93,6 +94,28 @@ function parseUrl(key: string, value: unknown, origin: string): string {
 function parseEndpoint(key: string, value: unknown, origin: string): string {
   const url = parseUrl(key, value, origin);
   return /[?#]/.test(url) ? rejectValue(key, 'a URL without a query or a fragment') : url;
+}
+
+function parseEndpoints(key: string, value: unknown, origin: string): string[] {
+  if (!Array.isArray(value) || value.length < 1 || value.length > MAX_ENDPOINT_COUNT)
+    rejectValue(key, `a list of 1 to ${MAX_ENDPOINT_COUNT} URLs`);
+  return value.map((url, index) => parseEndpoint(`${key}[${index}]`, url, origin));
+}
+
+function parseChainId(key: string, value: unknown): Hex {
+  const isValid = typeof value === 'string' && /^[0-9a-f]{64}$/i.test(value);
+  return isValid ? value.toLowerCase() : rejectValue(key, '64 hex digits');
+}
+
+function parsePreviousEndpoints(value: unknown, origin: string): Map<Hex, string[]> {
+  if (typeof value !== 'object' || value === null || Array.isArray(value))
+    rejectValue('previous_endpoints', 'an object that maps chain IDs to lists of URLs');
+  return new Map(
+    Object.entries(value).map(([chainId, urls]) => [
+      parseChainId('each key of previous_endpoints', chainId),
+      parseEndpoints(`previous_endpoints.${chainId}`, urls, origin),
+    ]),
+  );
 }
 
 function parseIndices(key: string, value: unknown): number[] {

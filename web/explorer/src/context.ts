@@ -4,6 +4,7 @@ import { useContext } from 'preact/hooks';
 
 import type { CollectionCatalog } from './chain/collection-catalog.js';
 import type { ChainMonitor } from './chain/monitor.js';
+import type { PreviousChains } from './chain/previous-chains.js';
 import type { Player } from './wallet/player.js';
 
 /** The services that every page shares. */
@@ -11,6 +12,7 @@ export interface Explorer {
   client: Client;
   monitor: ChainMonitor;
   collections: CollectionCatalog;
+  previousChains: PreviousChains;
   /** Absent without a faucet or usable storage, which makes the site read-only. */
   player: Player | undefined;
 }

@@ -9,6 +9,7 @@ import { App } from './app.js';
 import { CollectionCatalog } from './chain/collection-catalog.js';
 import { classifyFailure } from './chain/failure.js';
 import { ChainMonitor } from './chain/monitor.js';
+import { PreviousChains } from './chain/previous-chains.js';
 import { Page } from './components/layout.js';
 import { FailureNotice } from './components/query-view.js';
 import { LoadingState, Notice } from './components/status.js';
@@ -72,8 +73,10 @@ async function startExplorer(): Promise<void> {
     config.faucetUrl === undefined
       ? undefined
       : await Player.restore(monitor, config.faucetUrl).catch(() => undefined);
-  const collections = new CollectionCatalog(monitor.client, config.officialCollections);
-  render(<App explorer={{ client: monitor.client, monitor, collections, player }} />, root);
+  const { client } = monitor;
+  const previousChains = new PreviousChains(client.genesis, config.previousEndpoints);
+  const collections = new CollectionCatalog(client, config.officialCollections);
+  render(<App explorer={{ client, monitor, collections, previousChains, player }} />, root);
 }
 
 startExplorer().catch((error: unknown) => {

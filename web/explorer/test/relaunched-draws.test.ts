@@ -9,13 +9,49 @@ import { promisify } from 'node:util';
 import { expect, onTestFinished, test } from 'vitest';
 
 import { BINARY_PATH, type Devnet } from '../../sdk/test/support/devnet.js';
-import { PHONE, registerSite } from './support/browser.js';
-import { connectClient, createRecord, defineDraw } from './support/ledger.js';
-import { confirmTransaction, createPlayer, executeForm } from './support/player.js';
+import { reservePorts } from '../../sdk/test/support/ports.js';
+import { expectText, PHONE, registerSite } from './support/browser.js';
+import { connectClient, createRecord, defineDraw, deriveSigner } from './support/ledger.js';
+import {
+  confirmTransaction,
+  createPlayer,
+  executeForm,
+  getActivity,
+  getRequestPath,
+} from './support/player.js';
 
 const PUBLIC_SEED = '8f2c61d07b9a4e35a1c6f0d39e7b5248';
 
 const site = registerSite();
+
+/** Runs a node in the directory of `devnet` until the test ends. */
+function startNode({ directory }: Devnet, flags: string): void {
+  const node = spawn(BINARY_PATH, `node --threads=1 --archive ${flags}`.split(' '), {
+    cwd: directory,
+    env: { RUST_LOG: 'warn' },
+    stdio: 'inherit',
+  });
+  const closed = once(node, 'close');
+  onTestFinished(async () => {
+    const exitStatus = node.exitCode ?? node.signalCode;
+    node.kill('SIGKILL');
+    await closed;
+    expect(exitStatus, `exit status of the node with ${flags}`).toBeNull();
+  });
+}
+
+/** Serves the replaced chain from the data of its first node, and returns the URL. */
+async function startArchive(devnet: Devnet): Promise<string> {
+  const { firstPort, releasePorts } = await reservePorts(2);
+  onTestFinished(releasePorts);
+  const [keyFlag, host] = ['--key-directory=archive-keys', `127.0.0.1:${firstPort + 1}`];
+  await promisify(execFile)(BINARY_PATH, ['init', keyFlag], { cwd: devnet.directory });
+  startNode(
+    devnet,
+    `--genesis=genesis ${keyFlag} --data-directory=nodes/0/data --listen=127.0.0.1:${firstPort} --api-listen=${host}`,
+  );
+  return `http://${host}`;
+}
 
 /** Replaces the nodes of `devnet` by those of a new chain on the same ports, and returns its ID. */
 async function relaunchChain(devnet: Devnet): Promise<string> {
@@ -59,24 +95,15 @@ async function relaunchChain(devnet: Devnet): Promise<string> {
       await runGenesis(`${step} ${keyFlag} ${seedFlag} --inputs-hash=${plan.inputs_hash}`);
   const { chain_id } = await runGenesis(`finish --genesis=new-genesis ${previousFlags}`);
   for (const { index, keyFlag, address, endpoint } of nodes) {
-    const command = `node --genesis=new-genesis ${keyFlag} --data-directory=data-${index} --threads=1 --archive --index --listen=${address} --api-listen=${new URL(endpoint).host}`;
-    const node = spawn(BINARY_PATH, command.split(' '), {
-      ...options,
-      env: { RUST_LOG: 'warn' },
-      stdio: 'inherit',
-    });
-    const closed = once(node, 'close');
-    onTestFinished(async () => {
-      const exitStatus = node.exitCode ?? node.signalCode;
-      node.kill('SIGKILL');
-      await closed;
-      expect(exitStatus, `exit status of node ${index}`).toBeNull();
-    });
+    startNode(
+      devnet,
+      `--genesis=new-genesis ${keyFlag} --data-directory=data-${index} --index --listen=${address} --api-listen=${new URL(endpoint).host}`,
+    );
   }
   return chain_id;
 }
 
-test('an open draw keeps its tickets and settles on the new chain, and a finished one is pruned', async () => {
+test('an open draw settles on the new chain, and an archive proves the draws and outcomes of the old one', async () => {
   const player = await createPlayer(site, PHONE);
   player.allowsFailedRequests = true;
   for (const [draw, ticketCap] of [2, 4].entries()) {
@@ -87,8 +114,23 @@ test('an open draw keeps its tickets and settles on the new chain, and a finishe
     });
   }
 
-  await player.overrideConfig({ chain_id: await relaunchChain(site.devnet), checkpoint_url: null });
+  const receiptPath = await getActivity(player)
+    .getByRole('link', { name: 'Receipt' })
+    .last()
+    .getAttribute('href');
+  const [client, signer] = [await connectClient(site.devnet), deriveSigner(site.devnet, 0)];
+  const payment = { type: 'transfer', recipient: 2, amount: 7n } as const;
+  const { transaction } = await client.executeOperation(signer, payment);
+  await player.page.route('**/v1/transactions*', (route) => route.abort());
+  await player.submitForm('Buy tickets', { 'Number of tickets': 1 });
+  await player.clickButton('Confirm');
+  await expectText(getActivity(player), /(Pending|No receipt yet) Buy 1 ticket/);
+
+  const config = { chain_id: await relaunchChain(site.devnet), checkpoint_url: null };
+  await player.overrideConfig(config);
   await player.clickButton('Reload the page');
+  await expectText(getActivity(player), 'Outcome unknown Buy 1 ticket');
+  await player.page.unroute('**/v1/transactions*');
   await player.expectSection('Network status', /^$/);
   await player.expectSection('Your tickets', '2 tickets in this draw Tickets 0 to 1');
   await player.submitForm('Buy tickets', { 'Number of tickets': 2 });
@@ -107,4 +149,20 @@ test('an open draw keeps its tickets and settles on the new chain, and a finishe
   );
   await player.page.goto('/draw/0');
   await player.expectContent('Pruned');
+
+  const archiveUrl = await startArchive(site.devnet);
+  player.proxyUrls.push(archiveUrl);
+  await player.overrideConfig({
+    ...config,
+    previous_endpoints: { [site.devnet.chainId]: [archiveUrl] },
+  });
+  await player.page.reload();
+  await player.expectSection('Terms', 'of the chain before a relaunch');
+  await player.expectSection('Proof of the result', 'The winners are correct', '(you)');
+  await expectText(getActivity(player), /Not executed Buy 1 ticket.* never included it.* Verified/);
+  await player.checkPage('draw-of-previous-chain');
+  await player.page.goto(String(receiptPath));
+  await player.expectContent('Final before the relaunch Buy 2 tickets in draw 1');
+  await player.page.goto(getRequestPath(site, transaction));
+  await player.expectContent('Final before the relaunch Send 7 coins');
 });

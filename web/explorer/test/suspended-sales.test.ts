@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from 'node:timers/promises';
 
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test } from 'vitest';
 
 import { PHONE, registerSite } from './support/browser.js';
 import { createRecord, defineDraw } from './support/ledger.js';
@@ -10,8 +10,41 @@ import { createPlayer } from './support/player.js';
 
 /** It exceeds the 30 s from which the chain holds a jump of its time. */
 const PAUSE_DURATION_MS = 35_000;
+const HOUR_MS = 3_600_000;
 
 const site = registerSite();
+
+test('a pause that passes the close time ends the offer of tickets', async () => {
+  const player = await createPlayer(site, PHONE);
+  player.allowsFailedRequests = true;
+  const closeTimeMs = BigInt(Date.now() + HOUR_MS);
+  const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
+  await player.page.goto(`/draw/${index}`);
+  await player.expectSection('Buy tickets', 'Number of tickets');
+  // The remaining node serves the last state.
+  const nodeIndices = [...site.devnet.endpoints.keys()].slice(1);
+  for (const nodeIndex of nodeIndices) site.devnet.signalNode(nodeIndex, 'SIGSTOP');
+  onTestFinished(() => {
+    for (const nodeIndex of nodeIndices) site.devnet.signalNode(nodeIndex, 'SIGCONT');
+  });
+  const advanceClock = (stepMs: number) => {
+    const getTimeMs = Date.now;
+    Date.now = () => getTimeMs() + stepMs;
+  };
+  await player.page.evaluate(advanceClock, HOUR_MS);
+  await player.expectContent('The close time has passed');
+  expect(await player.getSection('Buy tickets').count()).toBe(0);
+
+  await player.overrideConfig({ endpoints: site.devnet.endpoints.slice(0, 1) });
+  await player.page.addInitScript(advanceClock, HOUR_MS);
+  await player.page.reload();
+  await player.expectContent('The close time has passed');
+  expect(await player.getSection('Buy tickets').count()).toBe(0);
+
+  // New blocks show that the device's clock is ahead.
+  for (const nodeIndex of nodeIndices) site.devnet.signalNode(nodeIndex, 'SIGCONT');
+  await player.expectSection('Buy tickets', 'Number of tickets');
+});
 
 test('the sales are shown as suspended until the time is confirmed', async () => {
   const player = await createPlayer(site, PHONE);

@@ -59,6 +59,11 @@ export class ChainMonitor {
     const ledger = this.state.value?.summary.ledger;
     return ledger && ledger.accounts.hash + ledger.items.hash + ledger.draws.hash;
   });
+  /**
+   * The time by which ticket sales end, updated every second. The device's clock counts only while no
+   * blocks arrive, so that one which is ahead ends no sale of a running chain.
+   */
+  readonly saleTimeMs = signal<number | undefined>(undefined);
   /** Time by which the newest block is ahead of the device's clock, if that exceeds the allowance. */
   readonly clockLagMs = signal<number | undefined>(undefined);
   /** Whether an unconfirmed jump of the chain's time explains `clockLagMs`, so either may be wrong. */
@@ -107,6 +112,7 @@ export class ChainMonitor {
     });
     const monitor = new ChainMonitor(client, endpoints, health, lastFalseAnswer);
     monitor.#followWhileVisible();
+    setInterval(() => monitor.#updateSaleTime(), CHECK_INTERVAL_MS);
     if (minHeight > 0) void monitor.#reloadAfterRestore(options, minHeight);
     addEventListener('pagehide', () => storeVerifiedHeight(client));
     return monitor;
@@ -150,6 +156,7 @@ export class ChainMonitor {
     }
     this.#arrivalTimeMs = performance.now();
     this.state.value = state.value;
+    this.#updateSaleTime();
     this.#precedingFalseAnswer = this.lastFalseAnswer.peek();
     const ageMs = Date.now() - state.value.certificate.statement.timestampMs;
     this.clockLagMs.value = ageMs < -CLOCK_SKEW_MS ? -ageMs : undefined;
@@ -166,11 +173,21 @@ export class ChainMonitor {
 
   /** Returns the device's time, or the chain's where the two contradict each other. */
   getTimeMs(): number {
-    const statement = this.state.peek()?.certificate.statement;
-    if (!statement) return Date.now();
-    const chainTimeMs = Math.floor(statement.timestampMs + performance.now() - this.#arrivalTimeMs);
+    const chainTimeMs = this.#estimateChainTimeMs();
+    if (chainTimeMs === undefined) return Date.now();
     const isClockAhead = this.isAdvancing() && Date.now() - chainTimeMs > this.#stallTimeMs;
     return isClockAhead ? chainTimeMs : Math.max(Date.now(), chainTimeMs);
+  }
+
+  #estimateChainTimeMs(): number | undefined {
+    const statement = this.state.peek()?.certificate.statement;
+    return statement && Math.floor(statement.timestampMs + performance.now() - this.#arrivalTimeMs);
+  }
+
+  #updateSaleTime(): void {
+    this.saleTimeMs.value = this.isAdvancing()
+      ? this.#estimateChainTimeMs()
+      : this.state.peek() && this.getTimeMs();
   }
 
   get #isCurrent(): boolean {

@@ -1,4 +1,6 @@
 import { type Draw, filterRules, getConfirmedTimeMs, isDrawActive } from '@dervanta/sdk';
+import { computed } from '@preact/signals';
+import { useMemo } from 'preact/hooks';
 
 import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress, readCount } from '../components/form-values.js';
@@ -17,8 +19,10 @@ import { countTickets, fetchReportedPurchases } from './draw-tickets.js';
 
 /** Returns whether `draw` sells tickets, or `undefined` before the first verified state. */
 export function useIsOnSale(draw: Draw): boolean | undefined {
-  const statement = useExplorer().monitor.state.value?.certificate.statement;
-  return statement && isDrawActive(draw, statement.timestampMs);
+  const { saleTimeMs } = useExplorer().monitor;
+  const isOnSale = () =>
+    saleTimeMs.value === undefined ? undefined : isDrawActive(draw, saleTimeMs.value);
+  return useMemo(() => computed(isOnSale), [draw]).value;
 }
 
 /** The forms of an open draw. They are absent once their transactions could only fail. */
@@ -26,6 +30,16 @@ export function DrawActions({ index, draw }: { index: number; draw: Draw }) {
   const [{ monitor, player }, isOnSale] = [useExplorer(), useIsOnSale(draw)];
   if (isOnSale === undefined) return null;
   const state = monitor.state.value;
+  if (!isOnSale && state && isDrawActive(draw, state.certificate.statement.timestampMs)) {
+    return (
+      <Notice tone="neutral" title="The close time has passed">
+        <p>
+          By this device’s clock, ticket sales have ended since the newest block. The draw waits for
+          a block to close it. Its tickets stay valid.
+        </p>
+      </Notice>
+    );
+  }
   if (!isOnSale && state && isDrawActive(draw, getConfirmedTimeMs(state))) {
     return (
       <Notice tone="neutral" title="Ticket sales are suspended">

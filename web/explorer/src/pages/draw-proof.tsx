@@ -1,4 +1,10 @@
-import { type DrawProgress, filterRules, redactUrl, type VerifiedDraw } from '@dervanta/sdk';
+import {
+  type DrawProgress,
+  filterRules,
+  type PreviousChain,
+  redactUrl,
+  type VerifiedDraw,
+} from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useId, useState } from 'preact/hooks';
 
@@ -16,13 +22,22 @@ import { getErrorMessage } from '../text/sanitize.js';
 const MAX_OPTION_COUNT = 256;
 
 /** Recomputes the winners of the settled draw `index`, and shows each step. */
-export function DrawProof({ index }: { index: number }) {
+export function DrawProof({
+  index,
+  previousChain,
+}: {
+  index: number;
+  previousChain?: PreviousChain;
+}) {
   const { client, monitor } = useExplorer();
   const [progress, setProgress] = useState<DrawProgress>({ stage: 'record' });
   const query = useQuery(
     async (signal) => {
       const [startTimeMs, earlierFalseAnswer] = [performance.now(), monitor.lastFalseAnswer.peek()];
-      const result = await client.verifyDraw(index, { signal, onProgress: setProgress });
+      const result = await (previousChain ?? client).verifyDraw(index, {
+        signal,
+        onProgress: setProgress,
+      });
       const lastFalseAnswer = monitor.lastFalseAnswer.peek();
       const falseAnswer = lastFalseAnswer === earlierFalseAnswer ? undefined : lastFalseAnswer;
       return { result, falseAnswer, durationMs: performance.now() - startTimeMs };
@@ -110,15 +125,21 @@ function Steps(result: VerifiedDraw) {
   );
 }
 
-function BeaconSteps({ draw, beacon }: VerifiedDraw) {
+function BeaconSteps({ draw, beacon, state }: VerifiedDraw) {
   const [previous] = filterRules(draw.rules, 'previous_beacon');
-  if (previous) {
+  if (previous || !state) {
     return (
       <>
         <Step title="Group key" value={beacon.groupPublicKey}>
-          The draw closed before a relaunch, on chain{' '}
-          <HexValue hex={previous.chainId} label="previous chain ID" />. The operators of the
-          relaunch verified this key of that chain, and the draw’s certified record holds it.
+          {previous ? (
+            <>
+              The draw closed before a relaunch, on chain{' '}
+              <HexValue hex={previous.chainId} label="previous chain ID" />. The operators of the
+              relaunch verified this key of that chain, and the draw’s certified record holds it.
+            </>
+          ) : (
+            'The draw settled before a relaunch. This chain’s genesis holds the root of the previous chain’s history, which proves the key.'
+          )}
         </Step>
         <Step title="Beacon signature" value={beacon.signature}>
           The first after the draw closed is beacon {formatNumber(beacon.height)} of the previous

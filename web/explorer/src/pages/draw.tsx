@@ -1,6 +1,7 @@
-import { type Draw, filterRules, type Verified } from '@dervanta/sdk';
+import { type Draw, filterRules, type PreviousChain } from '@dervanta/sdk';
 import { useRef } from 'preact/hooks';
 
+import { classifyFailure } from '../chain/failure.js';
 import { useQuery } from '../chain/use-query.js';
 import { DocumentSection } from '../components/document.js';
 import { SaleRuleFacts } from '../components/draw-rules.js';
@@ -16,13 +17,25 @@ import { DrawProof } from './draw-proof.js';
 import { DrawPurchases } from './draw-purchases.js';
 import { DrawTickets } from './draw-tickets.js';
 
+/** A draw in the state of `height`, or one that finished on `previousChain`. */
+interface DrawRecord {
+  value: Draw;
+  height?: number;
+  previousChain?: PreviousChain;
+}
+
 export function DrawPage({ index }: { index: number }) {
-  const { client } = useExplorer();
+  const { client, previousChains } = useExplorer();
   // A finished record never changes, and can have 12,000 winners.
-  const finishedDraw = useRef<Verified<Draw>>(null);
+  const finishedDraw = useRef<DrawRecord>(null);
   const query = useQuery(
     async (signal) => {
-      const draw = finishedDraw.current ?? (await client.getDraw(index, { signal }));
+      const findPreviousDraw = (error: unknown) => {
+        if (classifyFailure(error) !== 'pruned') throw error;
+        return previousChains.findDraw(index, error, signal);
+      };
+      const draw: DrawRecord =
+        finishedDraw.current ?? (await client.getDraw(index, { signal }).catch(findPreviousDraw));
       if (!['open', 'closed'].includes(draw.value.status.type)) finishedDraw.current = draw;
       return draw;
     },
@@ -37,22 +50,24 @@ export function DrawPage({ index }: { index: number }) {
   return (
     <Page title={title} {...header}>
       <QueryView query={query}>
-        {({ height, value: draw }) => (
+        {({ height, value: draw, previousChain }) => (
           <div class="columns reversed">
             <div class="stack wide">
-              <DrawTickets index={index} draw={draw} />
+              {!previousChain && <DrawTickets index={index} draw={draw} />}
               <DrawPrizes draw={draw} />
               <Odds draw={draw} />
-              <Terms height={height} value={draw} />
+              <Terms height={height} value={draw} previousChain={previousChain} />
             </div>
             <div class="stack wide">
               {draw.status.type === 'open' && <DrawActions index={index} draw={draw} />}
-              {draw.status.type === 'settled' && <DrawProof index={index} />}
+              {draw.status.type === 'settled' && (
+                <DrawProof index={index} previousChain={previousChain} />
+              )}
               {(draw.status.type === 'open' || draw.status.type === 'closed') && <Explanation />}
               {filterRules(draw.rules, 'document').map(({ uri, hash }) => (
                 <DocumentSection key={hash} title="Rules document" uri={uri} hash={hash} />
               ))}
-              <DrawPurchases index={index} draw={draw} />
+              {!previousChain && <DrawPurchases index={index} draw={draw} />}
             </div>
           </div>
         )}
@@ -72,8 +87,9 @@ function Odds({ draw }: { draw: Draw }) {
 
 function Terms({
   height,
+  previousChain,
   value: { terms, creator, ticketCount, status, rules, openTimeMs },
-}: Verified<Draw>) {
+}: DrawRecord) {
   const hasFixedDate = filterRules(rules, 'fixed_date').length > 0;
   return (
     <Section title="Terms" trust="verified">
@@ -97,7 +113,9 @@ function Terms({
         {openTimeMs > 0 && <Fact label="Opened">{formatTimestamp(openTimeMs)}</Fact>}
         {'closingHeight' in status && (
           <Fact label="Closed in">
-            {status.closingHeight === 0 ? (
+            {previousChain ? (
+              `Block ${formatNumber(status.closingHeight)} of the chain before a relaunch`
+            ) : status.closingHeight === 0 ? (
               'The last block before a relaunch'
             ) : (
               <IndexLink kind="block" index={status.closingHeight} />
@@ -107,7 +125,7 @@ function Terms({
         <Fact label="Creator">
           <IndexLink kind="address" index={creator} />
         </Fact>
-        <StateHeightFact height={height} />
+        {height !== undefined && <StateHeightFact height={height} />}
       </dl>
     </Section>
   );

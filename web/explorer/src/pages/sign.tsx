@@ -19,6 +19,7 @@ import { Field, Form } from '../components/form.js';
 import { hasValue, readFile, readText } from '../components/form-values.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { OutcomeDetail } from '../components/operation.js';
+import { PreviousOutcome } from '../components/previous-outcome.js';
 import { QueryView } from '../components/query-view.js';
 import { LoadingState, Notice } from '../components/status.js';
 import { SignerList, StepList } from '../components/step-list.js';
@@ -114,12 +115,14 @@ function DecodedProposal({ bytes, linkChainId }: { bytes: string; linkChainId: H
   }
   if (linkChainId !== undefined && linkChainId !== chainId) {
     return (
-      <Notice tone="warning" title="The request belongs to another chain">
-        <p>
-          It may have executed there, for example before a relaunch. This site can neither sign it
-          nor prove its outcome.
-        </p>
-      </Notice>
+      <PreviousOutcome chainId={linkChainId} body={proposal.transaction.body}>
+        <Notice tone="warning" title="The request belongs to another chain">
+          <p>
+            It may have executed there, for example before a relaunch. This site cannot sign it, and
+            has no proof of its outcome.
+          </p>
+        </Notice>
+      </PreviousOutcome>
     );
   }
   if (linkChainId === undefined && !hasSignature(proposal)) {

@@ -11,6 +11,7 @@ import { classifyFailure } from '../chain/failure.js';
 import { type Query, useQuery } from '../chain/use-query.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { OutcomeBadge, OutcomeDetail } from '../components/operation.js';
+import { PreviousOutcome } from '../components/previous-outcome.js';
 import { QueryView } from '../components/query-view.js';
 import { EmptyState, LoadingState, Notice } from '../components/status.js';
 import { SignerList, StepList } from '../components/step-list.js';
@@ -19,9 +20,16 @@ import { useExplorer } from '../context.js';
 import { formatCoins, formatNumber } from '../text/format.js';
 
 export function TransactionPage({ id }: { id: Hex }) {
+  const stores = useExplorer().player?.outbox.previousStores.value ?? [];
+  const [previous] = stores.flatMap(({ chainId, submissions }) =>
+    submissions.value
+      .filter((submission) => submission.id === id)
+      .map(({ transaction: { body } }) => ({ chainId, body })),
+  );
+  const view = <TransactionView id={id} />;
   return (
     <Page title="Transaction" subtitle={<HexValue hex={id} label="transaction ID" />}>
-      <TransactionView id={id} />
+      {previous ? <PreviousOutcome {...previous}>{view}</PreviousOutcome> : view}
     </Page>
   );
 }
@@ -49,7 +57,18 @@ function TransactionView({ id }: { id: Hex }) {
   const bodyFailure = getFailureKind(bodyQuery);
   if (bodyQuery.status === 'loading') return <LoadingState />;
   if (!body && !isVerified) {
-    if (bodyFailure !== 'not_final') return <QueryView query={bodyQuery}>{() => null}</QueryView>;
+    if (bodyFailure !== 'not_final')
+      return (
+        <>
+          <QueryView query={bodyQuery}>{() => null}</QueryView>
+          {client.genesis.previousChains && (
+            <p class="muted">
+              This search omits the blocks before the relaunch, in which the transaction may have
+              executed.
+            </p>
+          )}
+        </>
+      );
     return (
       <Notice tone="info" title="Pending">
         <p>A node reports that it waits for a final block. The page updates by itself.</p>

@@ -1,8 +1,9 @@
-import { type ApiError, describeBody, type Transaction } from '@dervanta/sdk';
+import { type ApiError, describeBody, type Hex, type Transaction } from '@dervanta/sdk';
 
 import { Disclosure } from '../components/form.js';
 import { Icon } from '../components/icon.js';
 import { BodySummary, OutcomeDetail } from '../components/operation.js';
+import { PreviousOutcome } from '../components/previous-outcome.js';
 import { Notice, type Tone, TrustBadge } from '../components/status.js';
 import { HexValue, IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
@@ -41,24 +42,9 @@ export function Activity({ outbox }: { outbox: Outbox }) {
             <InterruptionNotice draft={interruptedDraft.value} />
           </li>
         )}
-        {outbox.orphanedSubmissions.value.map(({ id, chainId, transaction: { body } }) => (
-          <li key={id}>
-            <Notice
-              tone="warning"
-              title="Outcome unknown"
-              action={<DismissButton onDismiss={() => outbox.dismissOrphanedSubmission(id)} />}
-            >
-              <BodySummary body={body} />
-              <p>
-                It may have executed before the relaunch, and cannot execute now. Look it up at an
-                archive of the previous chain before you send it again.
-              </p>
-              <Disclosure title="Transaction ID, chain ID and expiry">
-                <HexValue hex={id} label="transaction ID" />
-                <HexValue hex={chainId} label="chain ID" />
-                <p>Height {body.expiry}</p>
-              </Disclosure>
-            </Notice>
+        {outbox.orphanedSubmissions.value.map((submission) => (
+          <li key={submission.id}>
+            <OrphanedNotice {...submission} outbox={outbox} />
           </li>
         ))}
         {outbox.visibleSubmissions.value.map((submission) => {
@@ -99,6 +85,31 @@ export function StoredActivity({ store }: { store: SubmissionStore }) {
         ))}
       </ul>
     </aside>
+  );
+}
+
+function OrphanedNotice({
+  id,
+  chainId,
+  transaction: { body },
+  outbox,
+}: Submission & { chainId: Hex; outbox: Outbox }) {
+  const action = <DismissButton onDismiss={() => outbox.dismissOrphanedSubmission(id)} />;
+  return (
+    <PreviousOutcome chainId={chainId} body={body} action={action}>
+      <Notice tone="warning" title="Outcome unknown" action={action}>
+        <BodySummary body={body} />
+        <p>
+          It may have executed before the relaunch, and cannot execute now. Look it up at an archive
+          of the previous chain before you send it again.
+        </p>
+        <Disclosure title="Transaction ID, chain ID and expiry">
+          <HexValue hex={id} label="transaction ID" />
+          <HexValue hex={chainId} label="chain ID" />
+          <p>Height {body.expiry}</p>
+        </Disclosure>
+      </Notice>
+    </PreviousOutcome>
   );
 }
 
