@@ -117,6 +117,11 @@ impl DataPath {
         std::mem::take(&mut self.env.actions)
     }
 
+    /// Sets the rate of the node's uplink, from which the upload budget follows.
+    pub fn set_uplink_rate(&mut self, bytes_per_second: u64) {
+        self.env.uplink_bytes_per_second = bytes_per_second.max(1);
+    }
+
     /// Returns the monotonic time of the next poll.
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.env.clock.get_next_deadline()

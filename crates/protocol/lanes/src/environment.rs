@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_crypto::{Ed25519Signature, Hash, Sampler};
-use dervanta_overlay::{BanCause, Clock, TokenBucket, is_guest};
+use dervanta_overlay::{BanCause, Clock, DEFAULT_UPLINK_BYTES_PER_SECOND, TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, ValidatorId};
 
@@ -12,8 +12,8 @@ use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
 use crate::limits::Limits;
 use crate::{Action, ChainTip, Content, Message, TermTip};
 
-/// The most that the data path sends: 84 Mbit/s, which leaves room for packet headers and votes.
-const UPLOAD_BYTES_PER_SECOND: u32 = 10_500_000;
+/// The part of the uplink that the data path uses, which leaves room for packet headers and votes.
+const UPLOAD_FRACTION: f64 = 0.84;
 
 /// Uploads that the node may omit, each with its burst in milliseconds. All draw on one bucket, so
 /// a class with a larger burst has priority.
@@ -38,6 +38,8 @@ pub(crate) struct Environment {
     pub fallback_relays: FallbackRelays,
     /// Until when the lanes count as carrying more than the node can verify.
     pub verification_overload_end: Duration,
+    /// The host's estimate.
+    pub uplink_bytes_per_second: u64,
     /// When the host reported `tip`.
     tip_time: Duration,
     sampler: Sampler,
@@ -57,6 +59,7 @@ impl Environment {
             sources: Vec::new(),
             fallback_relays: FallbackRelays::default(),
             verification_overload_end: Duration::ZERO,
+            uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
             sampler: Sampler::new(seed),
             upload_bucket: TokenBucket::default(),
@@ -142,6 +145,11 @@ impl Environment {
         self.tip.keys.verify_payload(producer, LANE_BATCH_NAMESPACE, &payload, signature)
     }
 
+    /// Returns the upload budget: the most that the data path sends.
+    pub fn get_upload_bytes_per_second(&self) -> f64 {
+        UPLOAD_FRACTION * self.uplink_bytes_per_second as f64
+    }
+
     pub fn may_upload(&self, class: UploadClass) -> bool {
         self.upload_bucket.has_tokens(Duration::from_millis(class as u64), self.get_time())
     }
@@ -157,8 +165,8 @@ impl Environment {
         let recipients: Vec<_> = recipients.copied().collect();
         if !recipients.is_empty() {
             let message = Message { tips, content };
-            let size_bytes = (get_encoded_size(&message) * recipients.len()) as u64;
-            let cost = Duration::from_secs(size_bytes) / UPLOAD_BYTES_PER_SECOND;
+            let size_bytes = (get_encoded_size(&message) * recipients.len()) as f64;
+            let cost = Duration::from_secs_f64(size_bytes / self.get_upload_bytes_per_second());
             // A producer's duties can exceed the rate, and must not leave a debt that lasts.
             if self.may_upload(UploadClass::MeshPush) {
                 self.upload_bucket.charge_cost(cost, self.get_time());

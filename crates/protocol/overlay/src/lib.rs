@@ -16,3 +16,8 @@ pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
 pub use regions::sort_rows_by_region;
 pub use request_budget::RequestBudget;
 pub use token_bucket::TokenBucket;
+
+/// The rate of a node's uplink until it has measured another: 100 Mbit/s.
+pub const DEFAULT_UPLINK_BYTES_PER_SECOND: u64 = 100 * BYTES_PER_MBIT;
+/// Converts the unit in which operators state a rate.
+pub const BYTES_PER_MBIT: u64 = 125_000;

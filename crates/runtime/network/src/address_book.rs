@@ -70,7 +70,7 @@ impl AddressBook {
         self.seeds.iter().filter_map(|seed| self.find_id(&seed.key)).collect()
     }
 
-    fn get_peer(&self, id: PeerId) -> Option<&Peer> {
+    pub fn get_peer(&self, id: PeerId) -> Option<&Peer> {
         match id.0.checked_sub(PeerId::FIRST_SEED.0) {
             Some(seed_index) => self.seeds.get(seed_index as usize),
             None => self.peers.get(&id),

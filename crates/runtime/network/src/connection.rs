@@ -7,16 +7,17 @@ use std::{
     mem::take,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Priority,
     conditions::DelayLine,
     error::ConnectionError,
-    frame::Frame,
+    frame::{Frame, Ping},
     liveness::Liveness,
     rate_limit::RateLimiter,
     reassembly::{Progress, Reassembler},
@@ -24,10 +25,14 @@ use crate::{
     round_trip::RoundTrip,
     session::{Remote, Session},
     shared::{Inbox, Shared},
+    uplink::LinkMeter,
 };
 
 /// Bounds how long inbound traffic delays the writes of a connection.
 const MAX_READS_PER_POLL: usize = 4;
+/// The idle timeout of a connection that only carries a measurement. Thousands of nodes can measure
+/// the same peer.
+const MEASUREMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The inputs of one poll of a link, and the earliest deadline that the poll has found.
 pub(crate) struct PollState<'a> {
@@ -57,13 +62,20 @@ pub(crate) struct Connection {
     reassembler: Reassembler,
     delay_line: DelayLine,
     liveness: Liveness,
+    meter: LinkMeter,
     is_pong_due: bool,
+    /// Receives the round trip of the ping in flight.
+    pong_sender: Option<oneshot::Sender<Duration>>,
     closing_since: Option<Instant>,
     is_read_closed: bool,
     is_write_closed: bool,
     pub remote: Remote,
     pub round_trip: RoundTrip,
     pub established_at: Instant,
+    /// Whether the node dialed it for pings, and it has carried no message.
+    pub is_measurement_only: bool,
+    /// Set by a ping of the peer, and cleared by the link.
+    pub is_dial_requested: bool,
     /// The start of the idle timeout. A ping from the peer counts, because the peer may be the
     /// only end for which the link is persistent.
     pub last_used_at: Instant,
@@ -82,13 +94,17 @@ impl Connection {
             reassembler: Reassembler::default(),
             delay_line: DelayLine::default(),
             liveness: Liveness::new(now),
+            meter: LinkMeter::new(now),
             is_pong_due: false,
+            pong_sender: None,
             closing_since: None,
             is_read_closed: false,
             is_write_closed: false,
             remote: session.remote,
             round_trip: RoundTrip::new(round_trip, now),
             established_at: now,
+            is_measurement_only: false,
+            is_dial_requested: false,
             last_used_at: now,
         }
     }
@@ -113,7 +129,14 @@ impl Connection {
             self.read_frames(context, state, rate_limiter)?;
         }
         self.check_timeouts(state)?;
-        self.write_frames(context, state)?;
+        let is_drained = self.write_frames(context, state)?;
+        let read_status = || self.stream.read_tcp_status();
+        if let Some(sample) = self.meter.poll_sample(state.now, is_drained, read_status)
+            && state.is_persistent
+            && self.shared.emulator.is_none()
+        {
+            self.shared.uplink.lock().add_sample(state.now, sample);
+        }
         if self.stream.has_output() {
             self.liveness.record_send(state.now);
         }
@@ -143,7 +166,9 @@ impl Connection {
         let deadline =
             self.liveness.handle_time(timeouts, probe_factor, is_initiator, state.now)?;
         state.add_deadline(deadline);
-        if !state.is_persistent && state.check_deadline(self.last_used_at + timeouts.idle) {
+        let idle_timeout =
+            if self.is_measurement_only { MEASUREMENT_IDLE_TIMEOUT } else { timeouts.idle };
+        if !state.is_persistent && state.check_deadline(self.last_used_at + idle_timeout) {
             self.start_closing(state.now);
         }
         Ok(())
@@ -174,11 +199,19 @@ impl Connection {
                 frame_count += 1;
                 match frame {
                     Frame::Pong => {
-                        self.round_trip.record_pong(now);
+                        if let Some(sample) = self.round_trip.record_pong(now)
+                            && let Some(sender) = self.pong_sender.take()
+                        {
+                            _ = sender.send(sample);
+                        }
                         return Ok(());
                     }
-                    Frame::Ping => self.is_pong_due = true,
+                    Frame::Ping(ping) => {
+                        self.is_pong_due = true;
+                        self.is_dial_requested |= ping.requests_dial;
+                    }
                     Frame::Fragment(fragment) => {
+                        self.is_measurement_only = false;
                         let start_reservation = || {
                             let (peer, priority) = (self.remote.id, fragment.priority);
                             reassembly_budget.start_reservation(peer, state.is_persistent, priority)
@@ -212,24 +245,29 @@ impl Connection {
         Ok(())
     }
 
+    /// Returns whether the socket has taken everything, and would take more.
     fn write_frames(
         &mut self,
         context: &mut Context<'_>,
         state: &mut PollState<'_>,
-    ) -> Result<(), ConnectionError> {
+    ) -> Result<bool, ConnectionError> {
+        let mut is_congested = false;
         loop {
             if !self.stream.has_output() {
-                let is_congested = self.stream.poll_drained(context)?.is_pending();
+                is_congested = self.stream.poll_drained(context)?.is_pending();
                 self.fill_batch(state, is_congested)?;
             }
             if !self.stream.has_output() {
                 break;
             }
             if state.is_blocked {
-                return Ok(());
+                return Ok(false);
             }
-            let Poll::Ready(byte_count) = self.stream.poll_write(context)? else { return Ok(()) };
+            let Poll::Ready(byte_count) = self.stream.poll_write(context)? else {
+                return Ok(false);
+            };
             self.shared.counters.bytes_sent.add(byte_count);
+            self.meter.sent_bytes += byte_count as u64;
         }
         let delay_deadline = self.delay_line.get_next_deadline();
         state.add_deadline(delay_deadline);
@@ -237,7 +275,7 @@ impl Connection {
         if self.is_closing() && is_flushed && !self.is_write_closed && !state.is_blocked {
             self.is_write_closed = self.stream.poll_shutdown(context)?.is_ready();
         }
-        Ok(())
+        Ok(!is_congested)
     }
 
     /// Moves frames from the send queue to the stream, through the delay line under emulation.
@@ -255,10 +293,19 @@ impl Connection {
             }
             if priority == Priority::Control && take(&mut self.liveness.is_ping_due) {
                 self.round_trip.record_ping(now);
-                return Some(Frame::Ping);
+                return Some(Frame::Ping(Ping::default()));
             }
             if priority == Priority::Control && take(&mut self.is_pong_due) {
                 return Some(Frame::Pong);
+            }
+            // A pong does not name its ping, so a measurement waits for the one in flight.
+            if priority == Priority::Control
+                && !self.round_trip.awaits_pong()
+                && let Some(request) = state.inbox.lock().ping_requests.pop()
+            {
+                self.round_trip.record_ping(now);
+                (self.pong_sender, self.last_used_at) = (Some(request.sender), now);
+                return Some(Frame::Ping(request.ping));
             }
             let is_paced = self.remote.id.is_guest() && priority != Priority::Control;
             let pacer = is_paced.then_some(&self.shared.guest_pacer);

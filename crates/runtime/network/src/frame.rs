@@ -13,6 +13,16 @@ pub(crate) const MAX_FRAME_BYTES: usize = FRAGMENT_HEADER_BYTES + MAX_FRAGMENT_B
 // The lower type values are the priorities of fragments.
 const PING_TYPE: u8 = 3;
 const PONG_TYPE: u8 = 4;
+const DIAL_REQUEST_TYPE: u8 = 5;
+
+/// A request for a pong.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Ping {
+    /// Whether the recipient also starts a handshake at the sender's registered address.
+    pub requests_dial: bool,
+    /// Number of bytes that follow the type, and that the recipient ignores.
+    pub padding_bytes: usize,
+}
 
 /// The bytes of a message from `offset` on. Received fragments borrow their payload.
 #[derive(Debug, PartialEq)]
@@ -32,7 +42,7 @@ impl<Payload: AsRef<[u8]>> Fragment<Payload> {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Frame<Payload = Bytes> {
     Fragment(Fragment<Payload>),
-    Ping,
+    Ping(Ping),
     Pong,
 }
 
@@ -40,7 +50,8 @@ impl Frame {
     pub fn get_encoded_length(&self) -> usize {
         match self {
             Self::Fragment(fragment) => FRAGMENT_HEADER_BYTES + fragment.payload.len(),
-            Self::Ping | Self::Pong => 1,
+            Self::Ping(ping) => 1 + ping.padding_bytes,
+            Self::Pong => 1,
         }
     }
 
@@ -52,7 +63,10 @@ impl Frame {
                 output.put_u32(fragment.offset as u32);
                 output.put_slice(&fragment.payload);
             }
-            Self::Ping => output.put_u8(PING_TYPE),
+            Self::Ping(ping) => {
+                output.put_u8(if ping.requests_dial { DIAL_REQUEST_TYPE } else { PING_TYPE });
+                output.put_bytes(0, ping.padding_bytes);
+            }
             Self::Pong => output.put_u8(PONG_TYPE),
         }
     }
@@ -63,7 +77,10 @@ impl Frame {
 pub(crate) fn decode_frame(input: &[u8]) -> Result<Frame<&[u8]>, ConnectionError> {
     let malformed_error = || ConnectionError::MalformedFrame { length: input.len() };
     match input {
-        [PING_TYPE] => return Ok(Frame::Ping),
+        [frame_type @ (PING_TYPE | DIAL_REQUEST_TYPE), padding @ ..] => {
+            let requests_dial = *frame_type == DIAL_REQUEST_TYPE;
+            return Ok(Frame::Ping(Ping { requests_dial, padding_bytes: padding.len() }));
+        }
         [PONG_TYPE] => return Ok(Frame::Pong),
         _ => {}
     }

@@ -5,8 +5,10 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::seq::SliceRandom;
+use snow::HandshakeState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -17,11 +19,51 @@ use crate::resolver::resolve_peer;
 use crate::session::{Incarnation, Payload, Remote, Session};
 use crate::shared::Shared;
 use crate::socket::{configure_stream, connect_socket};
-use crate::{PeerId, PeerKey};
+use crate::{Peer, PeerId, PeerKey};
 
 const KEY_BYTES: usize = 32;
 const RESPONSE_BYTES: usize = KEY_BYTES + size_of::<Payload>() + TAG_BYTES;
 const REQUEST_BYTES: usize = RESPONSE_BYTES + KEY_BYTES + TAG_BYTES;
+
+/// Connects to `peer`, and sends the first message of the handshake.
+async fn send_request(
+    shared: &Arc<Shared>,
+    id: PeerId,
+    peer: &Peer,
+    failure_count: usize,
+) -> Result<(TcpStream, HandshakeState), ConnectionError> {
+    if let Some(emulator) = &shared.emulator {
+        tokio::time::sleep(emulator.sample_handshake_delay(id)).await;
+    }
+    shared.wait_until_unblocked(id).await;
+    let mut addresses = resolve_peer(shared, peer).await?;
+    // An address can also accept the connection and fail the handshake.
+    if failure_count > 0 {
+        addresses.shuffle(&mut rand::rng());
+    }
+    let mut socket = connect_socket(addresses).await?;
+    configure_stream(&socket)?;
+
+    let builder = shared.identity.create_builder()?;
+    let mut noise = builder.remote_public_key(&peer.key.0)?.build_initiator()?;
+    let mut request = [0; REQUEST_BYTES];
+    noise.write_message(&shared.identity.payload, &mut request)?;
+    socket.write_all(&request).await?;
+    Ok((socket, noise))
+}
+
+/// Shows `id` that its registered address can be dialed. Without a confirmation, the handshake
+/// replaces no connection.
+pub(crate) async fn dial_back(shared: &Arc<Shared>, id: PeerId) -> Result<(), ConnectionError> {
+    apply_timeout(shared, async {
+        let peer = shared.address_book.read().get_peer(id).cloned();
+        let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
+        let (mut socket, _) = send_request(shared, id, &peer, 0).await?;
+        socket.read_exact(&mut [0; RESPONSE_BYTES]).await?;
+        Ok(())
+    })
+    .await
+}
 
 pub(crate) async fn dial_peer(
     shared: &Arc<Shared>,
@@ -31,25 +73,8 @@ pub(crate) async fn dial_peer(
     apply_timeout(shared, async {
         let peer = shared.address_book.read().get_dial_target(id, failure_count).cloned();
         let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
-        if let Some(emulator) = &shared.emulator {
-            tokio::time::sleep(emulator.sample_handshake_delay(id)).await;
-        }
-        shared.wait_until_unblocked(id).await;
-        let mut addresses = resolve_peer(shared, &peer).await?;
-        // An address can also accept the connection and fail the handshake.
-        if failure_count > 0 {
-            addresses.shuffle(&mut rand::rng());
-        }
-        let mut socket = connect_socket(addresses).await?;
-        configure_stream(&socket)?;
-
-        let builder = shared.identity.create_builder()?;
-        let mut noise = builder.remote_public_key(&peer.key.0)?.build_initiator()?;
-        let mut request = [0; REQUEST_BYTES];
-        noise.write_message(&shared.identity.payload, &mut request)?;
+        let (mut socket, mut noise) = send_request(shared, id, &peer, failure_count).await?;
         let start_time = Instant::now();
-        socket.write_all(&request).await?;
-
         let mut response = [0; RESPONSE_BYTES];
         socket.read_exact(&mut response).await?;
         let round_trip = start_time.elapsed();
@@ -85,6 +110,7 @@ pub(crate) async fn accept_peer(
         let key = PeerKey(key.ok_or(snow::Error::Input)?);
         if let Some(id) = shared.authorize_key(&key, address)? {
             shared.wait_until_unblocked(id).await;
+            shared.was_dialed.fetch_or(id < PeerId::FIRST_SEED, Relaxed);
         }
 
         configure_stream(&socket)?;

@@ -22,6 +22,7 @@ mod link;
 mod listener;
 mod liveness;
 mod lookup;
+mod measurement;
 mod network;
 mod peer;
 mod priority;
@@ -35,6 +36,7 @@ mod session;
 mod shared;
 mod socket;
 mod statistics;
+mod uplink;
 
 pub use address::{AddressError, parse_address};
 pub use conditions::LinkConditions;

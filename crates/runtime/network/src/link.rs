@@ -16,7 +16,7 @@ use crate::{
     PeerId,
     connection::{Connection, PollState},
     error::ConnectionError,
-    handshake::dial_peer,
+    handshake::{dial_back, dial_peer},
     rate_limit::{Rate, RateLimiter},
     session::{Remote, Session},
     shared::{Inbox, Shared},
@@ -29,7 +29,7 @@ const MAX_DIAL_BACKOFF: Duration = Duration::from_secs(2);
 const LINGER_DURATION: Duration = Duration::from_secs(5);
 const MAX_CLOSING_CONNECTIONS: usize = 4;
 
-type Dial = Pin<Box<dyn Future<Output = Result<Session, ConnectionError>> + Send>>;
+type Dial<T> = Pin<Box<dyn Future<Output = Result<T, ConnectionError>> + Send>>;
 
 pub(crate) struct Link {
     shared: Arc<Shared>,
@@ -38,7 +38,9 @@ pub(crate) struct Link {
     /// The only connection that takes messages from the queue. It excludes `dial`.
     active: Option<Connection>,
     closing: Vec<Connection>,
-    dial: Option<Dial>,
+    dial: Option<Dial<Session>>,
+    /// The dial that the peer has requested.
+    requested_dial: Option<Dial<()>>,
     dial_backoff: Duration,
     dial_failure_count: usize,
     next_dial_at: Instant,
@@ -65,6 +67,7 @@ impl Link {
             active: None,
             closing: Vec::new(),
             dial: None,
+            requested_dial: None,
             dial_backoff: MIN_DIAL_BACKOFF,
             dial_failure_count: 0,
             next_dial_at: now,
@@ -87,11 +90,12 @@ impl Link {
             return None;
         }
         guard.waker.get_or_insert_with(|| context.waker().clone());
+        guard.ping_requests.retain(|request| !request.sender.is_closed());
         guard.banned_until.take_if(|time| *time <= now);
         if let Some(active) = &mut self.active
             && (take(&mut guard.is_requested) || guard.queue.get_message_count() > 0)
         {
-            active.last_used_at = now;
+            (active.last_used_at, active.is_measurement_only) = (now, false);
         }
         let Inbox { is_persistent, is_blocked, banned_until, .. } = *guard;
         let (is_reset, sessions) = (take(&mut guard.is_reset), take(&mut guard.sessions));
@@ -120,7 +124,9 @@ impl Link {
         self.dial_backoff = MIN_DIAL_BACKOFF;
         self.schedule_dial(now, MIN_DIAL_BACKOFF);
 
-        let connection = Connection::new(Arc::clone(&self.shared), session, now);
+        let mut connection = Connection::new(Arc::clone(&self.shared), session, now);
+        connection.is_measurement_only =
+            !remote.is_initiator && !self.inbox.lock().expects_messages();
         if self.active.as_ref().is_some_and(|active| self.is_preferred(active, remote, now)) {
             return self.close_connection(connection, now);
         }
@@ -224,6 +230,16 @@ impl Link {
         context.waker().wake_by_ref();
     }
 
+    fn poll_requested_dial(&mut self, context: &mut Context<'_>) {
+        if self.requested_dial.is_none()
+            && self.active.as_mut().is_some_and(|active| take(&mut active.is_dial_requested))
+        {
+            let (shared, peer) = (Arc::clone(&self.shared), self.peer);
+            self.requested_dial = Some(Box::pin(async move { dial_back(&shared, peer).await }));
+        }
+        self.requested_dial.take_if(|dial| dial.as_mut().poll(context).is_ready());
+    }
+
     /// Removes the link from the network if it has had nothing to do for `LINGER_DURATION`.
     fn remove_if_unneeded(&mut self, state: &mut PollState<'_>) -> bool {
         let is_unneeded = |inbox: &Inbox| {
@@ -262,6 +278,9 @@ impl Future for Link {
         };
         link.poll_connections(context, &mut state);
         link.poll_dial(context, &mut state);
+        link.poll_requested_dial(context);
+        inbox.lock().round_trip =
+            link.active.as_ref().map(|active| active.round_trip.get_estimate());
         if link.remove_if_unneeded(&mut state) {
             return Poll::Ready(());
         }

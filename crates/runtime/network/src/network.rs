@@ -18,6 +18,7 @@ use crate::{
     link::Link,
     listener::accept_connections,
     liveness::compute_probe_factor,
+    measurement::{measure_round_trip, monitor_dialability, monitor_uplink},
     queue::PushError,
     shared::{Inbox, Shared},
     socket::bind_listener,
@@ -187,6 +188,34 @@ impl Network {
         shared.update_all_links(|peer, inbox| {
             inbox.is_blocked = shared.blocked_peers.borrow().contains(&peer);
         });
+    }
+
+    /// Returns the lowest round trip of a few pings to `peer`, or `None` if it does not answer.
+    pub async fn measure_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        measure_round_trip(Arc::clone(&self.shared), peer).await
+    }
+
+    /// Tests the uplink and the registered address with the persistent peers, until it is dropped.
+    pub async fn monitor_access(self) -> ! {
+        tokio::select! {
+            never = monitor_uplink(&self.shared) => never,
+            never = monitor_dialability(&self.shared) => never,
+        }
+    }
+
+    /// Sets an upper bound on [`Self::get_uplink_bytes_per_second`].
+    pub fn set_uplink_limit(&self, bytes_per_second: u64) {
+        self.shared.uplink.lock().max_bytes_per_second = bytes_per_second;
+    }
+
+    /// Returns the estimated rate of the uplink.
+    pub fn get_uplink_bytes_per_second(&self) -> u64 {
+        self.shared.uplink.lock().get_bytes_per_second()
+    }
+
+    /// Returns whether peers can dial the registered address, once [`Self::monitor_access`] knows.
+    pub fn is_dialable(&self) -> Option<bool> {
+        *self.shared.is_dialable.lock()
     }
 
     /// Returns the current counters.

@@ -21,7 +21,8 @@ use tokio::{
 use crate::{
     error::ConnectionError,
     frame::{Frame, MAX_FRAME_BYTES, decode_frame},
-    socket::{MAX_UNSENT_BYTES, check_writable, set_acknowledgement_timeout},
+    socket::{MAX_UNSENT_BYTES, check_writable, read_tcp_status, set_acknowledgement_timeout},
+    uplink::TcpStatus,
 };
 
 const LENGTH_BYTES: usize = 2;
@@ -113,6 +114,10 @@ impl RecordStream {
     /// Adapts the detection of a dead peer to `round_trip`.
     pub fn set_round_trip(&self, round_trip: Duration) {
         set_acknowledgement_timeout(&self.socket, round_trip);
+    }
+
+    pub fn read_tcp_status(&self) -> TcpStatus {
+        read_tcp_status(&self.socket)
     }
 
     /// Is ready once the kernel has sent nearly everything that was written.

@@ -34,11 +34,16 @@ impl RoundTrip {
         self.pinged_at.get_or_insert(now);
     }
 
-    pub fn record_pong(&mut self, now: Instant) {
-        if let Some(pinged_at) = self.pinged_at.take() {
-            self.samples.rotate_right(1);
-            (self.samples[0], self.sampled_at) = (now - pinged_at, now);
-        }
+    pub fn awaits_pong(&self) -> bool {
+        self.pinged_at.is_some()
+    }
+
+    /// Returns the new sample, unless the pong answers no ping.
+    pub fn record_pong(&mut self, now: Instant) -> Option<Duration> {
+        let sample = now - self.pinged_at.take()?;
+        self.samples.rotate_right(1);
+        (self.samples[0], self.sampled_at) = (sample, now);
+        Some(sample)
     }
 }
 

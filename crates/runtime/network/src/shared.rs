@@ -6,12 +6,21 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     net::IpAddr,
-    sync::{Arc, atomic::AtomicU32},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32},
+    },
     task::Waker,
+    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
-use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
+use tokio::{
+    net::TcpListener,
+    runtime::Handle,
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 use crate::{
     Config, Handler, Peer, PeerId, PeerKey, Priority, Timeouts,
@@ -20,16 +29,24 @@ use crate::{
     budget::ReassemblyBudget,
     conditions::Emulator,
     error::ConnectionError,
+    frame::Ping,
     guests::GuestSlot,
     lookup::{NameLookups, query_system_resolver},
     queue::{QueueBudget, SendQueue},
     rate_limit::{Rate, RateLimiter},
     session::{NoiseIdentity, Session},
     statistics::Counters,
+    uplink::UplinkEstimator,
 };
 
 /// Inbound sessions of one peer that wait for its link task.
 const MAX_QUEUED_SESSIONS: usize = 4;
+
+/// A ping whose round trip a measurement waits for.
+pub(crate) struct PingRequest {
+    pub ping: Ping,
+    pub sender: oneshot::Sender<Duration>,
+}
 
 /// The inputs of one link task.
 #[derive(Default)]
@@ -38,6 +55,9 @@ pub(crate) struct Inbox {
     key: Option<PeerKey>,
     pub queue: SendQueue,
     pub sessions: Vec<Session>,
+    pub ping_requests: Vec<PingRequest>,
+    /// The estimate of the active connection, which the task sets.
+    pub round_trip: Option<Duration>,
     pub banned_until: Option<Instant>,
     pub is_persistent: bool,
     pub is_blocked: bool,
@@ -62,10 +82,15 @@ impl Inbox {
     }
 
     pub fn needs_connection(&self) -> bool {
+        self.expects_messages() || !self.ping_requests.is_empty()
+    }
+
+    pub fn expects_messages(&self) -> bool {
         self.is_persistent || self.is_requested || self.queue.get_message_count() > 0
     }
 
     pub fn drop_messages(&mut self, counters: &Counters) {
+        self.ping_requests.clear();
         counters.dropped_messages.add(std::mem::take(&mut self.queue).get_message_count());
     }
 
@@ -100,6 +125,10 @@ pub(crate) struct Shared {
     pub handler: Arc<dyn Handler>,
     pub emulator: Option<Emulator>,
     pub counters: Counters,
+    pub uplink: Mutex<UplinkEstimator>,
+    /// Whether a registered peer has started a handshake since the last check.
+    pub was_dialed: AtomicBool,
+    pub is_dialable: Mutex<Option<bool>>,
     pub queue_budget: QueueBudget,
     pub persistent_queue_budget: QueueBudget,
     pub guest_queue_budget: QueueBudget,
@@ -134,6 +163,9 @@ impl Shared {
             handler,
             emulator: Emulator::new(config.conditions),
             counters: Counters::default(),
+            uplink: Mutex::new(UplinkEstimator::new(Instant::now())),
+            was_dialed: AtomicBool::new(false),
+            is_dialable: Mutex::default(),
             persistent_queue_budget: queue_budget.share_with_persistent_peers(),
             queue_budget,
             guest_queue_budget: QueueBudget::for_guests(),
@@ -243,6 +275,13 @@ impl Shared {
     /// Applies `read` to the link of `peer`, if there is one. It neither starts nor wakes a task.
     pub fn read_link<T>(&self, peer: PeerId, read: impl FnOnce(&Inbox) -> T) -> Option<T> {
         Some(read(&self.links.read().get(&peer)?.lock()))
+    }
+
+    /// Returns the peers whose links satisfy `predicate`, and wakes no task.
+    pub fn filter_links(&self, predicate: impl Fn(PeerId, &Inbox) -> bool) -> Vec<PeerId> {
+        let links = self.links.read();
+        let links = links.iter().filter(|&(&peer, inbox)| predicate(peer, &inbox.lock()));
+        links.map(|(&peer, _)| peer).collect()
     }
 
     pub fn update_all_links(&self, mut update: impl FnMut(PeerId, &mut Inbox)) {

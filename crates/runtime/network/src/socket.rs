@@ -9,7 +9,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::descriptors::check_outbound_descriptor;
+use crate::{descriptors::check_outbound_descriptor, uplink::TcpStatus};
 
 /// Holds the simultaneous dials to a collector. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -81,6 +81,33 @@ pub(crate) fn set_acknowledgement_timeout(stream: &TcpStream, round_trip: Durati
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn set_acknowledgement_timeout(_stream: &TcpStream, _round_trip: Duration) {}
+
+/// Reads `TCP_INFO`. A field that the kernel does not implement is zero.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "none of std, nix, rustix and socket2 wraps TCP_INFO")]
+pub(crate) fn read_tcp_status(stream: &TcpStream) -> TcpStatus {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
+
+    let (descriptor, mut length) = (stream.as_raw_fd(), size_of::<tcp_info>() as socklen_t);
+    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes.
+    let info = unsafe {
+        let mut info: tcp_info = std::mem::zeroed();
+        getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, (&raw mut info).cast(), &raw mut length);
+        info
+    };
+    let min_round_trip_us = if info.tcpi_min_rtt == 0 { u32::MAX } else { info.tcpi_min_rtt };
+    TcpStatus {
+        queue_delay: Duration::from_micros(info.tcpi_rtt.saturating_sub(min_round_trip_us).into()),
+        retransmission_count: info.tcpi_total_retrans,
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_tcp_status(_stream: &TcpStream) -> TcpStatus {
+    TcpStatus::default()
+}
 
 /// Fails with `WouldBlock` while the kernel holds many unsent bytes. A write would not reveal that,
 /// because it extends the last unsent segment regardless of [`MAX_UNSENT_BYTES`].

@@ -29,6 +29,12 @@ pub trait Host: Send + Sync {
     /// Returns the size of the bulk messages that are queued for `peer`.
     fn get_unsent_bulk_bytes(&self, peer: ValidatorId) -> usize;
 
+    /// Returns the estimated rate of the uplink.
+    fn get_uplink_bytes_per_second(&self) -> u64;
+
+    /// Returns whether peers can dial the registered address, if the transport has tested that.
+    fn is_dialable(&self) -> Option<bool>;
+
     /// Returns the hooks of the node.
     fn get_extension(&self) -> &dyn Extension;
 }

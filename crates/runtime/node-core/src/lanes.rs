@@ -37,6 +37,7 @@ impl LaneDriver {
     /// Carries out the actions that are due, and returns the monotonic time of the next poll.
     pub fn poll_data_path(&mut self) -> Option<Duration> {
         let now = self.chain.head.get_clock().read_now();
+        self.data_path.set_uplink_rate(self.host.get_uplink_bytes_per_second());
         let (actions, deadline) =
             self.host.get_extension().poll_data_path(&mut self.data_path, now);
         actions.into_iter().for_each(|action| self.perform_action(action));

@@ -79,6 +79,14 @@ impl Host for ThreadHost {
         self.peers.get_unsent_bulk_bytes(peer)
     }
 
+    fn get_uplink_bytes_per_second(&self) -> u64 {
+        self.peers.network.get_uplink_bytes_per_second()
+    }
+
+    fn is_dialable(&self) -> Option<bool> {
+        self.peers.network.is_dialable()
+    }
+
     fn get_extension(&self) -> &dyn Extension {
         &*self.peers.extension
     }

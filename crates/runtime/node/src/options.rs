@@ -39,6 +39,9 @@ pub struct NodeOptions {
     /// Number of the validator's region, shared by validators within about 40 ms. It affects routing.
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(..REGION_COUNT as i64))]
     pub region: Option<u8>,
+    /// Highest uplink rate that the node assumes, in Mbit/s; by default only its own measurement.
+    #[arg(long, value_name = "MBIT_PER_SECOND", value_parser = clap::value_parser!(u32).range(2..))]
+    pub upload_limit: Option<u32>,
     /// Signals readiness for each protocol version up to this one. A signal cannot be withdrawn.
     #[arg(long, value_name = "VERSION")]
     pub signal_version: Option<u32>,

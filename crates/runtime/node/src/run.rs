@@ -20,6 +20,7 @@ use dervanta_node_core::{
     CheckpointConfig, CompactionPolicy, CoreConfig, DutyOptions, Extension, NoExtension, NodeCore,
     SafetyLogWriter, WIRE_VERSION, create_submit_callback, list_peers,
 };
+use dervanta_overlay::BYTES_PER_MBIT;
 use dervanta_types::Region;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
@@ -106,6 +107,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let start_network = Network::start_with_timeouts(network_config, timeouts, router);
     let network = (peer_runtime.block_on(start_network))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
+    if let Some(mbit_per_second) = options.upload_limit {
+        network.set_uplink_limit(u64::from(mbit_per_second) * BYTES_PER_MBIT);
+    }
+    peer_runtime.spawn(network.clone().monitor_access());
     let peers = Peers::new(network, extension);
     if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));

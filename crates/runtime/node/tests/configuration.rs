@@ -44,6 +44,7 @@ fn example_has_every_option_with_its_default() {
     let without_examples = NodeOptions {
         advertise: None,
         region: None,
+        upload_limit: None,
         signal_version: None,
         seeds: Vec::new(),
         trusted_proxies: Vec::new(),

@@ -30,6 +30,14 @@ impl Host for SimulatedHost {
         0
     }
 
+    fn get_uplink_bytes_per_second(&self) -> u64 {
+        dervanta_overlay::DEFAULT_UPLINK_BYTES_PER_SECOND
+    }
+
+    fn is_dialable(&self) -> Option<bool> {
+        None
+    }
+
     fn get_extension(&self) -> &dyn Extension {
         self.adversary.get().map_or(&NoExtension, |adversary| adversary)
     }

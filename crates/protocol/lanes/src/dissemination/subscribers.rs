@@ -8,8 +8,9 @@ use dervanta_types::{LaneBatchHeader, ValidatorId};
 use super::regions::count_duty_copies;
 use crate::environment::{Environment, UploadClass};
 
-/// Upload for the mesh's subscriptions and for the duties of a producer and a gateway: 76 Mbit/s.
-const UPLOAD_BYTES_PER_SECOND: f64 = 9.5e6;
+/// The part of the upload budget for the mesh's subscriptions, and for the duties of a producer and a
+/// gateway.
+const PUSH_FRACTION: f64 = 76.0 / 84.0;
 /// Bounds on the lanes that all mesh peers together may subscribe to. The mean need is 8.
 const MIN_MESH_SUBSCRIPTION_COUNT: u32 = 1;
 const MAX_MESH_SUBSCRIPTION_COUNT: u32 = 28;
@@ -74,7 +75,8 @@ impl Subscribers {
         let (interval, [new_bytes, old_bytes]) = (env.limits.batch_interval, self.peak_batch_bytes);
         let lane_bytes =
             env.limits.compute_lane_bytes(interval).min(new_bytes.max(old_bytes) as usize);
-        let upload_bytes = UPLOAD_BYTES_PER_SECOND * interval.as_secs_f64();
+        let upload_bytes =
+            PUSH_FRACTION * env.get_upload_bytes_per_second() * interval.as_secs_f64();
         self.max_mesh_count = ((upload_bytes / lane_bytes.max(1) as f64) as u32)
             .saturating_sub(count_duty_copies(env))
             .clamp(MIN_MESH_SUBSCRIPTION_COUNT, MAX_MESH_SUBSCRIPTION_COUNT);

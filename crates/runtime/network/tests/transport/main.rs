@@ -6,4 +6,5 @@ mod emulation;
 mod guests;
 mod harness;
 mod lifecycle;
+mod measurement;
 mod wire;

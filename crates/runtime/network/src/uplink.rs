@@ -1,0 +1,281 @@
+//! The estimate of the uplink's rate. It does no I/O.
+//!
+//! A queue at the uplink does not show its rate, since any burst causes one. The delivered rate is
+//! the uplink's only while the demand is continuous, so both must hold for the estimate to fall.
+
+use std::{mem::take, time::Duration};
+
+use dervanta_overlay::DEFAULT_UPLINK_BYTES_PER_SECOND;
+use tokio::time::Instant;
+
+/// Least duration of a [`LinkSample`], and of the window that joins those of all links.
+const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// A link that sends less in a window gives no sample, because its acknowledgements are delayed.
+const MIN_SAMPLE_BYTES: u64 = 4 << 10;
+/// Fewer links cannot distinguish the uplink from the peers.
+const MIN_LINK_COUNT: usize = 3;
+const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// The estimate rises only while most links have a lower queue delay.
+const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(15);
+/// 2 Mbit/s.
+const MIN_BYTES_PER_SECOND: u64 = 250_000;
+/// A burst cannot resolve a higher rate: 50 Mbit/s.
+const MAX_BURST_BYTES_PER_SECOND: u64 = 6_250_000;
+/// A lower rate counts after this many bursts, if the three fastest agree within a quarter.
+const MIN_BURST_COUNT: usize = 5;
+const MAX_BURST_COUNT: usize = 8;
+
+/// What the kernel reports about one connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TcpStatus {
+    /// The smoothed round trip minus the lowest one.
+    pub queue_delay: Duration,
+    /// Total since the start of the connection.
+    pub retransmission_count: u32,
+}
+
+/// The traffic of one connection in one window.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LinkSample {
+    sent_bytes: u64,
+    /// Whether data waited for the socket all the time.
+    is_backlogged: bool,
+    has_retransmitted: bool,
+    queue_delay: Duration,
+}
+
+/// Produces the samples of one connection.
+pub(crate) struct LinkMeter {
+    start_time: Instant,
+    retransmission_count: u32,
+    pub sent_bytes: u64,
+    /// Whether the socket has taken everything at some time since `start_time`.
+    was_drained: bool,
+}
+
+impl LinkMeter {
+    pub fn new(now: Instant) -> Self {
+        Self { start_time: now, retransmission_count: 0, sent_bytes: 0, was_drained: true }
+    }
+
+    /// Returns a sample at the end of a window. `is_drained` is the socket's current state.
+    pub fn poll_sample(
+        &mut self,
+        now: Instant,
+        is_drained: bool,
+        read_status: impl FnOnce() -> TcpStatus,
+    ) -> Option<LinkSample> {
+        self.was_drained |= is_drained;
+        if now < self.start_time + WINDOW_DURATION {
+            return None;
+        }
+        self.start_time = now;
+        let is_backlogged = !std::mem::replace(&mut self.was_drained, is_drained);
+        let sent_bytes =
+            Some(take(&mut self.sent_bytes)).filter(|&size| size >= MIN_SAMPLE_BYTES)?;
+        let TcpStatus { queue_delay, retransmission_count } = read_status();
+        let has_retransmitted = retransmission_count != self.retransmission_count;
+        self.retransmission_count = retransmission_count;
+        Some(LinkSample { sent_bytes, is_backlogged, has_retransmitted, queue_delay })
+    }
+}
+
+pub(crate) struct UplinkEstimator {
+    bytes_per_second: u64,
+    /// The configured limit.
+    pub max_bytes_per_second: u64,
+    window_start: Instant,
+    samples: Vec<LinkSample>,
+    /// The delivered rates of the last windows, newest first.
+    delivered_rates: [u64; 4],
+    was_saturated: bool,
+    /// The rates of the bursts since the last saturation or fast burst, oldest first.
+    burst_rates: Vec<u64>,
+    /// Number of bursts since the start or the last saturation.
+    burst_count: u32,
+    /// Whether a burst has shown a high rate, and no saturation has followed.
+    is_fast: bool,
+}
+
+impl UplinkEstimator {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
+            max_bytes_per_second: u64::MAX,
+            window_start: now,
+            samples: Vec::new(),
+            delivered_rates: [0; _],
+            was_saturated: false,
+            burst_rates: Vec::new(),
+            burst_count: 0,
+            is_fast: false,
+        }
+    }
+
+    pub fn get_bytes_per_second(&self) -> u64 {
+        self.bytes_per_second.max(MIN_BYTES_PER_SECOND).min(self.max_bytes_per_second)
+    }
+
+    pub fn add_sample(&mut self, now: Instant, sample: LinkSample) {
+        let duration = now.saturating_duration_since(self.window_start);
+        if duration >= WINDOW_DURATION {
+            self.window_start = now;
+            self.finish_window(duration);
+        }
+        self.samples.push(sample);
+    }
+
+    fn finish_window(&mut self, duration: Duration) {
+        let samples = take(&mut self.samples);
+        let holds_for_most = |predicate: fn(&&LinkSample) -> bool| {
+            samples.len() >= MIN_LINK_COUNT
+                && 2 * samples.iter().filter(predicate).count() > samples.len()
+        };
+        let sent_bytes: u64 = samples.iter().map(|link| link.sent_bytes).sum();
+        let backlogged_bytes: u64 =
+            samples.iter().filter(|link| link.is_backlogged).map(|link| link.sent_bytes).sum();
+        let delivered_rate = (sent_bytes as f64 / duration.as_secs_f64()) as u64;
+        self.delivered_rates.rotate_right(1);
+        self.delivered_rates[0] = delivered_rate;
+
+        // Peers that read slowly can hold most bytes, but not most links.
+        let is_saturated = 2 * backlogged_bytes > sent_bytes
+            && holds_for_most(|link| {
+                link.has_retransmitted || link.queue_delay >= CONGESTED_QUEUE_DELAY
+            });
+        let rate = self.get_bytes_per_second();
+        let used_rate =
+            if rate < DEFAULT_UPLINK_BYTES_PER_SECOND { rate / 3 } else { rate * 2 / 3 };
+        if is_saturated && self.was_saturated {
+            self.bytes_per_second = delivered_rate.midpoint(self.delivered_rates[1]);
+            (self.burst_rates, self.burst_count, self.is_fast) = (Vec::new(), 0, false);
+        } else if !is_saturated
+            && delivered_rate >= used_rate
+            && holds_for_most(|link| link.queue_delay < IDLE_QUEUE_DELAY)
+        {
+            self.bytes_per_second = rate + rate / 8;
+        }
+        self.was_saturated = is_saturated;
+    }
+
+    /// Returns the least time between two bursts, or `None` while none is useful.
+    pub fn get_burst_interval(&self, now: Instant) -> Option<Duration> {
+        let is_busy = now < self.window_start + 2 * WINDOW_DURATION
+            && self.delivered_rates[0] > self.get_bytes_per_second() / 2;
+        let exponent = self.burst_count.saturating_sub(MAX_BURST_COUNT as u32).min(8);
+        (!self.is_fast && !is_busy).then(|| Duration::from_secs(1 << exponent))
+    }
+
+    /// Records the result of [`compute_burst_rate`].
+    ///
+    /// A busy processor or a slow peer also lowers a result, but not to the same value each time.
+    pub fn add_burst(&mut self, burst_rate: u64) {
+        self.burst_count += 1;
+        if burst_rate >= MAX_BURST_BYTES_PER_SECOND {
+            self.bytes_per_second = self.bytes_per_second.max(DEFAULT_UPLINK_BYTES_PER_SECOND);
+            (self.burst_rates, self.is_fast) = (Vec::new(), true);
+            return;
+        }
+        if self.burst_rates.len() == MAX_BURST_COUNT {
+            self.burst_rates.remove(0);
+        }
+        self.burst_rates.push(burst_rate);
+        let mut rates = self.burst_rates.clone();
+        rates.sort_unstable_by(|left, right| right.cmp(left));
+        if rates.len() >= MIN_BURST_COUNT && 4 * rates[2] >= 3 * rates[0] {
+            self.bytes_per_second = self.delivered_rates.into_iter().fold(rates[0], u64::max);
+        }
+    }
+}
+
+/// Returns a lower bound on the rate, from the `extra_delays` of simultaneous pings of `ping_bytes`.
+///
+/// Within the `k`-th lowest delay, the uplink has sent `k` pings. Only the slower half counts, so a
+/// minority of peers can neither lower the result nor more than double it.
+pub(crate) fn compute_burst_rate(mut extra_delays: Vec<Duration>, ping_bytes: usize) -> u64 {
+    extra_delays.sort_unstable();
+    let rates = (extra_delays.iter().zip(1..).skip(extra_delays.len() / 2))
+        .map(|(delay, count)| ((count * ping_bytes) as f64 / delay.as_secs_f64()) as u64);
+    rates.max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MBIT: u64 = dervanta_overlay::BYTES_PER_MBIT;
+
+    /// Twelve links that offer 84% of the estimate, up to `demand`, to an uplink of `capacity`.
+    fn run_windows(estimator: &mut UplinkEstimator, count: u32, demand: u64, capacity: u64) {
+        for _ in 0..count {
+            let offered_rate = demand.min(estimator.get_bytes_per_second() * 84 / 100);
+            let is_backlogged = offered_rate > capacity;
+            let sample = LinkSample {
+                sent_bytes: offered_rate.min(capacity) / 24,
+                is_backlogged,
+                has_retransmitted: false,
+                queue_delay: Duration::from_millis(if is_backlogged { 90 } else { 3 }),
+            };
+            add_window(estimator, [sample; 12]);
+        }
+    }
+
+    fn add_window(estimator: &mut UplinkEstimator, samples: impl IntoIterator<Item = LinkSample>) {
+        let now = estimator.window_start + WINDOW_DURATION;
+        samples.into_iter().for_each(|sample| estimator.add_sample(now, sample));
+    }
+
+    #[test]
+    fn follows_the_delivered_rate_in_both_directions() {
+        let mut estimator = UplinkEstimator::new(Instant::now());
+        run_windows(&mut estimator, 20, 10 * MBIT, 25 * MBIT);
+        assert_eq!(estimator.get_bytes_per_second(), 100 * MBIT);
+        for capacity in [25, 5, 400] {
+            run_windows(&mut estimator, 60, u64::MAX, capacity * MBIT);
+            let estimate = estimator.get_bytes_per_second() as f64 / (capacity * MBIT) as f64;
+            assert!((0.95..1.35).contains(&estimate), "{estimate} of {capacity} Mbit/s");
+        }
+        estimator.max_bytes_per_second = 150 * MBIT;
+        run_windows(&mut estimator, 20, u64::MAX, 400 * MBIT);
+        assert_eq!(estimator.get_bytes_per_second(), 150 * MBIT);
+    }
+
+    #[test]
+    fn ignores_slow_readers_and_the_queue_of_a_burst() {
+        let mut estimator = UplinkEstimator::new(Instant::now());
+        let idle_link = LinkSample {
+            sent_bytes: 5_000,
+            is_backlogged: false,
+            has_retransmitted: false,
+            queue_delay: Duration::ZERO,
+        };
+        let bursty_link = LinkSample { queue_delay: Duration::from_millis(80), ..idle_link };
+        let slow_link = LinkSample { sent_bytes: 50_000, is_backlogged: true, ..bursty_link };
+        (0..9).for_each(|_| add_window(&mut estimator, [bursty_link; 12]));
+        for _ in 0..9 {
+            add_window(&mut estimator, [idle_link; 7].into_iter().chain([slow_link; 5]));
+        }
+        assert_eq!(estimator.get_bytes_per_second(), 100 * MBIT);
+    }
+
+    #[test]
+    fn accepts_a_low_burst_rate_only_if_it_repeats() {
+        let now = Instant::now();
+        let mut estimator = UplinkEstimator::new(now);
+        let mut add_bursts = |rates: &[u64]| {
+            rates.iter().for_each(|rate| estimator.add_burst(rate * MBIT));
+            (estimator.get_bytes_per_second() / MBIT, estimator.get_burst_interval(now).is_some())
+        };
+        assert_eq!(add_bursts(&[4, 24, 9, 15, 2]), (100, true));
+        assert_eq!(add_bursts(&[22, 23]), (24, true));
+        assert_eq!(add_bursts(&[70]), (100, false));
+    }
+
+    #[test]
+    fn burst_rate_ignores_a_minority_of_late_pongs() {
+        // 12,500 bytes take 4 ms at 25 Mbit/s.
+        let delays = (1..=16).map(|count| if count > 11 { 900 } else { 4 * count });
+        let rate = compute_burst_rate(delays.map(Duration::from_millis).collect(), 12_500);
+        assert_eq!(rate / MBIT, 25);
+    }
+}
