@@ -158,7 +158,7 @@ test('replaces one node after each pending timeout, which doubles', async () => 
 });
 
 test('limits the redundant attempts of one send and of a client', async () => {
-  const single = simulateNetwork(['silent', ...Array<Fault>(11).fill('overloaded')]);
+  const single = simulateNetwork(['silent', ...Array<Fault>(11).fill('lagging')]);
   await single.sendUntilTimeout(60_000);
   expect(single.submissions.length).toBe(1 + 8);
   const many = simulateNetwork(Array<Fault>(12).fill('silent'));
@@ -168,6 +168,29 @@ test('limits the redundant attempts of one send and of a client', async () => {
   await accepted.sendUntilTimeout(2000, 150);
   expect(accepted.submissions.length).toBe(150 + 384);
 });
+
+test('replaces no hedge that reports an overload', async () => {
+  const network = simulateNetwork(['silent', ...Array<Fault>(11).fill('overloaded')]);
+  await network.sendUntilTimeout(60_000);
+  expect(network.submissions.length).toBe(1 + 4);
+});
+
+test('keeps its node in an overload, and tries one more after each pending timeout', async () => {
+  const network = simulateNetwork(['none', ...Array<Fault>(11).fill('overloaded')]);
+  await network.sendUntilTimeout(60_000);
+  expect(network.listTimes().slice(5)).toEqual([7000, 21_000, 49_000]);
+});
+
+test.each<Fault>(['overloaded', 'proxy_delay'])(
+  'waits for half of its age after five answers that are %s, and for at most 8 s',
+  async (fault) => {
+    vi.spyOn(Math, 'random').mockReturnValue(0.5);
+    const { listTimes, sendUntilTimeout } = simulateNetwork(Array<Fault>(12).fill(fault));
+    await sendUntilTimeout(40_000);
+    const seconds = listTimes().map((timeMs) => Math.round(timeMs / 1000));
+    expect(seconds).toEqual([0, 0, 0, 0, 0, 1, 2, 3, 5, 7, 11, 16, 24, 32]);
+  },
+);
 
 test('holds one connection to a node for any number of polls', async () => {
   const { counts, sendUntilTimeout } = simulateNetwork([], 1);

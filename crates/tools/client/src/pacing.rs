@@ -16,7 +16,7 @@ const MAX_CONCURRENT_RETRY_COUNT: usize = 128;
 /// Number of nodes after one hedge delay without an acceptance.
 const HEDGED_WIDTH: usize = 3;
 /// Five random nodes are all faulty with probability `0.3^5`, or 0.24%.
-const FULL_WIDTH: usize = 5;
+pub(crate) const FULL_WIDTH: usize = 5;
 /// Number of hedge delays after which an accepted transaction has [`FULL_WIDTH`] too. By then a
 /// correct node has put it in a lane, so that the others need not forward it.
 const SPREAD_STEP_COUNT: u32 = 4;
@@ -25,6 +25,15 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const RECEIPT_DELAY_COUNT: u32 = 4;
 /// The pending timeout doubles at most this many times.
 const MAX_DOUBLING_COUNT: u32 = 3;
+/// Bounds on the mean time between the submissions to an overloaded network.
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(8);
+
+/// Returns the time until an overloaded network gets a transaction again, `age` after its send
+/// started. It grows with `age`, so the request rate does not grow with the number of waiting sends.
+pub(crate) fn sample_overload_delay(age: Duration) -> Duration {
+    (age / 2).clamp(MIN_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY).mul_f64(rand::random_range(0.5..1.5))
+}
 
 pub(crate) struct Pacing {
     round_interval: Duration,
@@ -109,6 +118,14 @@ mod tests {
                 .map(|age_ms| pacing.get_width(Duration::from_millis(age_ms), is_accepted))
         };
         assert_eq!([false, true].map(list_widths), [[1, 3, 5, 5, 5], [1, 1, 1, 1, 5]]);
+    }
+
+    #[test]
+    fn overload_delay_grows_with_the_age_up_to_a_mean_of_8_seconds() {
+        for (age_seconds, expected_ms) in [(0, 500..1500), (8, 2000..6000), (600, 4000..12_000)] {
+            let delay = sample_overload_delay(Duration::from_secs(age_seconds));
+            assert!(expected_ms.contains(&delay.as_millis()), "{delay:?} after {age_seconds} s");
+        }
     }
 
     #[test]

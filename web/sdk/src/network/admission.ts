@@ -66,6 +66,11 @@ export async function submitBatch(
   }
 }
 
+/** Returns whether a node, or its proxy, asks for fewer requests with `error`. */
+export function isOverload(error: DervantaError): boolean {
+  return error.code === 'overloaded' || (error instanceof NodeError && error.retryAfterMs > 0);
+}
+
 /** A node below `verifiedHeight` may lack the sender, its key or its coins, so it names no cause. */
 function classifyError(error: DervantaError, verifiedHeight: number): Admission {
   const isRefusal =

@@ -2,7 +2,7 @@
 
 import type { ChainView } from '../chain-view.js';
 import { NodeError, requireField } from '../errors.js';
-import { submitBatch } from '../network/admission.js';
+import { isOverload, submitBatch } from '../network/admission.js';
 import type { Endpoint, Endpoints } from '../network/endpoints.js';
 import { requireNodeFault } from '../network/node-client.js';
 import { MAX_QUERY_COUNT, MIN_POLL_INTERVAL_MS } from '../network/receipt-poller.js';
@@ -31,6 +31,8 @@ export interface AttemptOwner {
   readonly timeoutTimeMs: number;
   /** Called after the submission. Returns whether `attempt` ends instead of polling. */
   skipPolling(attempt: Attempt): boolean;
+  /** Called with the entries for which a node has reported an overload. */
+  recordOverload(entries: Entry[]): void;
   /** Called after each answer that leaves `attempt` with entries. It may cancel the attempt. */
   handleReply(attempt: Attempt, hasProgress: boolean): void;
 }
@@ -107,7 +109,10 @@ export class Attempt {
         isProofDue = false;
       }
     } catch (error) {
-      if (!signal.aborted) endpoints.recordFailure(this.node, requireNodeFault(error));
+      if (signal.aborted) return;
+      const fault = requireNodeFault(error);
+      if (isOverload(fault)) this.owner.recordOverload(this.entries);
+      endpoints.recordFailure(this.node, fault);
     } finally {
       this.#releaseRetryPermit?.();
     }
@@ -131,16 +136,18 @@ export class Attempt {
     const transactions = entries.map((entry) => entry.bytes);
     const admissions = await submitBatch(node, transactions, view.highestHeight, signal);
     this.#isAnswered = true;
-    const refusedEntries: Entry[] = [];
+    const [refusedEntries, overloadedEntries]: [Entry[], Entry[]] = [[], []];
     let claimsOutcome = false;
     this.entries = entries.filter((entry, index) => {
       const admission = requireField(admissions[index], 'result');
       entry.recordAdmission(node, admission);
       if (entry.isResolved) return false;
       if (admission.type === 'refused') refusedEntries.push(entry);
+      if (admission.type === 'failed' && isOverload(admission.error)) overloadedEntries.push(entry);
       claimsOutcome ||= admission.type === 'accepted' && admission.claimsOutcome;
       return admission.type === 'accepted';
     });
+    this.owner.recordOverload(overloadedEntries);
     const failure = admissions.find((admission) => admission.type === 'failed');
     if (failure) endpoints.recordFailure(node, failure.error);
     return { refusedEntries, claimsOutcome };

@@ -2,14 +2,16 @@
  * Drives the concurrent attempts of transactions that share their requests.
  *
  * A node can accept a transaction and then drop it or withhold its receipt, and nothing reveals that
- * in time. So the number of attempts for each entry, its width, grows with time alone. Invariant:
- * each unresolved entry has an attempt, unless every endpoint or attempt slot is in use.
+ * in time. So the number of attempts for each entry, its width, grows with time, and each answer
+ * that reports an overload lowers it. Invariant: each unresolved entry has an attempt, unless it is
+ * throttled, or every endpoint or attempt slot is in use.
  */
 
 import { Rotation } from '../network/endpoints.js';
 import { Deadline } from '../timing.js';
 import { Attempt, type AttemptOwner, type SendContext } from './attempt.js';
 import type { Entry } from './entry.js';
+import { sampleOverloadDelayMs } from './pacing.js';
 
 /** Maximum number of concurrent attempts, and so of connections, of one chunk. */
 const MAX_ATTEMPT_COUNT = 8;
@@ -30,6 +32,8 @@ export class Chunk implements AttemptOwner {
   /** Number of redundant attempts that may still start. */
   #redundancyBudget: number;
   #timeoutCount = 0;
+  /** Until this age of the chunk, a throttled entry gets no new attempt. */
+  #throttleEndMs = 0;
   /** Ends the wait for the next check. */
   #wakeLoop: (() => void) | undefined;
   /** An exception that no node caused, such as one from the caller's callback. */
@@ -54,7 +58,9 @@ export class Chunk implements AttemptOwner {
         const nextCheck = new Promise<void>((resolve) => (this.#wakeLoop = resolve));
         const ageMs = performance.now() - this.startTimeMs;
         this.#startAttempts(ageMs);
-        const timer = setTimeout(() => this.#wakeLoop?.(), hedgeDelayMs - (ageMs % hedgeDelayMs));
+        const throttleMs = this.#throttleEndMs > ageMs ? this.#throttleEndMs - ageMs : Infinity;
+        const delayMs = Math.min(hedgeDelayMs - (ageMs % hedgeDelayMs), Math.ceil(throttleMs));
+        const timer = setTimeout(() => this.#wakeLoop?.(), delayMs);
         await nextCheck;
         clearTimeout(timer);
         if (this.#failure) throw this.#failure.error;
@@ -78,11 +84,20 @@ export class Chunk implements AttemptOwner {
     return true;
   }
 
+  recordOverload(entries: Entry[]): void {
+    for (const entry of entries) entry.recordOverload();
+    if (!entries.some((entry) => entry.isThrottled)) return;
+    const ageMs = performance.now() - this.startTimeMs;
+    this.#throttleEndMs = ageMs + sampleOverloadDelayMs(ageMs);
+  }
+
   handleReply(attempt: Attempt, hasProgress: boolean): void {
     const [[oldestAttempt], nowMs] = [this.#attempts, performance.now()];
-    // The oldest attempt ends, so that another node takes its place.
     if (!hasProgress && attempt === oldestAttempt && nowMs >= this.timeoutTimeMs) {
-      this.#removeAttempt(attempt);
+      // Another node replaces the oldest. In an overload it is added instead, because it may not
+      // accept the entries.
+      const restoredEntries = attempt.entries.filter((entry) => entry.restoreAttempt());
+      if (restoredEntries.length === 0) this.#removeAttempt(attempt);
       this.timeoutTimeMs = nowMs + this.context.pacing.getPendingTimeoutMs(++this.#timeoutCount);
       this.#redundancyBudget = Math.max(this.#redundancyBudget, RENEWED_REDUNDANCY_BUDGET);
     }
@@ -122,12 +137,12 @@ export class Chunk implements AttemptOwner {
   }
 
   #getWidth(entry: Entry, ageMs: number): number {
-    if (entry.isResolved) return 0;
+    if (entry.isResolved || (entry.isThrottled && ageMs < this.#throttleEndMs)) return 0;
     // Further nodes would refuse it too.
     if (entry.hasEnoughRefusals(this.context.endpoints.confirmationCount)) return 1;
     const { endpoints, pacing } = this.context;
     const width = Math.min(pacing.getWidth(ageMs, entry.isAccepted), endpoints.nodes.length);
-    return Math.max(width - entry.unpolledCount, 1);
+    return Math.max(width - entry.unpolledCount - entry.overloadCount, 1);
   }
 
   async #runAttempt(attempt: Attempt): Promise<void> {

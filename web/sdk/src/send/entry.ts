@@ -16,6 +16,7 @@ import {
 import { findFormError } from '../transaction/form.js';
 import { formatSigner, listMissingSigners } from '../transaction/group.js';
 import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
+import { FULL_WIDTH } from './pacing.js';
 
 /**
  * What became of a transaction.
@@ -58,6 +59,8 @@ export class Entry {
   isAccepted = false;
   /** Number of nodes that accepted it from an attempt that then ended without a poll. */
   unpolledCount = 0;
+  /** Number of answers that reported an overload, at most {@link FULL_WIDTH}. */
+  overloadCount = 0;
   /** The nodes that refused the transaction. */
   readonly refusingNodes = new Set<Endpoint>();
 
@@ -85,6 +88,22 @@ export class Entry {
 
   get isResolved(): boolean {
     return this.outcome.status !== 'unknown';
+  }
+
+  /** Whether more answers have reported an overload than faulty nodes are likely to give. */
+  get isThrottled(): boolean {
+    return this.overloadCount === FULL_WIDTH;
+  }
+
+  recordOverload(): void {
+    this.overloadCount = Math.min(this.overloadCount + 1, FULL_WIDTH);
+  }
+
+  /** Restores one attempt that an overload has removed, and returns whether there was one. */
+  restoreAttempt(): boolean {
+    const removedCount = Math.min(this.overloadCount, FULL_WIDTH - 1);
+    this.overloadCount = Math.max(removedCount - 1, 0);
+    return removedCount > 0;
   }
 
   recordAdmission(node: Endpoint, admission: Admission): void {

@@ -13,7 +13,7 @@ const MAX_CONCURRENT_RETRY_COUNT = 128;
 /** Number of nodes after one hedge delay without an acceptance. */
 const HEDGED_WIDTH = 3;
 /** Five random nodes are all faulty with probability `0.3^5`, or 0.24%. */
-const FULL_WIDTH = 5;
+export const FULL_WIDTH = 5;
 /**
  * Number of hedge delays after which an accepted transaction has the full width too. By then a
  * correct node has put it in a lane, so that the others need not forward it.
@@ -24,6 +24,18 @@ const MIN_HEDGE_DELAY_MS = 10;
 const RECEIPT_DELAY_COUNT = 4;
 /** The pending timeout doubles at most this many times. */
 const MAX_DOUBLING_COUNT = 3;
+/** Bounds on the mean time between the submissions to an overloaded network. */
+const MIN_OVERLOAD_DELAY_MS = 1000;
+const MAX_OVERLOAD_DELAY_MS = 8000;
+
+/**
+ * Returns the time until an overloaded network gets a transaction again, `ageMs` after its send
+ * started. It grows with `ageMs`, so the request rate does not grow with the number of waiting sends.
+ */
+export function sampleOverloadDelayMs(ageMs: number): number {
+  const meanMs = Math.min(Math.max(ageMs / 2, MIN_OVERLOAD_DELAY_MS), MAX_OVERLOAD_DELAY_MS);
+  return meanMs * (0.5 + Math.random());
+}
 
 export class Pacing {
   /** Time between two steps of {@link getWidth}. */

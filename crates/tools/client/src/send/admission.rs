@@ -76,6 +76,12 @@ impl Admission {
     }
 }
 
+/// Returns whether a node, or its proxy, asks for fewer requests with `error`.
+pub(super) fn is_overload(error: &NodeError) -> bool {
+    error.get_code() == Some(ErrorCode::Overloaded)
+        || matches!(error, NodeError::Http { retry_after: Some(_), .. })
+}
+
 /// Submits `transactions` to `node`, which fails if it is far below `verified_height`.
 pub(super) async fn submit_batch(
     node: &NodeClient,

@@ -1,8 +1,9 @@
 //! Drives the concurrent attempts of transactions that share their requests.
 //!
 //! A node can accept a transaction and then drop it or withhold its receipt, and nothing reveals
-//! that in time. So the number of attempts for each entry, its *width*, grows with time alone.
-//! Invariant: each unresolved entry has an attempt, unless every endpoint or attempt slot is in use.
+//! that in time. So the number of attempts for each entry, its *width*, grows with time, and each
+//! answer that reports an overload lowers it. Invariant: each unresolved entry has an attempt, unless
+//! it is throttled, or every endpoint or attempt slot is in use.
 
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
-use super::admission::{Admission, Submission};
+use super::admission::{Admission, Submission, is_overload};
 use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
 use super::{SendEvent, SendOptions, SendOutcome};
-use crate::endpoints::Rotation;
+use crate::endpoints::{Rotation, wait_until};
+use crate::pacing::sample_overload_delay;
 use crate::{Client, NodeError, VerificationError};
 
 /// Maximum number of concurrent attempts, and so of connections, of one chunk.
@@ -44,6 +46,8 @@ pub(super) struct Chunk<'a, F> {
     /// End of the current pending timeout.
     timeout_time: Instant,
     timeout_count: u32,
+    /// Until this time, a throttled entry gets no new attempt.
+    throttle_end: Instant,
 }
 
 impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
@@ -67,6 +71,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             redundancy_budget: INITIAL_REDUNDANCY_BUDGET.min(client.endpoints.count_nodes()),
             timeout_time: start_time + client.pacing.get_pending_timeout(0),
             timeout_count: 0,
+            throttle_end: start_time,
         };
         if timeout(options.timeout, chunk.resolve_entries()).await.is_err() {
             (0..chunk.entries.len())
@@ -82,6 +87,9 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         self.start_attempt();
         while self.entries.iter().any(|entry| !entry.is_resolved) {
             if self.attempts.is_empty() {
+                if self.entries.iter().all(|entry| entry.is_resolved || entry.is_throttled()) {
+                    wait_until(self.throttle_end).await;
+                }
                 self.rotation.wait_for_backoff().await;
                 let permit = pacing.acquire_retry_permit().await;
                 self.start_attempt();
@@ -140,7 +148,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
     }
 
     fn get_width(&self, entry: &Entry<'_>, age: Duration) -> usize {
-        if entry.is_resolved {
+        if entry.is_resolved || entry.is_throttled() && self.start_time + age < self.throttle_end {
             0
         } else if !entry.is_accepted
             && entry.has_enough_refusals(self.client.endpoints.get_confirmation_count())
@@ -149,7 +157,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         } else {
             let Client { endpoints, pacing, .. } = self.client;
             let width = pacing.get_width(age, entry.is_accepted).min(endpoints.count_nodes());
-            width.saturating_sub(entry.unpolled_count).max(1)
+            width.saturating_sub(entry.unpolled_count + entry.overload_count).max(1)
         }
     }
 
@@ -212,16 +220,28 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             }
             Reply::Receipts(receipts) => {
                 match receipts.and_then(|receipts| self.apply_receipts(&mut attempt, &receipts)) {
-                    Err(error) => return endpoints.record_failure(attempt.endpoint_index, &error),
+                    Err(error) => {
+                        if is_overload(&error) {
+                            self.record_overload(&attempt.entry_indices);
+                        }
+                        return endpoints.record_failure(attempt.endpoint_index, &error);
+                    }
                     Ok(true) => now,
                     // The node kept the permit with a claim of outcomes, and now has none.
                     Ok(false) if has_held_permit && attempt.entry_indices.is_empty() => {
                         let error = VerificationError::MissingField("proof of a stated outcome");
                         return endpoints.record_failure(attempt.endpoint_index, &error.into());
                     }
-                    // The oldest attempt ends, so that another node takes its place.
                     Ok(false) if attempt_index == 0 && now >= self.timeout_time => {
-                        return self.restart_pending_timeout(now);
+                        self.restart_pending_timeout(now);
+                        // Another node replaces the oldest. In an overload it is added instead,
+                        // because it may not accept the entries.
+                        let restored_entries = (attempt.entry_indices.iter())
+                            .filter(|&&index| self.entries[index].restore_attempt());
+                        if restored_entries.count() == 0 {
+                            return;
+                        }
+                        now
                     }
                     // Another node was first, and its other proofs are probably arriving.
                     Ok(false) if attempt.is_standby => {
@@ -253,6 +273,13 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             && self.attempts.iter().any(|other| other.is_polling && covers_entries(other))
     }
 
+    fn record_overload(&mut self, entry_indices: &[usize]) {
+        entry_indices.iter().for_each(|&index| self.entries[index].record_overload());
+        if entry_indices.iter().any(|&index| self.entries[index].is_throttled()) {
+            self.throttle_end = Instant::now() + sample_overload_delay(self.start_time.elapsed());
+        }
+    }
+
     fn restart_pending_timeout(&mut self, now: Instant) {
         self.timeout_count = self.timeout_count.saturating_add(1);
         self.timeout_time = now + self.client.pacing.get_pending_timeout(self.timeout_count);
@@ -267,7 +294,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         // Until then, a node may lack a block that the caller knows of through another client.
         let mut is_refused = attempt.start_time >= self.start_time + pacing.get_spread_delay();
         self.report_rejections(&attempt.entry_indices, &submission.admissions);
-        let mut failure = None;
+        let (mut failure, mut overloaded_indices) = (None, Vec::new());
         let entry_indices = std::mem::take(&mut attempt.entry_indices);
         for (&index, admission) in entry_indices.iter().zip(submission.admissions) {
             let entry = &mut self.entries[index];
@@ -276,9 +303,13 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             match admission {
                 Admission::Accepted => attempt.entry_indices.push(index),
                 Admission::Refused(_) => {}
-                Admission::Failed(error) => failure = Some(error),
+                Admission::Failed(error) => {
+                    overloaded_indices.extend(is_overload(&error).then_some(index));
+                    failure = Some(error);
+                }
             }
         }
+        self.record_overload(&overloaded_indices);
         if let Some(error) = failure {
             endpoints.record_failure(attempt.endpoint_index, &error);
         }

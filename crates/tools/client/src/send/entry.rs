@@ -6,6 +6,7 @@ use dervanta_types::*;
 use super::SendOutcome;
 use super::admission::Admission;
 use crate::VerificationError::{self, MissingField};
+use crate::pacing::FULL_WIDTH;
 use crate::{VerifiedState, Verifier};
 
 pub(super) struct Entry<'a> {
@@ -18,6 +19,8 @@ pub(super) struct Entry<'a> {
     pub is_accepted: bool,
     /// Number of nodes that accepted the transaction from an attempt that then ended without a poll.
     pub unpolled_count: usize,
+    /// Number of answers that reported an overload, at most [`FULL_WIDTH`].
+    pub overload_count: usize,
     /// Distinct endpoints that refused the transaction.
     pub refusing_endpoints: Vec<usize>,
     pub last_refusal: Option<ApiError>,
@@ -32,6 +35,7 @@ impl<'a> Entry<'a> {
             is_resolved: false,
             is_accepted: false,
             unpolled_count: 0,
+            overload_count: 0,
             refusing_endpoints: Vec::new(),
             last_refusal: None,
         }
@@ -50,6 +54,22 @@ impl<'a> Entry<'a> {
                 self.refusing_endpoints.push(endpoint_index);
             }
         }
+    }
+
+    pub fn record_overload(&mut self) {
+        self.overload_count = FULL_WIDTH.min(self.overload_count + 1);
+    }
+
+    /// Returns whether more answers have reported an overload than faulty nodes are likely to give.
+    pub fn is_throttled(&self) -> bool {
+        self.overload_count == FULL_WIDTH
+    }
+
+    /// Restores one attempt that an overload has removed, and returns whether there was one.
+    pub fn restore_attempt(&mut self) -> bool {
+        let removed_count = self.overload_count.min(FULL_WIDTH - 1);
+        self.overload_count = removed_count.saturating_sub(1);
+        removed_count > 0
     }
 
     /// Returns whether `confirmation_count` nodes refused the transaction.

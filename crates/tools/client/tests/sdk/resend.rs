@@ -244,6 +244,29 @@ async fn respects_retry_after_from_a_node_or_a_proxy() {
     join_all([RetryLater, ProxyDelay, ProxyDate].map(check_fault)).await;
 }
 
+#[tokio::test]
+async fn backs_off_after_five_nodes_have_reported_an_overload() {
+    let fixture = Fixture::start_with_timing(&[Overloaded; 12], HOUR, HOUR).await;
+    fixture.wait_for_submissions(&fixture.start_send(None), 7).await;
+    for pair in fixture.exchanges.lock()[4..].windows(2) {
+        assert!(pair[1].start_time >= pair[0].end_time + Duration::from_millis(490));
+    }
+}
+
+/// Four hedges are refused, and each pending timeout then adds one. The second ends after 15 delays.
+#[tokio::test]
+async fn keeps_its_node_and_replaces_no_hedge_in_an_overload() {
+    let faults = [[Honest].as_slice(), &[Overloaded; 11]].concat();
+    let fixture = Fixture::start_with_timing(&faults, NETWORK_DELAY, NETWORK_DELAY).await;
+    let timeout_time = SystemTime::now() + 15 * NETWORK_DELAY;
+    let endpoint_indices = fixture.complete_send(fixture.start_send(Some(0)), 7).await;
+    assert_eq!(endpoint_indices.iter().filter(|&&index| index == 0).count(), 1);
+    let is_early_submission = |exchange: &&Exchange| {
+        exchange.path == "/v1/transactions" && exchange.start_time < timeout_time
+    };
+    assert!(fixture.exchanges.lock().iter().filter(is_early_submission).count() <= 6);
+}
+
 /// Sends 200 transactions that first fail, and expects `expected_count` of them to be retried.
 async fn check_retry_count(is_included: bool, expected_count: usize) {
     let fixture = Fixture::start_with_timing(&[Overloaded, WithheldReceipts], HOUR, HOUR).await;
