@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::{
-    Height, LANE_COUNT, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSchedule, LaneSegment,
-    MAX_BATCH_BYTES, MAX_LANE_BATCH_COUNT, Term, TermId,
+    Height, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, MAX_BATCH_BYTES,
+    MAX_LANE_BATCH_COUNT, MAX_STANDBY_SEGMENT_COUNT, Term, TermId,
 };
+
+use crate::HeightContext;
 
 struct HeldBatch {
     id: LaneBatchId,
@@ -55,41 +57,58 @@ impl InclusionList {
 pub(crate) struct LaneStore {
     height: Height,
     max_block_bytes: u32,
-    /// The terms that the block of `height` may name.
+    /// The terms that the block of `height` may name, ascending. A standby term has a held batch.
     terms: Vec<Term>,
+    /// Number of scheduled terms among them. Nodes can know different standby terms.
+    share_count: u32,
     /// By term and sequence number. The branches of an equivocation are in order of arrival.
     batches: BTreeMap<(TermId, u32), Vec<HeldBatch>>,
     equivocated_terms: BTreeSet<TermId>,
-    /// When the newest batch of each lane was verified.
-    verification_times: BTreeMap<u8, Duration>,
 }
 
 impl LaneStore {
     /// Drops the batches that are final, and those that no block from `height` on may name.
-    pub fn start_height(&mut self, height: Height, schedule: &LaneSchedule, max_block_bytes: u32) {
-        let terms = schedule.get_terms().iter().filter(|term| term.id.start_height < height);
-        (self.height, self.max_block_bytes) = (height, max_block_bytes);
-        self.terms = terms.copied().collect();
-        let is_pending = |term_id: TermId, sequence| match schedule.get_term(term_id) {
+    pub fn start_height(&mut self, height: Height, context: &HeightContext) {
+        let HeightContext { lane_schedule: schedule, parameters, .. } = context;
+        let terms = schedule.get_scheduled_terms().iter();
+        (self.height, self.max_block_bytes) = (height, parameters.max_block_bytes);
+        self.terms = terms.filter(|term| term.id.start_height < height).copied().collect();
+        self.share_count = self.terms.len().max(1) as u32;
+        let is_pending = |term_id: TermId, sequence| match schedule
+            .find_nameable_term(parameters, height, term_id)
+        {
             Some(term) => sequence >= term.final_batch_count,
             None => term_id.start_height >= height,
         };
         self.batches.retain(|&(term_id, sequence), _| is_pending(term_id, sequence));
         self.equivocated_terms.retain(|&term_id| is_pending(term_id, u32::MAX));
+        for term_id in BTreeSet::from_iter(self.batches.keys().map(|&(term_id, _)| term_id)) {
+            self.add_standby_term(context, term_id);
+        }
     }
 
-    pub fn add_batch(&mut self, id: LaneBatchId, batch: Arc<LaneBatch>, now: Duration) {
-        self.verification_times.insert(batch.header.term.lane, now);
+    pub fn add_batch(
+        &mut self,
+        context: &HeightContext,
+        id: LaneBatchId,
+        batch: Arc<LaneBatch>,
+        now: Duration,
+    ) {
+        self.add_standby_term(context, batch.header.term);
         let branches = self.batches.entry((batch.header.term, batch.header.sequence)).or_default();
         if branches.iter().all(|held| held.id != id) {
             branches.push(HeldBatch { id, batch, verification_time: now });
         }
     }
 
-    /// Returns whether fewer than half of the lanes have had a batch within `silence_timeout`.
-    pub fn are_most_lanes_silent(&self, now: Duration, silence_timeout: Duration) -> bool {
-        let times = self.verification_times.values();
-        2 * times.filter(|&&time| now < time + silence_timeout).count() < LANE_COUNT
+    fn add_standby_term(&mut self, context: &HeightContext, id: TermId) {
+        let HeightContext { lane_schedule, parameters, validators, .. } = context;
+        if let Err(index) = self.terms.binary_search_by_key(&id, |term| term.id)
+            && let Some(term) = lane_schedule.find_nameable_term(parameters, self.height, id)
+            && validators.get_position(term.producer).is_some()
+        {
+            self.terms.insert(index, term);
+        }
     }
 
     pub fn find_batch(&self, header: &LaneBatchHeader) -> Option<&Arc<LaneBatch>> {
@@ -103,7 +122,8 @@ impl LaneStore {
 
     /// Returns the segments of a proposal whose own batch has `own_batch_weight`.
     ///
-    /// Each term first gets its share. What is left goes batch by batch to the smallest segment.
+    /// Each term first gets its share, the scheduled ones before the standby ones.
+    /// What is left goes batch by batch to the smallest segment.
     /// A term that has equivocated gets nothing, since members may have no room for another branch.
     pub fn select_segments(&self, own_batch_weight: u32) -> Vec<LaneSegment> {
         let mut queue = Vec::new();
@@ -113,7 +133,9 @@ impl LaneStore {
             // The rotation matters only if a share is smaller than one batch.
             let turn = (index as u64 + self.height.0) % self.terms.len() as u64;
             for (batch_index, held) in self.iter_chain(term).enumerate() {
-                queue.push(((batch_index >= share_count, offset_bytes, turn), index, held));
+                let class =
+                    if batch_index < share_count { u8::from(term.id.is_standby()) } else { 2 };
+                queue.push(((class, offset_bytes, turn), index, held));
                 offset_bytes += u64::from(held.batch.header.get_weight());
             }
         }
@@ -133,6 +155,8 @@ impl LaneStore {
             }
         }
         segments.retain(|segment| segment.batch_count > 0);
+        let scheduled_count = segments.partition_point(|segment| !segment.term.is_standby());
+        segments.truncate(scheduled_count + MAX_STANDBY_SEGMENT_COUNT);
         segments
     }
 
@@ -140,9 +164,22 @@ impl LaneStore {
     pub fn build_inclusion_list(&self, cutoff_time: Duration) -> InclusionList {
         let is_due = |held: &&HeldBatch| held.verification_time < cutoff_time;
         let terms = self.terms.iter().filter(|term| !self.equivocated_terms.contains(&term.id));
-        InclusionList(
-            terms.map(|term| (term.id, self.iter_share(term).take_while(is_due).count())).collect(),
-        )
+        let mut counts = Vec::from_iter(
+            terms.map(|term| (term.id, self.iter_share(term).take_while(is_due).count())),
+        );
+        // A standby term has no reserved space, and the proposer may hold more than this node.
+        if self.terms.last().is_some_and(|term| term.id.is_standby()) && self.is_half_full() {
+            counts.retain(|(term_id, _)| !term_id.is_standby());
+        }
+        InclusionList(counts)
+    }
+
+    /// Returns whether the held batches exceed half of a block's weight or of its standby segments.
+    fn is_half_full(&self) -> bool {
+        let batches = self.terms.iter().flat_map(|term| self.iter_chain(term));
+        let weight: u64 = batches.map(|held| u64::from(held.batch.header.get_weight())).sum();
+        let standby_count = self.terms.iter().filter(|term| term.id.is_standby()).count();
+        2 * weight > self.max_block_bytes.into() || 2 * standby_count > MAX_STANDBY_SEGMENT_COUNT
     }
 
     /// Returns the batches of `segment`, if all are held, match it, and extend the final ones.
@@ -179,10 +216,9 @@ impl LaneStore {
 
     /// Returns the prefix of the chain that fits a block even if every term has a backlog.
     fn iter_share(&self, term: &Term) -> impl Iterator<Item = &HeldBatch> {
-        let term_count = self.terms.len() as u32;
         let mut share = Capacity {
-            weight: self.max_block_bytes.saturating_sub(MAX_BATCH_BYTES as u32) / term_count,
-            batch_count: MAX_LANE_BATCH_COUNT as u32 / term_count,
+            weight: self.max_block_bytes.saturating_sub(MAX_BATCH_BYTES as u32) / self.share_count,
+            batch_count: MAX_LANE_BATCH_COUNT as u32 / self.share_count,
         };
         self.iter_chain(term).take_while(move |held| share.reserve_batch(held))
     }

@@ -11,8 +11,6 @@ const RECOVERY_VIEW_PERIOD: u32 = 4;
 const LAST_FAST_VIEW: u32 = 3;
 /// A snapshot's anchor is proven by a survey, whose timeouts do not shrink with the round.
 const MIN_CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
-/// An idle producer publishes a batch every 500 ms, however short the network delay is.
-const MIN_LANE_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns whether `view` has no inclusion rule, and only its rank 0 names lanes. A height therefore
 /// ends even if no batch can travel between correct nodes.
@@ -34,8 +32,6 @@ pub(crate) struct Timing {
     pub confirmed_stall_timeout: Duration,
     /// Time for which an unfenced node waits for proof after a peer has claimed to be ahead.
     pub claim_timeout: Duration,
-    /// Time without a verified batch after which a lane counts as silent.
-    pub lane_silence_timeout: Duration,
     /// Time between two sends of a vote, an aggregate or a share.
     pub retry_interval: Duration,
     /// Time between two status messages.
@@ -58,7 +54,6 @@ impl Timing {
             stall_timeout,
             confirmed_stall_timeout: 4 * network_delay,
             claim_timeout: stall_timeout.max(MIN_CLAIM_TIMEOUT),
-            lane_silence_timeout: MIN_LANE_SILENCE_TIMEOUT.max(4 * network_delay),
             retry_interval: 3 * network_delay,
             status_interval: network_delay / 2,
             aggregation_interval: network_delay / 12,
@@ -77,8 +72,6 @@ pub(crate) enum ViewDelay {
     CarriedBlock,
     /// The restart fences, which no lane carries after a mass restart.
     Fences,
-    /// The entries that go to the proposers, because most lanes are silent.
-    Entries,
 }
 
 /// The deadlines of one view, on the monotonic clock.
@@ -118,7 +111,6 @@ impl ViewSchedule {
         let is_carried = matches!(delay, ViewDelay::CarriedBlock);
         let delay = match delay {
             ViewDelay::None => Duration::ZERO,
-            ViewDelay::Entries => timing.network_delay,
             ViewDelay::Commit => 4 * rank_delay,
             ViewDelay::CarriedBlock => 2 * rank_delay,
             ViewDelay::Fences => (2 * rank_delay).max(timing.round_interval / 2),

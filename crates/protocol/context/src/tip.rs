@@ -1,12 +1,12 @@
 //! Derives the data path's view of the chain from the state.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
+use dervanta_crypto::bls::VerifyingKey;
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, ed25519};
 use dervanta_lanes::{ChainTip, LaneKeys, Topology};
 use dervanta_ledger::KeyRecords;
-use dervanta_membership::Identity;
+use dervanta_membership::{Identity, Membership};
 use dervanta_state::State;
 use dervanta_types::{Entry, Height, ProtocolVersion, ValidatorId};
 
@@ -14,7 +14,7 @@ use crate::overlay::find_local_id;
 
 struct IdentityKeys {
     identity: Arc<Identity>,
-    producer_keys: BTreeMap<ValidatorId, Ed25519PublicKey>,
+    membership: Membership,
     account_keys: KeyRecords,
 }
 
@@ -30,9 +30,19 @@ impl LaneKeys for IdentityKeys {
         payload: &Hash,
         signature: &Ed25519Signature,
     ) -> bool {
-        let public_key = self.producer_keys.get(&producer);
-        public_key
-            .is_some_and(|key| ed25519::verify_signature(key, namespace, &payload.0, signature))
+        self.membership.get_validator(producer).is_some_and(|validator| {
+            ed25519::verify_signature(&validator.identity_key, namespace, &payload.0, signature)
+        })
+    }
+
+    fn sign_ticket(&self, message: &Hash) -> BlsSignature {
+        self.identity.vote_key.sign(&message.0)
+    }
+
+    fn verify_ticket(&self, producer: ValidatorId, message: &Hash, ticket: &BlsSignature) -> bool {
+        (self.membership.get_validator(producer))
+            .and_then(|validator| VerifyingKey::decode_trusted(&validator.vote_key).ok())
+            .is_some_and(|key| key.verify(&message.0, ticket))
     }
 
     fn get_max_key_change_height(&self) -> Height {
@@ -65,9 +75,6 @@ impl TipBuilder {
             self.topology = Arc::new(Topology::new(members));
         }
         let schedule = membership.get_lane_schedule().clone();
-        let producer_keys = (schedule.get_terms().iter().map(|term| term.producer))
-            .filter_map(|id| Some((id, membership.get_validator(id)?.identity_key)))
-            .collect();
         let first_weighted_height = match ProtocolVersion::from_number(tip.version).has_weights() {
             true => membership.get_version_height(),
             false => Height(u64::MAX),
@@ -82,7 +89,7 @@ impl TipBuilder {
             topology: self.topology.clone(),
             keys: Arc::new(IdentityKeys {
                 identity: self.identity.clone(),
-                producer_keys,
+                membership: membership.clone(),
                 account_keys: state.ledger.get_key_records().clone(),
             }),
         }

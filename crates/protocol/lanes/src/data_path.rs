@@ -10,6 +10,7 @@ use dervanta_types::{ChainId, ValidatorId};
 use crate::dissemination::{Dissemination, Report, RoundPhase};
 use crate::environment::Environment;
 use crate::mempool::Mempool;
+use crate::standby::LocalTicket;
 use crate::{Action, ChainTip, Content, Input, LaneEvent, LaneRequest, Message};
 
 /// One node's mempool and dissemination.
@@ -21,6 +22,7 @@ pub struct DataPath {
     env: Environment,
     mempool: Mempool,
     dissemination: Dissemination,
+    local_ticket: LocalTicket,
     links: BTreeSet<ValidatorId>,
 }
 
@@ -29,7 +31,8 @@ impl DataPath {
     pub fn new(chain_id: ChainId, tip: ChainTip, seed: Hash) -> Self {
         let env = Environment::new(chain_id, tip, seed);
         let (mempool, dissemination) = (Mempool::new(&env), Dissemination::new(&env));
-        let mut data_path = Self { env, mempool, dissemination, links: BTreeSet::new() };
+        let (local_ticket, links) = Default::default();
+        let mut data_path = Self { env, mempool, dissemination, local_ticket, links };
         data_path.publish_links();
         data_path
     }
@@ -84,9 +87,10 @@ impl DataPath {
     /// Evaluates every rule, and returns the effects since the last poll.
     #[must_use]
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
+        self.env.clock.set_time(now);
+        self.env.clock.clear_deadlines();
+        self.open_standby_term();
         let Self { env, mempool, dissemination, .. } = self;
-        env.clock.set_time(now);
-        env.clock.clear_deadlines();
         for batch in mempool.produce_batches(env) {
             dissemination.publish_batch(env, batch);
         }
@@ -127,6 +131,16 @@ impl DataPath {
         self.env.clock.get_next_deadline()
     }
 
+    fn open_standby_term(&mut self) {
+        if self.mempool.may_open_standby_term(&self.env)
+            && let Some((id, ticket)) = self.local_ticket.poll_ticket(&mut self.env)
+        {
+            self.dissemination.spread_ticket(&mut self.env, None, id, ticket);
+            self.env.actions.push(Action::ReportStandbyTerm(id));
+            self.publish_links();
+        }
+    }
+
     fn handle_request(&mut self, request: LaneRequest) {
         let Self { env, mempool, dissemination, .. } = self;
         match request {
@@ -159,7 +173,7 @@ impl DataPath {
         let mut links = self.env.mesh_peers.clone();
         links.extend(&self.env.fallback_relays.peers);
         for term in schedule.get_terms().iter().filter(|term| height < term.end_height) {
-            let gateway_lists = topology.get_gateways(term.id.lane).values();
+            let gateway_lists = topology.get_gateways(term.id.get_tree_index()).values();
             let is_needed = |ids: &&Vec<_>| term.producer == local_id || ids.contains(&local_id);
             links.extend(gateway_lists.filter(is_needed).flatten());
         }

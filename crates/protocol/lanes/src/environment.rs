@@ -1,12 +1,12 @@
 //! What both state machines need: the time, the chain's tip, the links and the queue of actions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_crypto::{Ed25519Signature, Hash, Sampler};
 use dervanta_overlay::{BanCause, Clock, DEFAULT_UPLINK_BYTES_PER_SECOND, TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, ValidatorId};
+use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, TermId, ValidatorId};
 
 use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
 use crate::limits::Limits;
@@ -14,6 +14,9 @@ use crate::{Action, ChainTip, Content, Message, TermTip};
 
 /// The part of the uplink that the data path uses, which leaves room for packet headers and votes.
 const UPLOAD_FRACTION: f64 = 0.84;
+
+/// Standby terms continue for a round and this many network delays after the last request.
+const STANDBY_DELAY_COUNT: u32 = 20;
 
 /// Uploads that the node may omit, each with its burst in milliseconds. All draw on one bucket, so
 /// a class with a larger burst has priority.
@@ -26,6 +29,7 @@ pub(crate) enum UploadClass {
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
+    /// Its schedule also holds the known standby terms that no block has named yet.
     pub tip: ChainTip,
     pub limits: Limits,
     pub clock: Clock,
@@ -41,7 +45,11 @@ pub(crate) struct Environment {
     /// The host's estimate.
     pub uplink_bytes_per_second: u64,
     /// When the host reported `tip`.
-    tip_time: Duration,
+    pub tip_time: Duration,
+    /// When the node got the ticket of each standby term.
+    pub ticket_times: BTreeMap<TermId, Duration>,
+    /// Until when the node reveals its tickets.
+    standby_end_time: Duration,
     sampler: Sampler,
     upload_bucket: TokenBucket,
 }
@@ -61,18 +69,39 @@ impl Environment {
             verification_overload_end: Duration::ZERO,
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
+            ticket_times: BTreeMap::new(),
+            standby_end_time: Duration::ZERO,
             sampler: Sampler::new(seed),
             upload_bucket: TokenBucket::default(),
         }
     }
 
-    pub fn set_tip(&mut self, tip: ChainTip) {
+    pub fn set_tip(&mut self, mut tip: ChainTip) {
+        for term in self.tip.schedule.get_terms() {
+            tip.schedule.add_standby_term(&tip.parameters, tip.height, term.id);
+        }
+        self.ticket_times.retain(|&id, _| tip.schedule.get_term(id).is_some());
         let is_same_topology = std::sync::Arc::ptr_eq(&tip.topology, &self.tip.topology);
         if !is_same_topology || tip.local_id != self.tip.local_id {
             self.mesh_peers = tip.topology.list_mesh_peers(tip.local_id);
         }
         self.limits = Limits::new(&tip.parameters);
         (self.tip, self.tip_time) = (tip, self.get_time());
+    }
+
+    /// Records evidence that the scheduled lanes do not carry every entry.
+    pub fn request_standby_terms(&mut self) {
+        let duration = self.limits.round_interval + STANDBY_DELAY_COUNT * self.limits.delay;
+        self.standby_end_time = self.get_time() + duration;
+    }
+
+    /// Returns whether the node got the ticket of the term `id` less than `max_age` ago.
+    pub fn has_recent_ticket(&self, id: TermId, max_age: Duration) -> bool {
+        self.ticket_times.get(&id).is_some_and(|&time| self.get_time() < time + max_age)
+    }
+
+    pub fn needs_standby_terms(&self) -> bool {
+        self.get_time() < self.standby_end_time
     }
 
     /// Returns the time by which the wait for the next block exceeds two slow heights.

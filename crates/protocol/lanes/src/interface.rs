@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
-use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, Parameters, TransactionId,
+    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, Parameters, TermId, TransactionId,
     ValidatorId,
 };
 
 use crate::{AdmissionLimit, LaneEvent, LaneRequest, Message, Topology};
 
-/// Identity keys, and the key changes of accounts. A simulator substitutes a cheap signature scheme.
+/// Validators' keys, and the key changes of accounts. A simulator substitutes a cheap scheme.
 pub trait LaneKeys: Send + Sync {
     /// Signs with the local identity key.
     fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature;
 
-    /// Verifies a signature of `producer`, which has a term in the schedule.
+    /// Verifies a signature of the identity key of `producer`.
     fn verify_payload(
         &self,
         producer: ValidatorId,
@@ -24,6 +24,12 @@ pub trait LaneKeys: Send + Sync {
         payload: &Hash,
         signature: &Ed25519Signature,
     ) -> bool;
+
+    /// Signs with the local vote key, which has one valid signature for each message.
+    fn sign_ticket(&self, message: &Hash) -> BlsSignature;
+
+    /// Verifies a signature of the vote key of `producer`.
+    fn verify_ticket(&self, producer: ValidatorId, message: &Hash, ticket: &BlsSignature) -> bool;
 
     /// Returns an upper bound on the heights at which accounts changed their keys.
     fn get_max_key_change_height(&self) -> Height {
@@ -54,7 +60,7 @@ pub struct ChainTip {
     pub schedule: LaneSchedule,
     /// The validators of the next height. Consecutive tips share it while it is unchanged.
     pub topology: Arc<Topology>,
-    /// The local key, and those of the producers.
+    /// The local keys, and those of the validators.
     pub keys: Arc<dyn LaneKeys>,
 }
 
@@ -168,6 +174,8 @@ pub enum Action {
     Notify(LaneEvent),
     /// Submits verified evidence against a producer.
     ReportEvidence(Box<Evidence>),
+    /// The local validator has revealed its ticket for this standby term.
+    ReportStandbyTerm(TermId),
     /// Replaces what admission may accept. `None` means that the lanes are not full.
     SetAdmissionLimit(Option<AdmissionLimit>),
 }

@@ -16,6 +16,7 @@ mod interface;
 mod limits;
 mod mempool;
 mod message;
+mod standby;
 mod topology;
 
 pub use admission_limit::AdmissionLimit;

@@ -10,6 +10,8 @@ use dervanta_types::{
 pub(crate) const WINDOW_BATCH_COUNT: u32 = (MAX_LANE_BATCH_COUNT / LANE_COUNT / 2) as u32;
 /// A node accepts this many windows, because the producer may have executed one block more.
 pub(crate) const ACCEPTED_WINDOW_COUNT: u32 = 2;
+/// Maximum number of batches in a standby term.
+const STANDBY_BATCH_COUNT: u32 = 24;
 
 /// Largest batch that crosses between regions whole: seven packets.
 pub(crate) const MAX_WHOLE_BATCH_BYTES: u32 = 10_000;
@@ -63,6 +65,11 @@ impl Limits {
     /// Returns the time in which a lane carries `size_bytes`, at one window in each round.
     pub fn compute_lane_time(&self, size_bytes: usize) -> Duration {
         self.round_interval.mul_f64(size_bytes as f64 / self.window_bytes as f64)
+    }
+
+    /// Returns whether a standby term has no further batch after `batch_count` of `total_bytes`.
+    pub fn is_standby_term_exhausted(&self, batch_count: u32, total_bytes: usize) -> bool {
+        batch_count >= STANDBY_BATCH_COUNT || total_bytes > self.compute_lane_bytes(2 * self.delay)
     }
 
     /// Returns the bytes that a lane carries in `duration`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_crypto::{Ed25519Signature, Hash, hash_parts};
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, hash_parts};
 use dervanta_types::encoding::{encode, serde_bytes};
 use dervanta_types::{
     ChainId, Entry, Height, LaneBatch, LaneBatchHeader, LaneBatchId, TermId, ValidatorId,
@@ -94,6 +94,8 @@ pub enum Content {
         /// Entries whose signatures the sender has verified.
         entries: Vec<Entry>,
     },
+    /// The ticket with which a validator opens a standby term.
+    StandbyTicket(TermId, BlsSignature),
 }
 
 impl Content {
@@ -116,6 +118,7 @@ impl Content {
             Self::Stripe(_) | Self::RelayedStripe(_) => "lane_stripe",
             Self::Equivocation(_) => "lane_equivocation",
             Self::Forward { .. } => "forward",
+            Self::StandbyTicket(..) => "lane_ticket",
         }
     }
 }

@@ -36,6 +36,8 @@ pub enum BanCause {
     InvalidLaneBatch { term: TermId, sequence: u32 },
     /// An invalid proof that the producer of this term has equivocated.
     InvalidEquivocationProof(TermId),
+    /// A ticket of this standby term with an invalid signature.
+    InvalidStandbyTicket(TermId),
     /// A forwarded transaction with an invalid signature.
     ForgedTransaction(TransactionId),
     /// An invalid outline of the final block of this height.
@@ -82,6 +84,7 @@ impl BanCause {
             Self::InvalidCertificate(_) => "invalid_certificate",
             Self::InvalidLaneBatch { .. } => "invalid_lane_batch",
             Self::InvalidEquivocationProof(_) => "invalid_equivocation_proof",
+            Self::InvalidStandbyTicket(_) => "invalid_standby_ticket",
             Self::ForgedTransaction(_) => "forged_transaction",
             Self::InvalidBlockOutline(_) => "invalid_block_outline",
             Self::InvalidBlockPart { .. } => "invalid_block_part",
@@ -119,7 +122,9 @@ impl BanCause {
             Self::InvalidLaneBatch { term, sequence } => {
                 BanFields { term: Some(term), index: Some(sequence as usize), ..empty }
             }
-            Self::InvalidEquivocationProof(term) => BanFields { term: Some(term), ..empty },
+            Self::InvalidEquivocationProof(term) | Self::InvalidStandbyTicket(term) => {
+                BanFields { term: Some(term), ..empty }
+            }
             Self::ForgedTransaction(id) => BanFields { transaction_id: Some(id), ..empty },
             Self::InvalidBlockPart { height, index }
             | Self::InvalidSnapshotChunk { height, index } => {

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
-use crate::{BatchReference, ChainId, Height};
+use crate::{BatchReference, ChainId, Height, ValidatorId};
 
-/// Number of lanes.
+/// Number of scheduled lanes. Each validator also has a standby lane.
 pub const LANE_COUNT: usize = 8;
 /// Bytes that a lane batch counts toward a block in addition to its payload.
 pub const LANE_BATCH_OVERHEAD_BYTES: u32 = 160;
@@ -56,10 +56,32 @@ impl LaneBatchId {
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
 )]
 pub struct TermId {
-    /// Index of the lane, below [`LANE_COUNT`].
-    pub lane: u8,
+    /// Index of a scheduled lane, from 0 to 7, or 8 plus the ID of a standby lane's validator.
+    pub lane: u32,
     /// The producer starts to publish once the block of this height is final.
     pub start_height: Height,
+}
+
+impl TermId {
+    /// Returns the term from `start_height` in the standby lane of `producer`.
+    pub fn from_standby_producer(producer: ValidatorId, start_height: Height) -> Self {
+        Self { lane: producer.0.saturating_add(LANE_COUNT as u32), start_height }
+    }
+
+    /// Returns the validator of a standby lane, or `None` for a scheduled lane.
+    pub fn get_standby_producer(&self) -> Option<ValidatorId> {
+        self.lane.checked_sub(LANE_COUNT as u32).map(ValidatorId)
+    }
+
+    /// Returns whether the producer has selected itself, instead of being scheduled.
+    pub fn is_standby(&self) -> bool {
+        self.get_standby_producer().is_some()
+    }
+
+    /// Returns the scheduled lane whose gateways and trees carry the term's batches.
+    pub fn get_tree_index(&self) -> u8 {
+        (self.lane % LANE_COUNT as u32) as u8
+    }
 }
 
 impl fmt::Display for TermId {

@@ -11,6 +11,10 @@ const NOTICE_DURATION_MS: u64 = 3_000;
 const DRAIN_DURATION_MS: u64 = 5_000;
 /// A producer that no block has named for this long is replaced.
 const SILENCE_DURATION_MS: u64 = 6_000;
+/// A standby term can be named for this many network delays, and at least for the drain duration.
+const STANDBY_DELAY_COUNT: u64 = 10;
+/// Maximum number of standby terms that one block names. It bounds their number in the state.
+pub const MAX_STANDBY_SEGMENT_COUNT: usize = 48;
 
 /// Returns `duration_ms` in heights, and at least `min_height_count`.
 fn count_heights(parameters: &Parameters, duration_ms: u64, min_height_count: u64) -> u64 {
@@ -39,11 +43,19 @@ impl Term {
         Self {
             id,
             producer,
-            end_height: Height(id.start_height.0 + height_count),
+            end_height: Height(id.start_height.0.saturating_add(height_count)),
             final_batch_count: 0,
             final_tip_id: LaneBatchId::ZERO,
             last_named_height: id.start_height,
         }
+    }
+
+    /// Returns the standby term `id` before any block has named it, or `None` for a scheduled lane.
+    /// The block of its `end_height` is the last that may name it.
+    pub fn create_standby(parameters: &Parameters, id: TermId) -> Option<Self> {
+        let duration_ms = DRAIN_DURATION_MS.max(STANDBY_DELAY_COUNT * parameters.network_delay_ms);
+        let height_count = count_heights(parameters, duration_ms, 3);
+        Some(Self::new(id, id.get_standby_producer()?, height_count))
     }
 
     /// Returns whether the producer publishes while the newest final block has `final_height`.
@@ -69,16 +81,51 @@ impl LaneSchedule {
         self.terms.iter().find(|term| term.id == id)
     }
 
+    /// Returns the terms of the scheduled lanes, ascending by ID.
+    pub fn get_scheduled_terms(&self) -> &[Term] {
+        &self.terms[..self.terms.partition_point(|term| !term.id.is_standby())]
+    }
+
+    /// Returns the term `id` if the block of `height` may name it. The state holds a standby term
+    /// only from the first block that does.
+    pub fn find_nameable_term(
+        &self,
+        parameters: &Parameters,
+        height: Height,
+        id: TermId,
+    ) -> Option<Term> {
+        let create_standby =
+            || Term::create_standby(parameters, id).filter(|term| height <= term.end_height);
+        self.get_term(id).copied().or_else(create_standby).filter(|_| id.start_height < height)
+    }
+
+    /// Adds `id` if it is a standby term that is missing and that a block after `final_height` may
+    /// name.
+    pub fn add_standby_term(&mut self, parameters: &Parameters, final_height: Height, id: TermId) {
+        if let Some(term) = Term::create_standby(parameters, id)
+            && final_height < term.end_height
+            && let Err(index) = self.terms.binary_search_by_key(&id, |term| term.id)
+        {
+            self.terms.insert(index, term);
+        }
+    }
+
     /// Returns whether the block of `height` may hold `segments`: they ascend by term, and each
     /// starts at the first sequence number of its term that is not final.
     ///
     /// Only the body shows whether a segment's first batch extends [`Term::final_tip_id`].
-    pub fn permits_segments(&self, height: Height, segments: &[LaneSegment]) -> bool {
-        segments.is_sorted_by(|left, right| left.term < right.term)
+    pub fn permits_segments(
+        &self,
+        parameters: &Parameters,
+        height: Height,
+        segments: &[LaneSegment],
+    ) -> bool {
+        let standby_count = segments.iter().filter(|segment| segment.term.is_standby()).count();
+        standby_count <= MAX_STANDBY_SEGMENT_COUNT
+            && segments.is_sorted_by(|left, right| left.term < right.term)
             && segments.iter().all(|segment| {
                 segment.batch_count > 0
-                    && segment.term.start_height < height
-                    && (self.get_term(segment.term))
+                    && (self.find_nameable_term(parameters, height, segment.term))
                         .is_some_and(|term| term.final_batch_count == segment.first_sequence)
             })
     }
@@ -96,7 +143,7 @@ impl LaneSchedule {
         let term_length = count_heights(parameters, TERM_DURATION_MS, LANE_COUNT as u64);
         let earliest_start = Height(height.0 + count_heights(parameters, NOTICE_DURATION_MS, 1));
         let silence_length = count_heights(parameters, SILENCE_DURATION_MS, 2);
-        for lane in 0..LANE_COUNT as u8 {
+        for lane in 0..LANE_COUNT as u32 {
             let Some(last_term) = self.terms.iter_mut().rfind(|term| term.id.lane == lane) else {
                 // The first terms have different lengths, which staggers all later ones.
                 let length = term_length + term_length * u64::from(lane) / LANE_COUNT as u64;
@@ -122,6 +169,9 @@ impl LaneSchedule {
         height: Height,
         segments: &[LaneSegment],
     ) {
+        for segment in segments {
+            self.add_standby_term(parameters, height, segment.term);
+        }
         for term in &mut self.terms {
             if let Some(segment) = segments.iter().find(|segment| segment.term == term.id) {
                 term.final_batch_count = segment.get_end_sequence();
@@ -130,12 +180,14 @@ impl LaneSchedule {
             }
         }
         let drain_length = count_heights(parameters, DRAIN_DURATION_MS, 2);
-        self.terms.retain(|term| height.0 < term.end_height.0 + drain_length);
+        self.terms.retain(|term| {
+            height.0 < term.end_height.0 + if term.id.is_standby() { 0 } else { drain_length }
+        });
     }
 
-    /// Renews each active term that the block of `height` does not name, if its producer's last
-    /// heartbeat executed after its start. That heartbeat may be a restart fence, which bars the
-    /// producer from every earlier term ID.
+    /// Renews each active scheduled term that the block of `height` does not name, if its
+    /// producer's last heartbeat executed after its start. That heartbeat may be a restart fence,
+    /// which bars the producer from every earlier term ID.
     ///
     /// A renewed term starts at `height` with no batches. It keeps `producer`, `end_height` and
     /// `last_named_height`, so a heartbeat neither causes a sample nor extends a silent term.
@@ -146,6 +198,7 @@ impl LaneSchedule {
     ) {
         for term in &mut self.terms {
             if term.is_active(height)
+                && !term.id.is_standby()
                 && term.last_named_height < height
                 && get_heartbeat_height(term.producer) > Some(term.id.start_height)
             {
@@ -162,21 +215,28 @@ mod tests {
 
     /// Executes 100 blocks that name every active term outside `silent_lane`, and returns the
     /// number of terms that each lane has had.
-    fn count_terms(silent_lane: Option<u8>) -> [usize; LANE_COUNT] {
+    fn count_terms(silent_lane: Option<u32>) -> [usize; LANE_COUNT] {
         let mut schedule = LaneSchedule::default();
         let mut term_counts = [0; LANE_COUNT];
         let mut segments = Vec::new();
         for height in (1..=100).map(Height) {
-            assert!(schedule.permits_segments(height, &segments));
+            assert!(schedule.permits_segments(&Parameters::default(), height, &segments));
             schedule.schedule_terms(&Parameters::default(), height, || ValidatorId(0));
             schedule.record_segments(&Parameters::default(), height, &segments);
-            assert!(height.0 == 1 || !schedule.permits_segments(height.get_next(), &segments));
+            assert!(
+                height.0 == 1
+                    || !schedule.permits_segments(
+                        &Parameters::default(),
+                        height.get_next(),
+                        &segments
+                    )
+            );
 
             let terms: Vec<_> =
                 schedule.terms.iter().filter(|term| term.is_active(height)).collect();
-            assert!(terms.iter().map(|term| term.id.lane).eq(0..LANE_COUNT as u8));
+            assert!(terms.iter().map(|term| term.id.lane).eq(0..LANE_COUNT as u32));
             for term in terms.iter().filter(|term| term.id.start_height == height) {
-                term_counts[usize::from(term.id.lane)] += 1;
+                term_counts[term.id.lane as usize] += 1;
             }
             let named_terms = terms.iter().filter(|term| Some(term.id.lane) != silent_lane);
             let create_segment = |term: &&Term| LaneSegment {
@@ -194,6 +254,34 @@ mod tests {
     #[test]
     fn keeps_one_active_term_in_each_lane() {
         assert_eq!(count_terms(None), [9, 9, 9, 8, 8, 8, 8, 8]);
+    }
+
+    #[test]
+    fn names_each_batch_of_a_standby_term_once_and_only_within_its_lifetime() {
+        let parameters = Parameters::default();
+        let term = TermId::from_standby_producer(ValidatorId(9999), Height(10));
+        let first = LaneSegment {
+            term,
+            first_sequence: 0,
+            batch_count: 2,
+            weight: 400,
+            tip_id: LaneBatchId([1; 32]),
+        };
+        let second = LaneSegment { first_sequence: 2, ..first };
+        let mut schedule = LaneSchedule::default();
+        let results = [10, 11, 12, 13, 14].map(Height).map(|height| {
+            let result = [first, second]
+                .map(|segment| schedule.permits_segments(&parameters, height, &[segment]));
+            schedule.record_segments(
+                &parameters,
+                height,
+                (height.0 == 11).then_some(first).as_slice(),
+            );
+            schedule.renew_terms(height, |_| Some(height));
+            result
+        });
+        assert_eq!(results, [[false; 2], [true, false], [false, true], [false, true], [false; 2]]);
+        assert_eq!(schedule.terms, []);
     }
 
     #[test]

@@ -75,6 +75,11 @@ impl ProtocolVersion {
         self >= Self::V3
     }
 
+    /// Returns whether a block can name the terms of standby lanes.
+    pub fn has_standby_lanes(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether the replay set limits the length of a merged run.
     pub fn limits_replay_runs(self) -> bool {
         self >= Self::V3

@@ -61,6 +61,10 @@ impl LaneDriver {
                 return self.host.post_replica_input(dervanta_consensus::Input::Lane(event));
             }
             Action::ReportEvidence(evidence) => Output::Executor(ExecutorInput::Evidence(evidence)),
+            Action::ReportStandbyTerm(term) => {
+                let producer = self.data_path.get_tip().local_id.0;
+                return info!(event = "standby_term_opened", %term, producer, "this validator opened a standby term");
+            }
             Action::SetAdmissionLimit(limit) => {
                 return self.chain.mempool.set_admission_limit(limit);
             }
@@ -71,6 +75,7 @@ impl LaneDriver {
     fn log_term_start(&self, event: &LaneEvent) {
         if let LaneEvent::BatchVerified(id, batch) = event
             && batch.header.sequence == 0
+            && !batch.header.term.is_standby()
             && let state = self.chain.head.read_state()
             && let Some(term) = state.membership.get_lane_schedule().get_term(batch.header.term)
         {

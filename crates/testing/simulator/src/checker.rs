@@ -206,7 +206,8 @@ impl Checker {
     fn check_lane_batch(&mut self, id: LaneBatchId, batch: &LaneBatch) -> Result<(), Violation> {
         let position @ (term, sequence) = (batch.header.term, batch.header.sequence);
         let schedule = self.chain.state.membership.get_lane_schedule();
-        let Some(producer) = schedule.get_term(term).map(|held| held.producer) else {
+        let producer = schedule.get_term(term).map(|held| held.producer);
+        let Some(producer) = producer.or(term.get_standby_producer()) else {
             return Ok(());
         };
         ensure(
@@ -455,7 +456,7 @@ impl Checker {
         check_field("size", header.sum_body_bytes() <= parameters.max_block_bytes.into())?;
         let schedule = self.chain.state.membership.get_lane_schedule();
         let is_continuous = block.iter_segments().map(|batches| &batches[0].header).all(|first| {
-            schedule.get_term(first.term).is_some_and(|term| {
+            schedule.find_nameable_term(&parameters, height, first.term).is_some_and(|term| {
                 (term.final_batch_count, term.final_tip_id) == (first.sequence, first.previous_id)
             })
         });

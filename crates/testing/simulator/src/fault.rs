@@ -102,8 +102,8 @@ pub enum Fault {
         /// The nodes that miss it.
         recipients: BTreeSet<NodeIndex>,
     },
-    /// Keeps each node that starts from now on from producing lane batches.
-    StopProducers,
+    /// Keeps each node that starts from now on from publishing in scheduled terms.
+    StopScheduledProducers,
     /// Changes delay, loss and duplication on all links.
     SetLinkQuality(LinkQuality),
     /// Sets the longest time that a host takes to answer an action.
@@ -213,7 +213,7 @@ impl Simulation {
                 !recipients.contains(&envelope.recipient)
                     || !classes.contains(&envelope.get_class())
             }),
-            Fault::StopProducers => self.are_producers_stopped = true,
+            Fault::StopScheduledProducers => self.are_producers_stopped = true,
             Fault::SetLinkQuality(quality) => self.network.quality = quality,
             Fault::SetHostDelay(max_delay) => self.max_host_delay = max_delay,
             Fault::SetDiskDelay(max_delay) => self.max_disk_delay = max_delay,

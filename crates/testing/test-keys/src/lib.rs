@@ -141,6 +141,14 @@ impl LaneKeys for IdentityKeys {
         Secret::from_validator(self.0).sign_identity(namespace, &payload.0)
     }
 
+    fn sign_ticket(&self, message: &Hash) -> BlsSignature {
+        Secret::from_validator(self.0).sign_vote(PROTOCOL_VERSION, message)
+    }
+
+    fn verify_ticket(&self, producer: ValidatorId, message: &Hash, ticket: &BlsSignature) -> bool {
+        is_accepted(&ticket.0, &Self(producer).sign_ticket(message).0)
+    }
+
     fn verify_payload(
         &self,
         producer: ValidatorId,

@@ -16,7 +16,6 @@ import {
   U32,
   U53,
   U64,
-  U8,
 } from './codec.js';
 
 /** More keys than this do not fit in a response. */
@@ -267,7 +266,7 @@ export interface TermId {
   startHeight: bigint;
 }
 
-export const TERM_ID = defineRecord<TermId>({ lane: U8, startHeight: U64 });
+export const TERM_ID = defineRecord<TermId>({ lane: U32, startHeight: U64 });
 
 /** The consecutive batches of one term that a block includes. */
 export interface LaneSegment {

@@ -72,9 +72,19 @@ impl Replica {
                 && (header.lanes.is_empty()
                     || ProtocolVersion::from_number(header.version).has_lanes())
         };
+        let mut standby_producers =
+            header.lanes.iter().filter_map(|segment| segment.term.get_standby_producer());
         is_permitted_by_version
             && is_within_block_limits(&header.batches, max_block_bytes)
-            && context.lane_schedule.permits_segments(header.height, &header.lanes)
+            && context.lane_schedule.permits_segments(
+                &context.parameters,
+                header.height,
+                &header.lanes,
+            )
+            && standby_producers.all(|producer| {
+                ProtocolVersion::from_number(header.version).has_standby_lanes()
+                    && context.validators.get_position(producer).is_some()
+            })
             && batch_counts.sum::<u64>() <= MAX_LANE_BATCH_COUNT as u64
             && header.sum_body_bytes() <= u64::from(max_block_bytes)
     }

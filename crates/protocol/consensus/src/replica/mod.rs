@@ -225,8 +225,6 @@ impl Replica {
         self.round.share_collector = previous_round.share_collector;
         self.round.share_collector.retain_subjects(|&subject| subject == Subject::Beacon(height));
         self.round.is_fence_final = self.fence.is_final();
-        self.round.are_most_lanes_silent = (self.lanes)
-            .are_most_lanes_silent(self.round.start_time, self.env.timing.lane_silence_timeout);
         self.catch_up.start_height(height);
         self.apply_context();
         if let Some(beacon) = previous_round.next_beacon
@@ -238,15 +236,15 @@ impl Replica {
     }
 
     fn apply_context(&mut self) {
-        let (round, max_block_bytes) = (&self.round, self.env.parameters.max_block_bytes);
-        self.lanes.start_height(round.height, &round.context.lane_schedule, max_block_bytes);
+        let round = &self.round;
+        self.lanes.start_height(round.height, &round.context);
         self.check_log_against_state();
     }
 
     fn handle_lane_event(&mut self, event: LaneEvent) {
         match event {
             LaneEvent::BatchVerified(id, batch) => {
-                self.lanes.add_batch(id, batch, self.env.clock.get_time());
+                self.lanes.add_batch(&self.round.context, id, batch, self.env.clock.get_time());
             }
             LaneEvent::Equivocated(term) => self.lanes.record_equivocation(term),
             LaneEvent::ProposerBatch(height, batch) if height == self.round.height => {

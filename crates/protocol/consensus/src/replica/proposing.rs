@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Entry, Header, Height, LANE_COUNT, PROPOSAL_NAMESPACE, ValidatorId, View,
-    compute_proposal_payload,
+    Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
 };
 
 use super::Replica;
@@ -51,13 +50,7 @@ impl Replica {
         if parent.certificate.is_none() && parent.statement.height > Height(0) {
             return None;
         }
-        let mut own_batch = round.own_batch.clone().unwrap_or_default();
-        // The group must fetch this batch first, which delays every lane's transactions.
-        if has_lanes && 2 * self.lanes.select_segments(0).len() >= LANE_COUNT {
-            let mut entries = Vec::from_iter(own_batch.iter_membership_entries());
-            entries.retain(|entry| matches!(entry, Entry::Validator(_)));
-            own_batch = Arc::new(dervanta_types::Batch::from_entries(&entries));
-        }
+        let own_batch = round.own_batch.clone().unwrap_or_default();
         let own_batch =
             (!own_batch.is_empty()).then(|| round.proposer_batches.publish_batch(env, own_batch));
         let own_batch_weight = own_batch.map_or(0, |batch| batch.get_weight());

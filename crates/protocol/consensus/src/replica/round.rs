@@ -77,8 +77,6 @@ pub(super) struct Round {
     pub has_heartbeat: bool,
     /// Whether the local restart fence was final at an earlier height.
     pub is_fence_final: bool,
-    /// Whether most lanes were silent at the start of the height.
-    pub are_most_lanes_silent: bool,
     /// The block of the newest [`Action::PrepareExecution`].
     pub speculative_block_id: Option<BlockId>,
     /// The block that the host is executing.
@@ -133,7 +131,6 @@ impl Round {
             reconnected_aggregators: BTreeSet::new(),
             has_heartbeat: false,
             is_fence_final: false,
-            are_most_lanes_silent: false,
             speculative_block_id: None,
             final_block: None,
             is_final_block_fetched: false,
@@ -229,7 +226,6 @@ impl Round {
             (true, _) => ViewDelay::Commit,
             _ if carried_id.is_some() => ViewDelay::CarriedBlock,
             (false, false) => ViewDelay::Fences,
-            (false, true) if self.are_most_lanes_silent => ViewDelay::Entries,
             (false, true) => ViewDelay::None,
         };
         // The state's shares leave only after execution, and need one hop and one broadcast.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::{Artifact, Input, Message};
-use dervanta_crypto::Ed25519Signature;
 use dervanta_lanes::LaneEvent;
 use dervanta_types::*;
 
@@ -80,17 +79,12 @@ fn many_small_batches_of_one_lane_do_not_displace_another_lane() {
 }
 
 #[test]
-fn own_batch_holds_account_transactions_only_while_most_lanes_are_silent() {
-    let operation = Operation::Transfer { recipient: AccountId(1), amount: Amount(1) };
-    let body = TransactionBody::new(AccountId(0), Height(9), 0, Amount(1), operation);
-    let entry = Entry::Account(Transaction::new(body, Ed25519Signature([0; 64])));
-    for (lane_count, expected_batch_count) in [(3, 1), (4, 0)] {
-        let mut host = Host::new(get_proposer(0));
-        (0..lane_count).for_each(|lane| host.deliver_batches(&create_batches(lane, 1, 1)));
-        let batch = Arc::new(Batch::from_entries(std::slice::from_ref(&entry)));
-        host.deliver_input(Input::Lane(LaneEvent::ProposerBatch(Height(1), batch)));
-        assert_eq!(run_until_proposal(&mut host).batches.len(), expected_batch_count);
-    }
+fn proposal_names_standby_terms_of_validators_only() {
+    let mut host = Host::new(get_proposer(0));
+    let [batches, unknown_batches] =
+        [3, 9999].map(|id| create_batches(LANE_COUNT as u32 + id, 2, 100));
+    host.deliver_batches(&[&batches[..], &unknown_batches].concat());
+    assert_eq!(run_until_proposal(&mut host).lanes, LaneSegment::from_batches(&batches).as_slice());
 }
 
 /// Members may have no capacity left for a further branch.

@@ -291,7 +291,7 @@ impl Host {
 }
 
 /// Returns the first batches of `lane`, each of which claims a payload of `payload_bytes`.
-pub fn create_batches(lane: u8, batch_count: u32, payload_bytes: u32) -> Vec<Arc<LaneBatch>> {
+pub fn create_batches(lane: u32, batch_count: u32, payload_bytes: u32) -> Vec<Arc<LaneBatch>> {
     let (term, mut previous_id) = (TermId { lane, start_height: Height(0) }, LaneBatchId::ZERO);
     let payload = BatchReference { surcharge: 0, id: BatchId([0; 32]), size_bytes: payload_bytes };
     let create_batch = |sequence| {

@@ -29,7 +29,7 @@ pub(super) struct Fetch {
 impl Dissemination {
     pub fn fetch_segment(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         segment: LaneSegment,
         holders: &[ValidatorId],
         is_chosen: bool,
@@ -37,6 +37,7 @@ impl Dissemination {
         if segment.batch_count as usize > MAX_LANE_BATCH_COUNT {
             return;
         }
+        self.add_standby_term(env, segment.term);
         self.verifier.phase = RoundPhase::Proposing;
         let fetch = self.fetches.entry(segment).or_default();
         fetch.is_chosen |= is_chosen;
@@ -50,6 +51,7 @@ impl Dissemination {
     /// Stores batches whose signatures the node checked before a restart.
     pub fn restore_batches(&mut self, env: &mut Environment, batches: Vec<Arc<LaneBatch>>) {
         for batch in batches {
+            self.add_standby_term(env, batch.header.term);
             self.store_batch(env, env.tip.local_id, batch.header.compute_id(), batch);
         }
     }

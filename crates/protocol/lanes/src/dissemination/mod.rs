@@ -6,6 +6,7 @@ mod regions;
 mod stripes;
 mod subscribers;
 mod term_log;
+mod tickets;
 mod tree;
 mod upload_budget;
 mod verifier;
@@ -163,6 +164,9 @@ impl Dissemination {
             Content::Equivocation(batches) if env.is_neighbour(peer) => {
                 self.handle_equivocation(env, peer, *batches);
             }
+            Content::StandbyTicket(term, ticket) if env.is_neighbour(peer) => {
+                self.handle_ticket(env, peer, term, ticket);
+            }
             _ => {}
         }
         if env.is_neighbour(peer) {
@@ -238,8 +242,9 @@ impl Dissemination {
         if !is_first {
             self.puller.record_duplicate(env, (term, sequence), peer, delivery);
         }
-        let gateways = env.tip.topology.get_regional_gateways(term.lane, env.tip.local_id);
-        let is_from_tree = self.trees.is_parent(term.lane, peer)
+        let gateways =
+            env.tip.topology.get_regional_gateways(term.get_tree_index(), env.tip.local_id);
+        let is_from_tree = self.trees.is_parent(term.get_tree_index(), peer)
             || (peer == producer && gateways.contains(&env.tip.local_id));
         match delivery {
             Delivery::Push if is_first && !is_from_tree => {
@@ -250,11 +255,13 @@ impl Dissemination {
         }
         match delivery {
             Delivery::Push if peer != producer => {
-                self.trees.record_push(env, term.lane, peer, is_first)
+                self.trees.record_push(env, term.get_tree_index(), peer, is_first)
             }
-            Delivery::Push if is_first => self.trees.record_direct_delivery(env, term.lane, peer),
+            Delivery::Push if is_first => {
+                self.trees.record_direct_delivery(env, term.get_tree_index(), peer)
+            }
             Delivery::Response if is_first && env.is_neighbour(peer) => {
-                self.trees.record_pull(env, term.lane, peer);
+                self.trees.record_pull(env, term.get_tree_index(), peer);
             }
             _ => {}
         }

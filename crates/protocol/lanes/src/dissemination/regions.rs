@@ -33,9 +33,11 @@ pub(super) fn count_duty_copies(env: &Environment) -> u32 {
             DATA_STRIPE_COUNT * gateways.len().min(ROOT_COUNT)
         }
     };
-    let produced_count: usize = (env.tip.schedule.get_terms().iter())
+    let produced_count: usize = (env.tip.schedule.get_scheduled_terms().iter())
         .filter(|term| term.producer == local_id && env.tip.height < term.end_height)
-        .flat_map(|term| topology.get_gateways(term.id.lane).values().map(count_stripes))
+        .flat_map(|term| {
+            topology.get_gateways(term.id.get_tree_index()).values().map(count_stripes)
+        })
         .sum();
     let relayed_count: usize = (0..LANE_COUNT as u8)
         .map(|lane| topology.get_regional_gateways(lane, local_id))
@@ -62,7 +64,7 @@ impl Dissemination {
         batch: &Arc<LaneBatch>,
         mut recipients: Vec<ValidatorId>,
     ) {
-        let (topology, lane) = (env.tip.topology.clone(), batch.header.term.lane);
+        let (topology, lane) = (env.tip.topology.clone(), batch.header.term.get_tree_index());
         let mut stripes = None;
         for gateways in topology.get_gateways(lane).values() {
             let gateways = filter_reachable(env, gateways);
@@ -100,7 +102,7 @@ impl Dissemination {
         let local_id = env.tip.local_id;
         let mut roots = filter_reachable(
             env,
-            env.tip.topology.get_regional_gateways(stripe.term.lane, local_id),
+            env.tip.topology.get_regional_gateways(stripe.term.get_tree_index(), local_id),
         );
         roots.truncate(ROOT_COUNT);
         // The parity stripes make up for a gateway that produces a full lane.
@@ -121,7 +123,8 @@ impl Dissemination {
     ) {
         let Some(log) = self.logs.get(&stripe.term) else { return };
         let producer = log.term.producer;
-        let gateways = env.tip.topology.get_regional_gateways(stripe.term.lane, env.tip.local_id);
+        let gateways =
+            env.tip.topology.get_regional_gateways(stripe.term.get_tree_index(), env.tip.local_id);
         if gateways.contains(&peer)
             && log.needs_sequence(env, stripe.sequence)
             && stripe.sequence - log.get_announced_count() < MAX_LOOKAHEAD_COUNT

@@ -44,9 +44,14 @@ impl Subscribers {
             } else {
                 UploadClass::OutsideMesh
             };
-            lanes & (1 << header.term.lane) != 0 && env.may_upload(class)
+            lanes & (1 << header.term.get_tree_index()) != 0 && env.may_upload(class)
         });
         subscribers.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Returns each subscriber with the bit mask of its lanes.
+    pub fn iter_lanes(&self) -> impl Iterator<Item = (ValidatorId, u8)> {
+        self.lanes.iter().map(|(&peer, &lanes)| (peer, lanes))
     }
 
     /// Returns whether the node's duties take all of its upload.

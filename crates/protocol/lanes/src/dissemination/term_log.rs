@@ -73,6 +73,8 @@ pub(super) struct TermLog {
     unreported_ids: Vec<LaneBatchId>,
     /// Size of the stored batches that are not final.
     pending_bytes: usize,
+    /// Size of all batches that were ever stored.
+    total_bytes: usize,
     /// Limits the rate of announcements.
     bucket: TokenBucket,
 }
@@ -88,6 +90,7 @@ impl TermLog {
             announced: (term.final_batch_count, term.final_tip_id),
             unreported_ids: Vec::new(),
             pending_bytes: 0,
+            total_bytes: 0,
             bucket: TokenBucket::default(),
         }
     }
@@ -135,7 +138,12 @@ impl TermLog {
             Some(_) => ACCEPTED_WINDOW_COUNT,
         };
         let max_bytes = window_count as usize * env.limits.window_bytes;
+        // The last batch of a standby term can exceed its limit, and can arrive before others.
+        let earlier_bytes = self.total_bytes.saturating_sub(env.limits.max_payload_bytes);
+        let is_exhausted = self.term.id.is_standby()
+            && env.limits.is_standby_term_exhausted(sequence, earlier_bytes);
         !self.has_equivocated
+            && !is_exhausted
             && sequence - self.term.final_batch_count < ACCEPTED_WINDOW_COUNT * WINDOW_BATCH_COUNT
             && self.pending_bytes < max_bytes
             && !self.main_branch.contains_key(&sequence)
@@ -152,6 +160,7 @@ impl TermLog {
         if batch.header.sequence >= self.term.final_batch_count && !self.batches.contains_key(&id) {
             self.main_branch.entry(batch.header.sequence).or_insert(id);
             self.pending_bytes += batch.header.get_weight() as usize;
+            self.total_bytes += batch.header.get_weight() as usize;
             let verification = if is_verified { Verification::Passed } else { Verification::Due };
             self.batches.insert(id, StoredBatch { batch, verification });
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{MAX_TRANSACTION_BYTES, Term, TermId, ValidatorId};
+use dervanta_types::{Entry, LANE_COUNT, MAX_TRANSACTION_BYTES, Term, TermId, ValidatorId};
 
 use super::coverage::Coverage;
 use super::forwarding::{MAX_RELAY_COUNT, Route};
@@ -12,7 +12,7 @@ use crate::environment::Environment;
 
 /// Number of lanes in each of the first attempts. Retries reach each lane over two paths.
 const ATTEMPT_LANE_COUNTS: [usize; 3] = [1, 2, 4];
-/// Number of proposers that first get an entry which no lane takes. Later attempts add two.
+/// Number of proposers that first get a validator transaction which no lane takes. Retries add two.
 const PROPOSER_COUNT: usize = 3;
 
 /// A lane goes last for this many network delays after a first attempt on it has timed out.
@@ -21,20 +21,65 @@ const AVOIDANCE_DELAY_COUNT: u32 = 30;
 /// The terms that have lately missed an entry of this node, each with the end of its avoidance.
 pub(super) type AvoidedTerms = BTreeMap<TermId, Duration>;
 
+/// Returns the index of the payer. An account and a validator may share one, which is harmless.
+pub(super) fn get_sender_index(entry: &Entry) -> u32 {
+    match entry {
+        Entry::Account(transaction) => transaction.body.get_payer().0,
+        Entry::Validator(transaction) => transaction.body.validator.0,
+    }
+}
+
+/// How likely a term is to publish an entry soon. The first is best.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Preference {
+    Normal,
+    /// Its lane was silent lately, so an attacker may be about to disable its producer too.
+    Unstable,
+    /// A standby term, while enough scheduled lanes work. Faulty validators can open those at any time.
+    Reserve,
+}
+
 /// The validators that take entries at one moment.
 pub(super) struct Destinations<'a> {
     terms: Vec<Term>,
+    coverage: &'a Coverage,
     proposers: &'a [ValidatorId],
     is_saturated: bool,
 }
 
 impl<'a> Destinations<'a> {
-    pub fn new(env: &Environment, coverage: &Coverage, proposers: &'a [ValidatorId]) -> Self {
+    pub fn new(env: &Environment, coverage: &'a Coverage, proposers: &'a [ValidatorId]) -> Self {
         Self {
             terms: coverage.list_live_terms(env),
+            coverage,
             proposers,
             is_saturated: coverage.is_saturated(env),
         }
+    }
+
+    /// Returns the terms in the order in which the entries of `sender_index` try them. Entry nodes
+    /// that avoid no lane derive the same order, so copies meet at one producer.
+    fn order_terms(
+        &self,
+        env: &Environment,
+        avoided_terms: &AvoidedTerms,
+        sender_index: u32,
+    ) -> Vec<Term> {
+        let is_stable = |term: &Term| self.coverage.is_lane_stable(env, term.id);
+        let is_avoided = |term: &Term| avoided_terms.contains_key(&term.id);
+        let working_count =
+            self.terms.iter().filter(|term| is_stable(term) && !is_avoided(term)).count();
+        let mut terms = self.terms.clone();
+        terms.sort_by_cached_key(|term| {
+            let preference = match term.id.is_standby() {
+                true if 2 * working_count >= LANE_COUNT => Preference::Reserve,
+                false if !is_stable(term) => Preference::Unstable,
+                true | false => Preference::Normal,
+            };
+            let hash = hash_value("dervanta/lane-order", &(sender_index, term.id));
+            (is_avoided(term), preference, hash)
+        });
+        terms
     }
 
     /// Returns whether copies of an entry of `weight` would displace no other entries.
@@ -90,16 +135,12 @@ impl Attempts {
     /// Returns the routes of the next attempt, and counts it.
     pub fn start_attempt(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         destinations: &Destinations<'_>,
         avoided_terms: &mut AvoidedTerms,
-        sender_index: u32,
+        entry: &Entry,
         may_widen: bool,
     ) -> Vec<Route> {
-        // Entry nodes that avoid no lane derive the same order, so copies meet at one producer.
-        let mut terms = destinations.terms.clone();
-        terms
-            .sort_by_cached_key(|term| hash_value("dervanta/lane-order", &(sender_index, term.id)));
         let now = env.get_time();
         avoided_terms.retain(|_, end_time| now < *end_time && !destinations.is_saturated);
         if let (1, Some((_, Some(term)))) = (self.attempt_count, self.first_attempt)
@@ -107,12 +148,11 @@ impl Attempts {
         {
             avoided_terms.insert(term, now + AVOIDANCE_DELAY_COUNT * env.limits.delay);
         }
+        let mut terms = destinations.order_terms(env, avoided_terms, get_sender_index(entry));
         if terms.iter().all(|term| self.tried_terms.contains(&term.id)) {
             self.tried_terms.clear();
         }
-        terms.sort_by_key(|term| {
-            (self.tried_terms.contains(&term.id), avoided_terms.contains_key(&term.id))
-        });
+        terms.sort_by_key(|term| self.tried_terms.contains(&term.id));
         let is_wide = may_widen && self.attempt_count > 0;
         let lane_count = ATTEMPT_LANE_COUNTS.get(self.attempt_count).filter(|_| is_wide);
         terms.truncate(lane_count.map_or(1, |&count| count));
@@ -120,20 +160,26 @@ impl Attempts {
 
         let have_lanes_failed =
             self.attempt_count >= ATTEMPT_LANE_COUNTS.len() && !destinations.is_saturated;
-        if terms.is_empty() || have_lanes_failed {
+        if have_lanes_failed {
+            env.request_standby_terms();
+        }
+        // No lane runs before its producer's restart fence is final, so fences need another path.
+        let is_from_validator = matches!(entry, Entry::Validator(_));
+        if is_from_validator && (terms.is_empty() || have_lanes_failed) {
             let proposer_count = PROPOSER_COUNT + self.attempt_count.min(2);
             targets.extend(destinations.proposers.iter().take(proposer_count));
         }
         // A node that is catching up knows no live lane, but the newest terms may still last.
-        if targets.is_empty() {
-            let mut scheduled_terms = env.tip.schedule.get_terms().to_vec();
+        // An account transaction first waits one timeout for a standby term.
+        if targets.is_empty() && (is_from_validator || self.has_started()) {
+            let mut scheduled_terms = env.tip.schedule.get_scheduled_terms().to_vec();
             scheduled_terms.sort_by_key(|term| term.end_height);
             targets.extend(
                 scheduled_terms.iter().rev().take(PROPOSER_COUNT).map(|term| term.producer),
             );
         }
         self.first_attempt.get_or_insert((env.get_time(), terms.first().map(|term| term.id)));
-        self.attempt_count += 1;
+        self.attempt_count += usize::from(!targets.is_empty());
         self.tried_terms.extend(terms.iter().map(|term| term.id));
         let (relay_count, path_count) = (MAX_RELAY_COUNT, if is_wide { 2 } else { 1 });
         targets.into_iter().map(|target| Route { target, relay_count, path_count }).collect()

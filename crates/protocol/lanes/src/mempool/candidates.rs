@@ -167,8 +167,8 @@ impl Candidates {
         }
     }
 
-    /// Returns queued entries for a proposal, with an equal part of `max_bytes` for each class.
-    /// They stay queued, since another proposal may win.
+    /// Returns queued validator transactions for a proposal, with an equal part of `max_bytes` for
+    /// each class. They stay queued, since another proposal may win.
     pub fn list_entries(
         &self,
         env: &Environment,
@@ -176,6 +176,9 @@ impl Candidates {
         max_bytes: usize,
     ) -> Vec<Entry> {
         let mut queues: Vec<_> = self.classes.values().map(|class| &class.queue).collect();
+        queues.retain(|queue| {
+            matches!(queue.iter_values().next(), Some((_, (_, Entry::Validator(_)))))
+        });
         queues.sort_by_key(|queue| queue.get_weight());
         let (mut entries, mut total_bytes) = (Vec::new(), 0);
         for (index, queue) in queues.iter().enumerate() {

@@ -1,6 +1,7 @@
 //! What the verified batches show: which entries are on their way into a block, and which lanes run.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use dervanta_types::{Height, LANE_COUNT, LaneBatchHeader, Term, TermId, TransactionId};
@@ -11,6 +12,9 @@ use crate::limits::WINDOW_BATCH_COUNT;
 
 /// The block in progress may be sealed already, but the one after it must hold a verified batch.
 const COVERED_HEIGHT_COUNT: u64 = 2;
+
+/// A lane is stable once it has published for this many network delays without falling silent.
+const STABLE_DELAY_COUNT: u32 = 5;
 
 /// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
 type IdPrefix = [u8; 16];
@@ -57,6 +61,8 @@ pub(super) struct Coverage {
     locations: HashMap<u32, Location>,
     last_batch_key: u32,
     terms: BTreeMap<TermId, Progress>,
+    /// For each scheduled lane, the first and the last arrival of a batch since it was last silent.
+    active_periods: [Range<Duration>; LANE_COUNT],
 }
 
 impl Coverage {
@@ -88,6 +94,47 @@ impl Coverage {
     /// Records the arrival of a batch. A lagging node verifies only old ones, perhaps of ended terms.
     pub fn record_activity(&mut self, env: &Environment, term: TermId) {
         self.terms.entry(term).or_default().last_batch_time = env.get_time();
+        if let Some(period) = self.active_periods.get_mut(term.lane as usize) {
+            let was_silent = period.end + env.limits.silence_timeout <= env.get_time();
+            *period = if was_silent { env.get_time() } else { period.start }..env.get_time();
+        }
+    }
+
+    /// Counts a lane as publishing while its producer waits for its window or for its rate.
+    pub fn extend_active_periods(&mut self, env: &Environment) {
+        let is_waiting = |progress: &Progress| {
+            let rate_interval = env.limits.compute_lane_time(progress.last_batch_bytes);
+            progress.is_window_full(env)
+                || env.get_time() < progress.last_batch_time + rate_interval
+        };
+        for term in env.tip.schedule.get_scheduled_terms() {
+            if term.is_active(env.tip.height) && self.terms.get(&term.id).is_some_and(is_waiting) {
+                self.active_periods[term.id.lane as usize].end = env.get_time();
+            }
+        }
+    }
+
+    /// Returns whether a scheduled lane has stopped publishing.
+    pub fn has_silent_lane(&self, env: &Environment) -> bool {
+        (self.active_periods.iter())
+            .any(|period| period.end + env.limits.silence_timeout <= env.get_time())
+    }
+
+    /// Returns whether the scheduled lane of `term` has run for longer than an attacker needs to
+    /// disable its producer.
+    pub fn is_lane_stable(&self, env: &Environment, term: TermId) -> bool {
+        (self.active_periods.get(term.lane as usize)).is_some_and(|period| {
+            period.end - period.start >= STABLE_DELAY_COUNT * env.limits.delay
+        })
+    }
+
+    /// Returns whether `term` carries all that it can.
+    pub fn is_term_full(&self, env: &Environment, term: TermId) -> bool {
+        let full_bytes = env.limits.compute_lane_bytes(env.limits.batch_interval);
+        self.terms.get(&term).is_some_and(|progress| {
+            progress.is_window_full(env)
+                || progress.last_batch_bytes > full_bytes.min(env.limits.max_payload_bytes) * 7 / 8
+        })
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {
@@ -99,26 +146,31 @@ impl Coverage {
         self.batch_keys.get(&get_prefix(id)).is_some_and(|&key| self.is_reliable(env, key))
     }
 
-    /// Returns the active terms whose producers are publishing, ascending by lane.
+    /// Returns the terms that take entries, ascending by lane.
     pub fn list_live_terms(&self, env: &Environment) -> Vec<Term> {
         let is_live = |progress: &Progress| {
             let is_recent = env.get_time() < progress.last_batch_time + env.limits.silence_timeout;
             !progress.has_equivocated && (is_recent || progress.is_window_full(env))
         };
+        // The last entry must leave a standby producer within 4 network delays of its ticket.
+        // The node cannot tell whether its own ticket has reached anybody.
+        let standby_terms = env.tip.schedule.get_terms().iter().filter(|term| {
+            env.has_recent_ticket(term.id, env.limits.delay * 8 / 5)
+                && term.producer != env.tip.local_id
+                && !self.terms.get(&term.id).is_some_and(|progress| progress.has_equivocated)
+        });
         self.iter_active_terms(env)
             .filter(|(_, progress)| is_live(progress))
             .map(|(term, _)| term)
+            .chain(standby_terms.copied())
             .collect()
     }
 
     /// Returns whether more than half of the lanes carry all that they can, or more than the node
     /// verifies, so that a retry would only add load. Faulty producers alone rarely have that many.
     pub fn is_saturated(&self, env: &Environment) -> bool {
-        let full_bytes = env.limits.compute_lane_bytes(env.limits.batch_interval);
-        let full_terms = self.iter_active_terms(env).filter(|(_, progress)| {
-            progress.is_window_full(env)
-                || progress.last_batch_bytes > full_bytes.min(env.limits.max_payload_bytes) * 7 / 8
-        });
+        let full_terms =
+            self.iter_active_terms(env).filter(|(term, _)| self.is_term_full(env, term.id));
         full_terms.count() > LANE_COUNT / 2 || env.get_time() < env.verification_overload_end
     }
 
@@ -155,8 +207,12 @@ impl Coverage {
         &'a self,
         env: &'a Environment,
     ) -> impl Iterator<Item = (Term, &'a Progress)> {
-        let terms =
-            env.tip.schedule.get_terms().iter().filter(|term| term.is_active(env.tip.height));
+        let terms = env
+            .tip
+            .schedule
+            .get_scheduled_terms()
+            .iter()
+            .filter(|term| term.is_active(env.tip.height));
         terms.filter_map(|&term| Some((term, self.terms.get(&term.id)?)))
     }
 }

@@ -188,7 +188,7 @@ impl Intake {
 
 #[cfg(test)]
 mod tests {
-    use dervanta_crypto::{Ed25519Signature, Hash};
+    use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
     use dervanta_types::{ChainId, LaneSchedule, Parameters, Region};
 
     use super::*;
@@ -201,6 +201,19 @@ mod tests {
     impl LaneKeys for UnusedKeys {
         fn sign_payload(&self, _: &[u8], _: &Hash) -> Ed25519Signature {
             unreachable!("choose_next_hops signs no payload")
+        }
+
+        fn sign_ticket(&self, _message: &Hash) -> BlsSignature {
+            unreachable!("choose_next_hops signs no ticket")
+        }
+
+        fn verify_ticket(
+            &self,
+            _producer: ValidatorId,
+            _message: &Hash,
+            _ticket: &BlsSignature,
+        ) -> bool {
+            unreachable!("choose_next_hops verifies no ticket")
         }
 
         fn verify_payload(&self, _: ValidatorId, _: &[u8], _: &Hash, _: &Ed25519Signature) -> bool {

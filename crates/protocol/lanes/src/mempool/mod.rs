@@ -83,6 +83,14 @@ impl Mempool {
         self.producer.fence_height = Some(height);
     }
 
+    /// Returns whether the restart fence is final, and the node has no active scheduled term.
+    pub fn may_open_standby_term(&self, env: &Environment) -> bool {
+        let mut terms = env.tip.schedule.get_scheduled_terms().iter();
+        self.producer.fence_height.is_some_and(|height| height <= env.tip.height)
+            && !terms
+                .any(|term| term.producer == env.tip.local_id && term.is_active(env.tip.height))
+    }
+
     pub fn set_proposers(
         &mut self,
         env: &Environment,
@@ -92,7 +100,7 @@ impl Mempool {
         self.proposers = (height, proposers);
         self.candidates.has_new_entries = true;
         if self.coverage.list_live_terms(env).is_empty() {
-            self.router.restart_attempts();
+            self.router.restart_validator_attempts();
         }
     }
 
@@ -116,8 +124,12 @@ impl Mempool {
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
-    pub fn record_activity(&mut self, env: &Environment, term: TermId) {
+    pub fn record_activity(&mut self, env: &mut Environment, term: TermId) {
         self.coverage.record_activity(env, term);
+        // Entry nodes use a standby term only if the scheduled lanes fail them.
+        if term.is_standby() {
+            env.request_standby_terms();
+        }
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {
@@ -202,6 +214,10 @@ impl Mempool {
     /// Moves every entry that is due one step toward a batch. The node's own wait unless `may_route`.
     pub fn move_entries(&mut self, env: &mut Environment, may_route: bool) {
         self.router.backlog.update_limit(env, &self.coverage);
+        self.coverage.extend_active_periods(env);
+        if self.may_open_standby_term(env) && self.coverage.has_silent_lane(env) {
+            env.request_standby_terms();
+        }
         let local_id = env.tip.local_id;
         let (height, proposers) = &self.proposers;
         let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };

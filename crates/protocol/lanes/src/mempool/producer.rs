@@ -15,12 +15,16 @@ use super::coverage::Coverage;
 use crate::environment::Environment;
 use crate::limits::{MAX_WHOLE_BATCH_BYTES, WINDOW_BATCH_COUNT};
 
+/// A standby producer publishes for this many network delays after it has revealed its ticket.
+const STANDBY_DELAY_COUNT: u32 = 6;
+
 /// One term in progress.
 struct Lane {
     batch_count: u32,
     tip_id: LaneBatchId,
     /// Sizes of the batches that are not final.
     pending_sizes: VecDeque<usize>,
+    total_bytes: usize,
     last_batch_time: Option<Duration>,
 }
 
@@ -30,13 +34,20 @@ impl Lane {
             batch_count: 0,
             tip_id: LaneBatchId::ZERO,
             pending_sizes: VecDeque::new(),
+            total_bytes: 0,
             last_batch_time: None,
         }
     }
 
     /// Returns whether the time for the next batch has come.
-    fn poll_interval(&self, env: &mut Environment, ready_bytes: usize) -> bool {
+    fn poll_interval(&self, env: &mut Environment, id: TermId, ready_bytes: usize) -> bool {
         let has_entries = ready_bytes > 0;
+        if id.is_standby()
+            && (!has_entries
+                || env.limits.is_standby_term_exhausted(self.batch_count, self.total_bytes))
+        {
+            return false;
+        }
         // In a pause, the second half of the window is kept for few and large batches.
         let is_paused = self.pending_sizes.len() >= WINDOW_BATCH_COUNT as usize / 2;
         if self.pending_sizes.len() >= WINDOW_BATCH_COUNT as usize || (is_paused && !has_entries) {
@@ -47,6 +58,7 @@ impl Lane {
         let may_wait = ready_bytes < MAX_WHOLE_BATCH_BYTES as usize * 7 / 8
             && env.get_time_to_round_end() > 4 * limits.batch_interval;
         let interval = match (has_entries && !is_paused, may_wait) {
+            _ if id.is_standby() => limits.batch_interval.max(limits.delay / 4),
             (true, false) => limits.batch_interval,
             (true, true) => (limits.batch_interval * 3 / 2).min(limits.idle_interval),
             (false, _) => limits.idle_interval,
@@ -70,7 +82,7 @@ impl Lane {
         let payload_bytes =
             env.limits.window_bytes.checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
         let mut free_bytes = payload_bytes.checked_sub(LIST_PREFIX_BYTES)?;
-        if !self.poll_interval(env, candidates.sum_ready_bytes(env)) {
+        if !self.poll_interval(env, term.id, candidates.sum_ready_bytes(env)) {
             return None;
         }
         let mut entries = Vec::new();
@@ -88,6 +100,7 @@ impl Lane {
         };
         (self.batch_count, self.tip_id) = (self.batch_count + 1, header.compute_id());
         self.pending_sizes.push_back(header.get_weight() as usize);
+        self.total_bytes += header.get_weight() as usize;
         self.last_batch_time = Some(env.get_time());
         env.clock.schedule_after(env.limits.batch_interval);
         let signature = env
@@ -141,6 +154,8 @@ impl Producer {
         env.tip.schedule.get_terms().iter().copied().filter(|term| {
             term.producer == env.tip.local_id
                 && self.fence_height.is_some_and(|height| height <= term.id.start_height)
+                && (!term.id.is_standby()
+                    || env.has_recent_ticket(term.id, STANDBY_DELAY_COUNT * env.limits.delay))
         })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_types::{Entry, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
-use super::attempts::{Attempts, AvoidedTerms, Destinations};
+use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index};
 use super::backlog::Backlog;
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
@@ -19,14 +19,6 @@ use crate::environment::Environment;
 const RATE_FACTOR: u32 = 2;
 /// Upper bound on the usual time from sending an entry to seeing it, in network delays.
 const MAX_LATENCY_DELAY_COUNT: u32 = 8;
-
-/// Returns the index of the payer. An account and a validator may share one, which is harmless.
-fn get_sender_index(entry: &Entry) -> u32 {
-    match entry {
-        Entry::Account(transaction) => transaction.body.get_payer().0,
-        Entry::Validator(transaction) => transaction.body.validator.0,
-    }
-}
 
 /// The node's own heartbeats and key setup go before its clients' transactions.
 fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, entry: &Entry) {
@@ -148,9 +140,12 @@ impl Router {
         }
     }
 
-    /// Makes every entry due, because a new destination exists.
-    pub fn restart_attempts(&mut self) {
-        for (.., id) in std::mem::take(&mut self.timers) {
+    /// Makes every validator transaction due, because new proposers can take it.
+    pub fn restart_validator_attempts(&mut self) {
+        let is_restarted = |(.., id): &(_, _, TransactionId)| {
+            matches!(self.entries[id].entry, Entry::Validator(_))
+        };
+        for (.., id) in Vec::from_iter(self.timers.extract_if(.., is_restarted)) {
             self.queue_retry(id).attempts.restart_backoff();
         }
     }
@@ -194,15 +189,14 @@ impl Router {
                 continue;
             };
             if !coverage.covers_entry(env, &id) && !held.attempts.is_queued(env, &destinations) {
-                let (is_retry, sender_index) =
-                    (held.attempts.has_started(), get_sender_index(&held.entry));
+                let is_retry = held.attempts.has_started();
                 let is_cheap = destinations.are_copies_cheap(weight);
                 let may_widen = is_cheap && self.budget.has_reserve(env);
                 let routes = held.attempts.start_attempt(
                     env,
                     &destinations,
                     &mut self.avoided_terms,
-                    sender_index,
+                    &held.entry,
                     may_widen,
                 );
                 self.awaits_live_lane |= held.attempts.has_started_without_lane();
@@ -225,8 +219,8 @@ impl Router {
         sends
     }
 
-    /// Queues the entries that went only to proposers as new ones. No lane has failed them, and the
-    /// retry budget is smaller than the backlog of an outage.
+    /// Queues the entries whose first attempt found no lane as new ones. No lane has failed them,
+    /// and the retry budget is smaller than the backlog of an outage.
     fn requeue_entries_without_lane(&mut self) {
         self.awaits_live_lane = false;
         let mut entries = Vec::from_iter(

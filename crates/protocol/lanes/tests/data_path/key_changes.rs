@@ -1,6 +1,6 @@
 //! A key change makes no correct batch invalid, and gets no correct peer banned.
 
-use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_lanes::{Content, LaneKeys};
 use dervanta_test_keys::IdentityKeys;
 use dervanta_types::*;
@@ -18,6 +18,14 @@ pub struct ChangingKeys(pub IdentityKeys, pub Height);
 impl LaneKeys for ChangingKeys {
     fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature {
         self.0.sign_payload(namespace, payload)
+    }
+
+    fn sign_ticket(&self, message: &Hash) -> BlsSignature {
+        self.0.sign_ticket(message)
+    }
+
+    fn verify_ticket(&self, producer: ValidatorId, message: &Hash, ticket: &BlsSignature) -> bool {
+        self.0.verify_ticket(producer, message, ticket)
     }
 
     fn verify_payload(

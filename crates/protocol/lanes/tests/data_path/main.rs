@@ -10,4 +10,5 @@ mod mempool;
 mod network;
 mod node;
 mod overload;
+mod standby;
 mod weights;

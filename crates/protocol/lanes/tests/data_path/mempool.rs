@@ -207,10 +207,11 @@ fn bans_a_peer_that_forwards_a_forgery() {
 
 /// An earlier run may have published in a term that started before the fence.
 #[test]
-fn sends_entries_to_proposers_while_no_producer_may_publish() {
+fn sends_only_validator_transactions_to_proposers_while_no_producer_may_publish() {
     let mut network = Network::create_unfenced(40);
     let proposers = vec![ValidatorId(7), ValidatorId(20)];
-    let id = network.submit_entry(ValidatorId(3), 1, 80);
+    network.submit_entry(ValidatorId(3), 1, 80);
+    let id = network.submit_entry(ValidatorId(3), FIRST_VALIDATOR_SENDER, 80);
     for node in (0..40).map(ValidatorId) {
         network.send_request(node, LaneRequest::SetFenceHeight(Height(2)));
         network.send_request(

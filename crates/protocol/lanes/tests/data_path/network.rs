@@ -67,6 +67,8 @@ pub struct Network {
     pub final_batches: Vec<Vec<TransactionId>>,
     /// For each final entry, the time from its submission to the block's seal.
     pub latencies: HashMap<TransactionId, Duration>,
+    /// Each standby term, with the time at which its producer opened it.
+    pub standby_terms: Vec<(Duration, TermId)>,
     submit_times: HashMap<TransactionId, Duration>,
     pub parameters: Parameters,
     sampler: Sampler,
@@ -101,6 +103,7 @@ impl Network {
             final_entry_count: 0,
             final_batches: Vec::new(),
             latencies: HashMap::new(),
+            standby_terms: Vec::new(),
             submit_times: HashMap::new(),
             parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
             sampler: Sampler::new(Hash([3; 32])),
@@ -293,7 +296,11 @@ impl Network {
 
     fn seal_block(&mut self) {
         let proposer = self.sample_correct_node();
-        let terms = self.schedule.get_terms().iter();
+        let mut schedule = self.schedule.clone();
+        for term in self.nodes[&proposer].data_path.get_tip().schedule.get_terms() {
+            schedule.add_standby_term(&self.parameters, self.height, term.id);
+        }
+        let terms = schedule.get_terms().iter();
         let segments = terms.map(|term| self.nodes[&proposer].list_pending_batches(term));
         let segments =
             segments.filter(|batches| LaneSegment::from_batches(batches).is_some()).collect();
@@ -403,6 +410,7 @@ impl Network {
             Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
             Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
             Action::ReportEvidence(evidence) => node.evidence.push(*evidence),
+            Action::ReportStandbyTerm(term) => self.standby_terms.push((self.time, term)),
             Action::SetAdmissionLimit(limit) => node.admission_limit = limit,
         }
     }

@@ -148,7 +148,8 @@ impl<'a> BlockExecution<'a> {
         let mut lanes = std::mem::take(&mut self.state.lanes);
         let mut sampler = Sampler::new(hash_value("dervanta/producers", &self.randomness));
         let candidates = LazyCell::new(|| self.state.list_producer_candidates(self.height));
-        let mut producers = Vec::from_iter(lanes.get_terms().iter().map(|term| term.producer));
+        let mut producers =
+            Vec::from_iter(lanes.get_scheduled_terms().iter().map(|term| term.producer));
         lanes.schedule_terms(&self.state.parameters, self.height, || {
             loop {
                 let id = candidates[sampler.sample_below(candidates.len() as u64) as usize];

@@ -18,7 +18,8 @@ pub const MAX_VERDICTS_PER_BLOCK: u32 = 16;
 pub const MAX_LATE_VERDICTS_PER_BLOCK: u32 = 8;
 const BOND_CHECKS_PER_SOURCE: u32 = 4;
 const EVIDENCE_CHECKS_PER_SOURCE: u32 = 2;
-/// The sources of entries are the lanes and, with this index, the proposer's own batches.
+/// The sources of entries are the scheduled lanes and, with this index, the proposer's own batches
+/// together with all standby lanes.
 const PROPOSER_SOURCE_INDEX: usize = LANE_COUNT;
 
 /// The number of checks of one kind that a block may still perform.
@@ -94,7 +95,10 @@ impl Quotas {
         };
         if let Some(Block { batches, lane_batches, .. }) = block {
             for batch in lane_batches {
-                quotas.record_entries(&batch.payload, batch.header.term.lane.into());
+                quotas.record_entries(
+                    &batch.payload,
+                    (batch.header.term.lane as usize).min(PROPOSER_SOURCE_INDEX),
+                );
             }
             for batch in batches {
                 quotas.record_entries(batch, PROPOSER_SOURCE_INDEX);

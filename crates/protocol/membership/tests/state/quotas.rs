@@ -15,7 +15,7 @@ fn create_entry((sender, operation): (AccountId, Operation)) -> Entry {
 
 /// Returns a block with one batch in each of `lanes`.
 fn create_block(lanes: &[Vec<(AccountId, Operation)>]) -> Block {
-    let create_batch = |(lane, operations): (u8, &Vec<_>)| {
+    let create_batch = |(lane, operations): (u32, &Vec<_>)| {
         let payload =
             Batch::from_entries(&Vec::from_iter(operations.iter().cloned().map(create_entry)));
         let header = LaneBatchHeader {

@@ -18,7 +18,7 @@ fn create_batch(height: Height, size_bytes: usize) -> Batch {
     Batch::from_entries(&[Entry::Validator(transaction.into())])
 }
 
-fn create_lane(height: Height, lane: u8, batch_bytes: usize) -> Vec<Arc<LaneBatch>> {
+fn create_lane(height: Height, lane: u32, batch_bytes: usize) -> Vec<Arc<LaneBatch>> {
     let (term, mut previous_id) = (TermId { lane, start_height: height }, LaneBatchId::ZERO);
     let batches = (0..BATCHES_PER_LANE).map(|sequence| {
         let batch = create_batch(height, batch_bytes);
@@ -32,7 +32,7 @@ fn create_lane(height: Height, lane: u8, batch_bytes: usize) -> Vec<Arc<LaneBatc
 
 /// Returns a block with one small batch of the proposer, and about `lane_bytes` in its lanes.
 pub fn create_block(height: Height, lane_bytes: usize) -> FinalBlock {
-    let lane_count = if lane_bytes == 0 { 0 } else { LANE_COUNT as u8 };
+    let lane_count = if lane_bytes == 0 { 0 } else { LANE_COUNT as u32 };
     let batch_bytes = lane_bytes / LANE_COUNT / BATCHES_PER_LANE as usize;
     let lanes = Vec::from_iter((0..lane_count).map(|lane| create_lane(height, lane, batch_bytes)));
     let batch = create_batch(height, 10);

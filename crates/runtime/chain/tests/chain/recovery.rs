@@ -314,7 +314,7 @@ async fn neither_stores_nor_serves_the_signatures_of_lane_batches() {
     let mut node = fixture.start_node().await;
     let empty_block = node.build_block(&[], get_unix_time_ms());
     let [false_block, expected_block] = [7, 0].map(|signature_byte| {
-        let create_batch = |lane: u8| {
+        let create_batch = |lane: u32| {
             let transaction = fixture.sign_transfer(0, 5, lane.into());
             let payload = Batch::from_entries(&[Entry::Account(transaction)]);
             let header = LaneBatchHeader {

@@ -104,6 +104,8 @@ impl DataPathAdversary {
             data_path.handle_input(now, entries::create_local_forward(&self.env, refused_entries));
         }
         let mut actions = data_path.poll_actions(now);
+        // Only the data path knows the standby terms that no block has named.
+        self.env.tip.schedule.clone_from(&data_path.get_tip().schedule);
         self.env.clock.set_time(now);
         self.env.clock.clear_deadlines();
         for action in &actions {

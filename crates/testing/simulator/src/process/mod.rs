@@ -190,7 +190,7 @@ impl Simulation {
     ) -> anyhow::Result<()> {
         self.trace_event(format_args!("node {index} receives from {peer}: {message:?}"));
         if let Some(recorder) = &mut self.recorder {
-            recorder.record_message(index, &message);
+            recorder.record_message(self.queue.get_time(), index, &message);
         }
         if self.get_process(index).core.consensus.concerns_sync(&message) {
             self.deliver_sync_message(index, peer, PeerMessage::clone(&message))?;

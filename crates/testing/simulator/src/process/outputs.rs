@@ -1,8 +1,8 @@
 //! Checks the outputs of a step, and delivers each after its delay.
 
 use dervanta_consensus::{Input, Message};
-use dervanta_lanes::LaneRequest;
 use dervanta_node_core::{ConsensusInput, Output, PeerMessage, SafetyLogCommand};
+use dervanta_types::encoding::{decode, encode};
 
 use super::EventKind;
 use crate::node::Component;
@@ -90,10 +90,14 @@ impl Simulation {
                 process.channels.consensus.push_back(input);
                 self.push_event_within(index, host_delay, EventKind::ConsensusInput);
             }
-            // A node produces only in the terms from its fence on.
-            Output::Lanes(dervanta_lanes::Input::Request(LaneRequest::SetFenceHeight(_)))
-                if are_producers_stopped => {}
             Output::Lanes(mut input) => {
+                if let dervanta_lanes::Input::Executed { tip, .. } = &mut input
+                    && are_producers_stopped
+                {
+                    let mut terms = tip.schedule.get_terms().to_vec();
+                    terms.retain(|term| term.id.is_standby());
+                    tip.schedule = decode(&encode(&terms)).expect("a schedule is a list of terms");
+                }
                 self.add_padded_ids(&mut input);
                 self.deliver_lane_input(index, input)
             }

@@ -6,11 +6,12 @@ use dervanta_types::Height;
 use rand::SeedableRng;
 use rand::seq::index;
 
-use super::{FAULTY_PERCENT, FIRST_HEIGHT, Submission, Summary, Testbed};
+use super::{FAULTY_PERCENT, FIRST_HEIGHT, ProducerAttacker, Submission, Summary, Testbed};
 use crate::{Corruption, Random, Settings, SimulationConfig, Violation};
 
 /// Time for the lanes to start and for their trees to form.
 const WARM_UP_DURATION: Duration = Duration::from_secs(8);
+const MAX_VICTIM_COUNT: usize = 100;
 
 /// What 30% of the nodes do from the first measured height on.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -19,6 +20,10 @@ pub enum Minority {
     Crashed,
     /// They run these behaviours, which may be none.
     Adversary(Settings),
+    /// An attacker pauses up to that many producers, and at most 100, each 2 s after it is known.
+    ChosenProducers,
+    /// Half of them censor, and an attacker pauses as many of the correct producers.
+    ChosenProducersAndCensors,
 }
 
 /// Results over the other 70%, which are the entry nodes. Sizes and counts are for one block.
@@ -81,6 +86,17 @@ impl LatencyStudy {
             Minority::Adversary(settings) => faulty_nodes.iter().for_each(|&index| {
                 testbed.simulation.corrupt_node(index, Corruption::Adversary(settings.clone()));
             }),
+            Minority::ChosenProducers | Minority::ChosenProducersAndCensors => {
+                let censor_count =
+                    if *minority == Minority::ChosenProducers { 0 } else { faulty_count / 2 };
+                let censors = faulty_nodes[..censor_count].to_vec();
+                for &index in &censors {
+                    let settings = "censor".parse().expect("censor is a behaviour");
+                    testbed.simulation.corrupt_node(index, Corruption::Adversary(settings));
+                }
+                let victim_count = (faulty_count - censor_count).min(MAX_VICTIM_COUNT);
+                testbed.attacker = Some(ProducerAttacker::new(victim_count, censors));
+            }
         }
         testbed.submissions.clear();
         testbed.get_recorder().body_traffic.clear();
@@ -89,6 +105,7 @@ impl LatencyStudy {
         let traffic = std::mem::take(&mut testbed.get_recorder().body_traffic);
         let submissions = std::mem::take(&mut testbed.submissions);
         let submissions = testbed.run_until_included(submissions)?;
+        let has_attacker = testbed.attacker.take().is_some();
         testbed.run_to_height(testbed.simulation.get_final_height().0 + 1)?;
 
         let recorder = std::mem::take(testbed.get_recorder());
@@ -99,7 +116,11 @@ impl LatencyStudy {
         };
         let receipt_times =
             (submissions.into_iter()).map(|(Submission { entry_node, time }, height)| {
-                get_certified_time(entry_node, height) - time
+                // A client whose node may be paused polls five.
+                let indices = entry_node..entry_node + if has_attacker { 5 } else { 1 };
+                let times =
+                    indices.map(|index| get_certified_time(index % validator_count, height));
+                times.fold(Duration::MAX, Duration::min) - time
             });
         let (mut commit_times, mut certification_times) = (Vec::new(), Vec::new());
         for height in heights.clone().map(Height) {

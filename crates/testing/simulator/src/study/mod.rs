@@ -1,5 +1,6 @@
 //! Measurements in virtual time. They show the cost of the protocol's paths, not of its CPU work.
 
+mod attacker;
 mod backlog;
 mod latency;
 mod races;
@@ -12,12 +13,14 @@ use std::time::Duration;
 use dervanta_types::{FinalBlock, Height, MAX_EXPIRY_DISTANCE, TransactionId, View};
 use rand::seq::IndexedRandom;
 
+use self::attacker::ProducerAttacker;
 pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
 pub use self::latency::{LatencyReport, LatencyStudy, Minority};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
 pub(super) use self::recorder::Recorder;
 pub use self::shares::{ShareReport, measure_shares};
 use crate::clock::GENESIS_TIMESTAMP_MS;
+use crate::node::Node;
 use crate::{Fault, LinkQuality, NodeIndex, Simulation, SimulationConfig, Violation};
 
 const FAULTY_PERCENT: usize = 30;
@@ -70,6 +73,7 @@ struct Testbed {
     /// Offered load for each round.
     block_megabytes: u8,
     submissions: BTreeMap<TransactionId, Submission>,
+    attacker: Option<ProducerAttacker>,
 }
 
 impl Testbed {
@@ -93,6 +97,7 @@ impl Testbed {
             entry_nodes: Vec::new(),
             block_megabytes: 1,
             submissions: BTreeMap::new(),
+            attacker: None,
         }
     }
 
@@ -129,7 +134,13 @@ impl Testbed {
 
     fn run_submission_interval(&mut self) -> Result<(), Violation> {
         let simulation = &mut self.simulation;
-        if let Some(&entry_node) = self.entry_nodes.choose(&mut simulation.random)
+        let mut entry_nodes = self.entry_nodes.clone();
+        if let Some(attacker) = &mut self.attacker {
+            attacker.pause_producers(simulation);
+            // A client submits again if its node does not answer.
+            entry_nodes.retain(|index| !attacker.chosen_nodes.contains(index));
+        }
+        if let Some(&entry_node) = entry_nodes.choose(&mut simulation.random)
             && let Some(id) = simulation.submit_transaction(entry_node)
         {
             self.submissions.insert(id, Submission { entry_node, time: simulation.get_time() });
@@ -140,7 +151,13 @@ impl Testbed {
     /// Runs until every running node has executed `height`.
     fn run_to_height(&mut self, height: u64) -> Result<(), Violation> {
         self.run_until(|simulation| {
-            let mut replicas = simulation.nodes.iter().filter_map(|node| node.get_replica());
+            let is_running = |node: &&Node| {
+                node.process
+                    .as_ref()
+                    .is_some_and(|process| process.resume_time <= simulation.get_time())
+            };
+            let mut replicas =
+                simulation.nodes.iter().filter(is_running).filter_map(|node| node.get_replica());
             replicas.all(|replica| replica.get_height() > Height(height))
         })
     }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_consensus::{Action, Artifact, Message, SafetyRecord, Subject};
+use dervanta_lanes::Content;
 use dervanta_node_core::PeerMessage;
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{BlockId, Height, View, VoteKind};
+use dervanta_types::{BlockId, Height, TermId, View, VoteKind};
 
 use crate::{MessageClass, NodeIndex};
 
@@ -32,11 +33,18 @@ pub struct Recorder {
     pub max_share_bytes: u64,
     /// Shares that a node sent although it had received or combined the signature.
     pub late_share_count: u64,
+    /// When a node received the ticket of each standby term.
+    pub ticket_times: BTreeMap<TermId, Duration>,
     seen_signatures: BTreeSet<(NodeIndex, Subject)>,
 }
 
 impl Recorder {
-    pub fn record_message(&mut self, index: NodeIndex, message: &PeerMessage) {
+    pub fn record_message(&mut self, time: Duration, index: NodeIndex, message: &PeerMessage) {
+        if let PeerMessage::Lane(message) = message
+            && let Content::StandbyTicket(term, _) = message.content
+        {
+            self.ticket_times.entry(term).or_insert(time);
+        }
         if matches!(MessageClass::from_payload(message), MessageClass::Body | MessageClass::Lane) {
             let traffic = self.body_traffic.entry(index).or_default();
             traffic.message_count += 1;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_simulator::study::{LatencyStudy, Minority};
 use dervanta_simulator::{Fault, MessageClass, SimulationConfig};
-use dervanta_types::{Height, LANE_COUNT, MAX_EXPIRY_DISTANCE, View};
+use dervanta_types::{Height, LANE_COUNT, View};
 
 use crate::support::*;
 
@@ -89,6 +89,27 @@ fn receipts_arrive_within_7_s_on_short_rounds_while_30_percent_split_views() -> 
     Ok(())
 }
 
+#[test]
+fn receipts_arrive_in_time_while_an_attacker_pauses_each_producer_after_2_s() -> TestResult {
+    for (round_interval_ms, height_count, max_p99_s) in [(500, 20, 5), (5000, 5, 12)] {
+        for minority in [Minority::ChosenProducers, Minority::ChosenProducersAndCensors] {
+            let round_interval = Duration::from_millis(round_interval_ms);
+            let study = LatencyStudy {
+                round_interval,
+                padding_bytes: 2000,
+                ..create_latency_study(56, height_count)
+            };
+            let report = study.measure_latency(&minority)?;
+            assert!(
+                report.receipt_time.p99 < Duration::from_secs(max_p99_s)
+                    && report.received_bytes < 2 * report.block_bytes,
+                "{minority:?}, round_interval_ms {round_interval_ms}: {report:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Every proposer then holds batches that no member can get.
 #[test]
 fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
@@ -101,26 +122,17 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
 
 /// View 3 is the first recovery view.
 #[test]
-fn heights_end_by_view_3_and_transactions_execute_while_no_lane_message_arrives() -> TestResult {
+fn heights_end_by_view_3_while_no_lane_message_arrives() -> TestResult {
     let mut config = SimulationConfig::new(8, 7);
     config.parameters.round_interval_ms = 10;
     let (mut simulation, height) = start_network(&config)?;
     drop_messages(&mut simulation, &[MessageClass::Lane]);
     restart_nodes(&mut simulation, 0..7);
-    let (submission_height, mut pending_ids) = (Height(height.0 + 20), Vec::new());
-    for height in (height.0..=submission_height.0 + MAX_EXPIRY_DISTANCE).map(Height) {
+    for height in (height.0..=height.0 + 24).map(Height) {
         run_to_height(&mut simulation, height)?;
         let view = simulation.get_final_block(height).unwrap().certificate.vote.view;
         assert!(view <= View(3), "height {height} is final in {view:?}");
-        if height == submission_height {
-            pending_ids.extend((0..7).map(|index| simulation.submit_transaction(index).unwrap()));
-        }
-        pending_ids.retain(|id| simulation.get_receipt_height(id).is_none());
-        if height >= submission_height && pending_ids.is_empty() {
-            break;
-        }
     }
-    assert!(pending_ids.is_empty(), "the transactions {pending_ids:?} have expired");
     Ok(())
 }
 
@@ -148,7 +160,8 @@ fn second_block_after_a_mass_restart_names_every_lane() -> TestResult {
 }
 
 #[test]
-fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_heights() -> TestResult {
+fn transactions_execute_while_no_scheduled_lane_is_live_and_rounds_are_shorter_than_heights()
+-> TestResult {
     let cases = [(true, 7), (true, 30), (false, 7), (false, 30)];
     for (seed, (are_lanes_silent, validator_count)) in
         (0..3).flat_map(|seed| cases.map(|case| (seed, case)))
@@ -157,7 +170,7 @@ fn transactions_execute_while_no_lane_is_live_and_rounds_are_shorter_than_height
         config.parameters.round_interval_ms = 10;
         let (mut simulation, height) = start_network(&config)?;
         if are_lanes_silent {
-            simulation.apply_fault(Fault::StopProducers);
+            simulation.apply_fault(Fault::StopScheduledProducers);
         }
         restart_nodes(&mut simulation, 0..validator_count);
         run_to_height(&mut simulation, Height(height.0 + 20))?;

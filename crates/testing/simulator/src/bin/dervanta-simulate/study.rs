@@ -39,7 +39,8 @@ pub struct Study {
     /// Round interval of `latency`.
     #[arg(long, default_value_t = 5000, value_parser = value_parser!(u64).range(100..=10_000))]
     round_interval_ms: u64,
-    /// What 30% of the nodes do in one row of `latency`: `crashed`, or comma-separated behaviours.
+    /// What 30% of the nodes do in one row of `latency`: `crashed`, `chosen-producers`,
+    /// `chosen-producers-and-censors`, or comma-separated behaviours.
     #[arg(long, value_parser = parse_minority, default_values = ["none", "crashed", "censor", "withhold-batches"])]
     minority: Vec<(String, Minority)>,
     /// The 30% of `latency` all declare region 0.
@@ -53,6 +54,8 @@ pub struct Study {
 fn parse_minority(text: &str) -> Result<(String, Minority), String> {
     let minority = match text {
         "crashed" => Minority::Crashed,
+        "chosen-producers" => Minority::ChosenProducers,
+        "chosen-producers-and-censors" => Minority::ChosenProducersAndCensors,
         _ => Minority::Adversary(text.parse().map_err(|error| format!("{error}"))?),
     };
     Ok((text.to_owned(), minority))

@@ -1,0 +1,71 @@
+//! Standby terms open only while they are needed, and faulty validators cannot multiply them.
+
+use dervanta_lanes::{Content, LaneKeys};
+use dervanta_test_keys::IdentityKeys;
+use dervanta_types::encoding::hash_value;
+use dervanta_types::*;
+
+use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::node::CHAIN_ID;
+
+/// Returns the ticket that `signer` signs for the standby term of `producer` from `height`.
+fn sign_ticket(signer: u32, producer: u32, height: u64) -> Content {
+    let id = TermId::from_standby_producer(ValidatorId(producer), Height(height));
+    let message = hash_value("dervanta/standby-ticket", &(CHAIN_ID, id));
+    Content::StandbyTicket(id, IdentityKeys(ValidatorId(signer)).sign_ticket(&message))
+}
+
+fn list_standby_terms(network: &Network, node: ValidatorId) -> Vec<TermId> {
+    let terms = network.nodes[&node].data_path.get_tip().schedule.get_terms().iter();
+    terms.map(|term| term.id).filter(TermId::is_standby).collect()
+}
+
+#[test]
+fn opens_no_standby_term_while_idle_or_loaded_lanes_change_their_producers() {
+    let mut network = Network::start(20);
+    network.run_for(70 * SECOND);
+    network.offer_load(20, 80, 30 * SECOND);
+    assert_eq!(network.standby_terms, []);
+}
+
+#[test]
+fn standby_terms_carry_the_load_until_the_scheduled_lanes_recover() {
+    let mut network = Network::start(64);
+    for term in network.schedule.get_terms() {
+        network.nodes.get_mut(&term.producer).unwrap().is_silent = true;
+    }
+    let ids = network.offer_load(150, 2000, 15 * SECOND);
+    network.nodes.values_mut().for_each(|node| node.is_silent = false);
+    let recovery_time = network.time;
+    network.offer_load(20, 80, 40 * SECOND);
+    let latency = network.compute_p99_latency(&ids);
+    assert!(latency < ROUND_INTERVAL + 2 * SECOND, "latency {latency:?}");
+    assert!(network.standby_terms.last().unwrap().0 < recovery_time + 30 * SECOND);
+}
+
+#[test]
+fn accepts_only_the_recent_tickets_that_qualify() {
+    let mut network = Network::start(200);
+    let node = ValidatorId(0);
+    let peer = *network.topology.list_mesh_peers(node).first().unwrap();
+    for (producer, height) in (0..60).flat_map(|producer| [(producer, 1), (producer, 3)]) {
+        network.inject_message(peer, node, sign_ticket(producer, producer, height));
+    }
+    network.run_for(SECOND);
+    let terms = list_standby_terms(&network, node);
+    // 16 of 200 tickets qualify on average.
+    assert!((1..=10).contains(&terms.len()), "terms {terms:?}");
+    assert!(terms.iter().all(|term| term.start_height == Height(1)));
+    assert!(network.nodes.keys().all(|&other| list_standby_terms(&network, other) == terms));
+}
+
+#[test]
+fn bans_a_peer_that_sends_a_forged_ticket() {
+    let mut network = Network::start(8);
+    let node = ValidatorId(0);
+    let peer = *network.topology.list_mesh_peers(node).first().unwrap();
+    network.inject_message(peer, node, sign_ticket(1, 2, 1));
+    network.run_for(SECOND);
+    assert_eq!(network.nodes[&node].banned_peers, [peer].into());
+    assert_eq!(list_standby_terms(&network, node), []);
+}
