@@ -183,9 +183,10 @@ def index_unfinished_draws(tables: dict[str, list[Json]]) -> dict[int, Json]:
 
 
 def sum_coins(summary: Json, chain: Chain) -> int:
-    """Adds the totals of a ledger summary to the coins in the tables that it commits to."""
-    tables = chain.blocks[summary["height"]].results.tables
-    total = int(summary["burned"]) + sum(map(int, summary["bonds"].values()))
+    """Adds the pooled fees and the totals of a ledger summary to the coins in its tables."""
+    results = chain.blocks[summary["height"]].results
+    tables = results.tables
+    total = results.pooled + int(summary["burned"]) + sum(map(int, summary["bonds"].values()))
     total += sum(int(account["balance"]) for account in tables["accounts"])
     for draw in index_unfinished_draws(tables).values():
         total += sum_prize_coins(draw["terms"], draw["rules"])

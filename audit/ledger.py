@@ -39,6 +39,7 @@ class Ledger(State):
         super().__init__(parameters, accounts, genesis_items)
         self._replay_set: dict[int, set[str]] = defaultdict(set)
         self._burned = 0
+        self._pooled = 0
         # In execution order. Several encodings share an ID if different keys signed one body.
         self.executed_encodings: list[str] = []
         self._store_state()
@@ -57,11 +58,13 @@ class Ledger(State):
         draws.remove_finished_draws(self)
         for draw_id in draws.find_draws(self, "closed"):
             draws.settle_draw(self, draw_id, randomness)
-        proposer_share = sum(self._execute_transaction(*entry) for entry in entries)
+        reward = sum(self._execute_transaction(*entry) for entry in entries)
         self.transaction_id = None
         draws.close_draws(self)
+        proposer_share = -(-reward // 8) if self.version >= 4 else reward
         self.change_balance(block["fee_recipient"], proposer_share, "proposer_reward")
-        self._burned -= proposer_share
+        self._burned -= reward
+        self._pooled += reward - proposer_share
         self.results.retired_ids = sorted(self._replay_set.pop(self.height, ()))
         self.results.finished_draws.sort(key=lambda record: record["draw_id"])
         self._store_state()
@@ -74,10 +77,10 @@ class Ledger(State):
             "channels": preconditions.index_channels(self),
         }
         self.results.removed_draws = frozenset(self.removed_draws)
-        self.results.burned = self._burned
+        self.results.burned, self.results.pooled = self._burned, self._pooled
 
     def _execute_transaction(self, transaction: Transaction, check_height: int) -> int:
-        """Returns the proposer's share of the fee."""
+        """Returns the share of the fee that the proposer and the validators' pool divide."""
         group, operations = transaction.group, transaction.operations
         payer = transaction.signers[group["payer_index"]]["account"]
         size = len(transaction.encoded) // 2

@@ -52,6 +52,8 @@ class BlockResults:
     account_trees: dict[str, dict[int, Json]] = field(default_factory=dict)
     removed_draws: frozenset[int] = frozenset()
     burned: int = 0
+    # The fees that have entered the validators' pool.
+    pooled: int = 0
 
     @cached_property
     def account_roots(self) -> Json:

@@ -74,6 +74,18 @@ impl Tally {
     }
 }
 
+/// Returns the columns and the sum of the valid ones among `signatures`, which are of one row.
+pub(crate) fn sum_row_votes(
+    env: &mut Environment,
+    validators: &ValidatorSet,
+    vote: &Vote,
+    signatures: BTreeMap<usize, BlsSignature>,
+) -> Option<(Bitmap, BlsSignature)> {
+    let mut tally = Tally { unverified_votes: signatures, ..Tally::default() };
+    tally.verify_votes(env, validators, vote);
+    Some((tally.verified_columns, tally.verified_sum.filter(|_| tally.is_sum_valid)?))
+}
+
 /// The votes that an aggregator holds for one height.
 #[derive(Default)]
 pub(crate) struct Aggregator {

@@ -9,8 +9,8 @@ use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
     BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height, LaneSchedule,
-    Parameters, ProtocolVersion, RoleCandidates, StateStatement, ValidatorId, View, Vote, VoteKind,
-    compute_quorum,
+    OpenSample, Parameters, ProtocolVersion, RoleCandidates, StateStatement, ValidatorId, View,
+    Vote, VoteKind, compute_quorum,
 };
 
 /// The local validator's secret keys.
@@ -171,6 +171,10 @@ pub struct HeightContext {
     pub parent_role_candidates: RoleCandidates,
     /// The candidates for the roles of this height.
     pub role_candidates: RoleCandidates,
+    /// The sample that accepts participation certificates.
+    pub open_sample: Option<OpenSample>,
+    /// Whether a recent sample lacks the local validator, which then sends its votes to backups.
+    pub has_missed_sample: bool,
     /// Groups that this height's beacon selects from, ascending by ID.
     pub active_groups: Arc<[Arc<SigningGroup>]>,
     /// The terms of the lanes after the parent.
@@ -201,6 +205,8 @@ impl HeightContext {
             validators,
             parent_role_candidates: RoleCandidates::default(),
             role_candidates: RoleCandidates::default(),
+            open_sample: None,
+            has_missed_sample: false,
             active_groups: Arc::new([group]),
             lane_schedule: LaneSchedule::default(),
             needs_state_signature: false,

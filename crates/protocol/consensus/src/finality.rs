@@ -116,6 +116,14 @@ impl Finality {
         (!self.has_committed_or_skipped(self.view)).then_some((self.view, VoteKind::Skip))
     }
 
+    /// Rule 7: returns the late vote for a commit certificate of `view`. Only for the current and
+    /// the previous view does the validator know that it has not voted skip.
+    pub fn decide_late_commit(&self, view: View, block_id: BlockId) -> Option<(View, VoteKind)> {
+        let is_recorded = [view, view.get_next()].contains(&self.view);
+        (is_recorded && !self.has_committed_or_skipped(view))
+            .then_some((view, VoteKind::Commit(block_id)))
+    }
+
     fn has_committed_or_skipped(&self, view: View) -> bool {
         self.has_voted(view, |kind| matches!(kind, VoteKind::Commit(_) | VoteKind::Skip))
     }

@@ -10,6 +10,7 @@
 
 mod aggregator;
 mod catch_up;
+mod certifier;
 mod collector;
 mod context;
 mod deferred;
@@ -26,6 +27,7 @@ mod replica;
 mod response_budget;
 mod roles;
 mod safety;
+mod sample_votes;
 mod shares;
 mod slots;
 mod sources;

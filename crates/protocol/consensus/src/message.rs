@@ -160,6 +160,17 @@ pub enum Message {
     HeightProofRequest,
     /// Answers [`Message::HeightProofRequest`].
     HeightProof(Box<HeightProof>),
+    /// The sender's commit vote, which the recipient only keeps for a sample.
+    SampleVote(Vote, BlsSignature),
+    /// The commit votes of the sender's row at a sampled height, for a certifier.
+    SampleSum {
+        /// The vote.
+        vote: Vote,
+        /// Columns of the signers.
+        columns: Bitmap,
+        /// Sum of their signatures.
+        signature: BlsSignature,
+    },
 }
 
 /// The certificates of a node's newest block. Either proves its height to a node that knows the signers.

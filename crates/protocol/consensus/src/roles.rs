@@ -64,7 +64,7 @@ impl EpochSeed {
         self.select_validators(("vote-collectors", 0), validators, COLLECTOR_COUNT)
     }
 
-    fn select_aggregators(self, row_ids: &[ValidatorId]) -> Vec<ValidatorId> {
+    pub(crate) fn select_aggregators(self, row_ids: &[ValidatorId]) -> Vec<ValidatorId> {
         self.select_validators(("vote-aggregators", 0), row_ids, AGGREGATOR_COUNT)
     }
 
@@ -115,7 +115,10 @@ fn compute_priority(seed: u64, id: ValidatorId) -> u64 {
 }
 
 /// Returns the validators in the row of `position`.
-fn list_row_ids(validators: &[ValidatorId], position: Option<usize>) -> Vec<ValidatorId> {
+pub(crate) fn list_row_ids(
+    validators: &[ValidatorId],
+    position: Option<usize>,
+) -> Vec<ValidatorId> {
     let grid = Grid::new(validators.len());
     let positions = position.into_iter().flat_map(|held| grid.iter_row(grid.get_row(held)));
     positions.map(|position| validators[position]).collect()

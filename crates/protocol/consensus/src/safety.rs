@@ -233,6 +233,18 @@ impl SafetyState {
         height >= self.signed_height && height > self.final_height
     }
 
+    /// Returns the vote of the commit certificate of `height`, if the log holds every vote that the
+    /// validator has cast there, and none of them conflicts with it or equals it.
+    pub(crate) fn decide_late_commit(&self, height: Height) -> Option<Vote> {
+        let safety = self.get_height(height);
+        let vote = safety.commit_certificate.as_ref()?.vote;
+        let VoteKind::Commit(block_id) = vote.kind else { return None };
+        let is_covered =
+            !self.is_incomplete && height >= self.signed_height && height >= self.final_height;
+        (is_covered && safety.finality.decide_late_commit(vote.view, block_id).is_some())
+            .then_some(vote)
+    }
+
     pub(crate) fn get_height(&self, height: Height) -> &HeightSafety {
         self.heights.get(&height).unwrap_or(&self.empty_height)
     }

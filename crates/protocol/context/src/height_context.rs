@@ -57,6 +57,8 @@ impl ContextBuilder {
             validators,
             parent_role_candidates: membership.get_tip_role_candidates(),
             role_candidates: membership.get_role_candidates(),
+            open_sample: membership.get_open_sample().cloned(),
+            has_missed_sample: membership.has_missed_sample(local_id),
             active_groups,
             lane_schedule: membership.get_lane_schedule().clone(),
             needs_state_signature: membership.get_key_log().has_pending_changes()

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::member_keys::MemberKeys;
 
-pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
+const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
 
 /// Signs with a node's identity.
 pub struct IdentitySigner(pub Arc<Identity>);

@@ -1,14 +1,14 @@
-//! Decoded validator sets. An epoch changes few validators, so a new set reuses the keys of the last.
+//! Validator sets with their decoded keys.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dervanta_consensus::ValidatorSet;
-use dervanta_crypto::bls::{KeySet, VerifyingKey, VoteScheme};
+use dervanta_crypto::bls::{KeySet, VoteScheme};
 use dervanta_membership::Membership;
 use dervanta_types::{Height, ValidatorId};
 
-use crate::keys::{BlsValidatorKeys, KEYS_ARE_VALID};
+use crate::keys::BlsValidatorKeys;
 
 /// The sets of the tip's height, of the next height and of the next epoch.
 const MAX_CACHED_SET_COUNT: usize = 3;
@@ -16,8 +16,8 @@ const MAX_CACHED_SET_COUNT: usize = 3;
 /// The most recently decoded validator sets.
 #[derive(Default)]
 pub struct ValidatorSetCache {
-    /// Each set with its vote keys and their ciphersuite. The most recently built set is last.
-    sets: VecDeque<(Arc<ValidatorSet>, Arc<KeySet>, VoteScheme)>,
+    /// Each set with the ciphersuite of its votes. The most recently built set is last.
+    sets: VecDeque<(Arc<ValidatorSet>, VoteScheme)>,
 }
 
 impl ValidatorSetCache {
@@ -39,26 +39,17 @@ impl ValidatorSetCache {
             return set.clone();
         }
         let get_record = |id: &ValidatorId| membership.get_validator(*id).expect("id is in a set");
-        let load_key = |id: &ValidatorId| {
-            self.find_vote_key(*id).unwrap_or_else(|| {
-                VerifyingKey::decode_trusted(&get_record(id).vote_key).expect(KEYS_ARE_VALID)
-            })
-        };
+        let load_key = |id: &ValidatorId| *membership.load_vote_key(*id).expect("id is in a set");
         let vote_keys: Vec<_> = ids.iter().map(load_key).collect();
         let vote_keys = Arc::new(KeySet::from_trusted_keys(&vote_keys));
         let identity_keys = ids.iter().map(|id| get_record(id).identity_key).collect();
-        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys.clone(), scheme));
+        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys, scheme));
         let set = Arc::new(ValidatorSet::new(ids.clone(), keys));
         if self.sets.len() == MAX_CACHED_SET_COUNT {
             self.sets.pop_front();
         }
-        self.sets.push_back((set.clone(), vote_keys, scheme));
+        self.sets.push_back((set.clone(), scheme));
         set
-    }
-
-    fn find_vote_key(&self, id: ValidatorId) -> Option<VerifyingKey> {
-        let (set, vote_keys, _) = self.sets.back()?;
-        vote_keys.get_key(set.get_position(id)?)
     }
 }
 
@@ -81,13 +72,12 @@ mod tests {
     }
 
     #[test]
-    fn reuses_keys_by_validator_id_and_decodes_new_ones() {
+    fn has_the_key_of_each_position_after_the_set_changes() {
         let identities: Vec<_> = (0..8).map(|index| Identity::from_seed(&[index; 32])).collect();
         let mut cache = ValidatorSetCache::default();
         let [old_set, new_set] =
             [5, 8].map(|count| cache.load_set(&create_membership(&identities[..count]), Height(1)));
         assert!(!new_set.get_ids().starts_with(old_set.get_ids()), "no position has changed");
-        assert!(new_set.get_ids().iter().all(|&id| cache.find_vote_key(id).is_some()));
 
         let message = Hash([1; 32]);
         for (position, id) in new_set.get_ids().iter().enumerate() {

@@ -100,6 +100,13 @@ impl VerifyingKey {
         decompress_g2(public_key).map(Self)
     }
 
+    /// Sums keys that each passed a proof of possession. A key in `keys_by_bit[i]` counts `2^i`
+    /// times.
+    pub fn sum_with_multiplicities(keys_by_bit: &[Vec<&Self>]) -> Self {
+        let sums = keys_by_bit.iter().rev().map(|keys| sum_g2(keys.iter().map(|key| &key.0)));
+        Self(sums.reduce(|total, sum| total + total + sum).unwrap_or_else(|| sum_g2([])).into())
+    }
+
     /// Returns the compressed form.
     pub fn encode(&self) -> BlsPublicKey {
         BlsPublicKey(self.0.to_compressed())
@@ -191,11 +198,6 @@ impl KeySet {
         let row_count = keys.len().isqrt();
         let sum_row = |row| sum_g2(keys[row..].iter().step_by(row_count)).into();
         Self { row_sums: (0..row_count).map(sum_row).collect(), keys }
-    }
-
-    /// Returns the key at `signer_index`, or `None` if it is out of range.
-    pub fn get_key(&self, signer_index: usize) -> Option<VerifyingKey> {
-        self.keys.get(signer_index).copied().map(VerifyingKey)
     }
 
     /// Returns whether `signature` aggregates one vote on `message` from each signer.

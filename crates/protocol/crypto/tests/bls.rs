@@ -104,8 +104,8 @@ fn verifies_aggregate_for_exactly_its_signers() {
         assert!(!key_set.verify_aggregate(SCHEME, &indices[1..], MESSAGE, &aggregate));
         assert!(!key_set.verify_aggregate(SCHEME, &indices, b"other", &aggregate));
     }
-    assert!(key_set.get_key(7).unwrap().verify_vote(SCHEME, MESSAGE, &signatures[7]));
-    assert_eq!(key_set.get_key(100), None);
+    assert!(key_set.verify_aggregate(SCHEME, &[7], MESSAGE, &signatures[7]));
+    assert!(!key_set.verify_aggregate(SCHEME, &[100], MESSAGE, &signatures[7]));
 }
 
 #[test]

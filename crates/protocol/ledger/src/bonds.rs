@@ -20,6 +20,24 @@ impl Ledger {
         self.bonds.forfeited.0 += penalties.0;
     }
 
+    /// Returns a copy of the ledger that also holds the coins of the validators' income, for a
+    /// relaunch: the `payments` to their owners, and the `burned` remainder.
+    pub fn settle_income(
+        &self,
+        payments: impl IntoIterator<Item = (AccountId, Amount)>,
+        burned: Amount,
+    ) -> Self {
+        let mut ledger = self.clone();
+        payments.into_iter().for_each(|(owner, amount)| ledger.pay_income(owner, amount));
+        ledger.burned.0 += burned.0;
+        ledger.commit_changes();
+        ledger
+    }
+
+    pub(crate) fn pay_income(&mut self, owner: AccountId, amount: Amount) {
+        self.credit_coins(owner, amount, BalanceCause::ProposerReward, Counterparty::Protocol);
+    }
+
     pub(crate) fn bond_validator(
         &mut self,
         owner: AccountId,

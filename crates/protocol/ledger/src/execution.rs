@@ -158,9 +158,10 @@ impl Ledger {
         self.draws.report_version_1_draws(&mut scope.cancellation_budget, &mut results);
         results.finished_draws.sort_by_key(|finished| finished.draw_id);
 
-        if scope.fees.reward > Amount(0) {
+        let proposer_part = scope.registry.split_reward(scope.fees.reward);
+        if proposer_part > Amount(0) {
             let (cause, source) = (BalanceCause::ProposerReward, Counterparty::Protocol);
-            self.credit_coins(context.fee_recipient, scope.fees.reward, cause, source);
+            self.credit_coins(context.fee_recipient, proposer_part, cause, source);
         }
         self.burned.0 += scope.fees.burned.0;
         self.replay_set.commit_ids(Some(height), context.version);

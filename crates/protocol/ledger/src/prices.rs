@@ -29,7 +29,7 @@ pub(crate) struct BlockFees {
     /// Total size of the transactions that paid the block's price. Only they raise the price, or a
     /// producer could raise it for free.
     paid_bytes: u64,
-    /// The proposer's share.
+    /// The share of the proposer and the validators' pool.
     pub reward: Amount,
     /// The remainder.
     pub burned: Amount,
@@ -38,7 +38,7 @@ pub(crate) struct BlockFees {
 impl BlockFees {
     /// Adds the `fee` of a transaction with `usage`, in a block with `prices`.
     ///
-    /// The proposer receives only the base price of space, for a quarter of a full block. It thus
+    /// The reward is only the base price of space, for a quarter of a full block. A proposer thus
     /// pays for all state that it creates, and for most of any padding that raises the price.
     pub fn add_fee(
         &mut self,

@@ -197,6 +197,7 @@ impl State {
             }
             ValidatorOperation::SetAddress { .. }
             | ValidatorOperation::SetRegion(_)
+            | ValidatorOperation::CertifyParticipation(_)
             | ValidatorOperation::SignalReadiness { .. }
             | ValidatorOperation::SubmitEvidence(_) => None,
         }
@@ -233,6 +234,10 @@ impl State {
             }
             ValidatorOperation::SignalReadiness { version } => {
                 self.upgrade.accepts_signal(sender, *version)
+            }
+            ValidatorOperation::CertifyParticipation(certificate) => {
+                let sample = self.extension.participation.sample.as_ref();
+                sample.is_some_and(|sample| sample.accepts_certificate(sender, certificate))
             }
             ValidatorOperation::SetRegion(region) => {
                 is_change_permitted(lifecycle.region_change_height)

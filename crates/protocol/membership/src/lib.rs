@@ -25,6 +25,7 @@ mod membership;
 mod pacing;
 mod parameters;
 pub mod participant;
+mod participation;
 mod registry;
 mod state;
 mod status;

@@ -1,17 +1,18 @@
 //! The public interface of the state machine.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
-use dervanta_crypto::bls::VoteScheme;
+use dervanta_crypto::bls::{VerifyingKey, VoteScheme};
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::{Versioned, get_encoded_size, hash_value};
 use dervanta_types::{
-    Amount, CertifiedState, ChainId, Entry, ExitWaitReason, GroupId, GroupKey, Height,
-    LaneSchedule, Parameters, Region, RoleCandidates, ValidatorId, ValidatorPriority,
-    ValidatorTransaction, ValidatorTransactionBody,
+    Amount, CertifiedState, ChainId, ChainParticipation, Entry, ExitWaitReason, GroupId, GroupKey,
+    Height, LaneSchedule, OpenSample, Parameters, Region, RoleCandidates, ValidatorId,
+    ValidatorParticipation, ValidatorPriority, ValidatorTransaction, ValidatorTransactionBody,
 };
-use serde::de::Error;
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::state::State;
@@ -159,7 +160,61 @@ impl Membership {
 
     /// Returns the candidates for the roles of the last executed block's height.
     pub fn get_tip_role_candidates(&self) -> RoleCandidates {
-        RoleCandidates::default()
+        self.state.extension.participation.role_candidates[0].clone()
+    }
+
+    /// Returns the sample that accepts participation certificates.
+    pub fn get_open_sample(&self) -> Option<&OpenSample> {
+        self.state.extension.participation.sample.as_ref().map(|sample| &sample.progress)
+    }
+
+    /// Returns whether `validator` is missing from a counted sample within an epoch's length of the
+    /// last. Its aggregators may be hiding it, and serve for that long.
+    pub fn has_missed_sample(&self, validator: ValidatorId) -> bool {
+        let epoch_length = self.state.parameters.epoch_length;
+        (self.get_validator_participation(validator).and_then(|record| record.last_missed_height))
+            .zip(self.get_participation().sample)
+            .is_some_and(|(height, sample)| height.0 + epoch_length > sample.height.0)
+    }
+
+    /// Returns the margin, the size of the live set and the coins of the validators' income.
+    pub fn get_participation(&self) -> ChainParticipation {
+        let participation = &self.state.extension.participation;
+        let validator_count = self.get_validator_set(self.state.height.get_next()).len();
+        let absent_count = self.get_role_candidates().count_absences();
+        ChainParticipation {
+            sample: participation.last_counted_sample,
+            sample_count: participation.counted_sample_count,
+            live_count: validator_count.saturating_sub(absent_count) as u32,
+            income: participation.income,
+        }
+    }
+
+    /// Returns the votes and the income of `validator`, if it is registered.
+    pub fn get_validator_participation(
+        &self,
+        validator: ValidatorId,
+    ) -> Option<ValidatorParticipation> {
+        let State { registry, height, extension, .. } = &self.state;
+        let (row_index, participation) =
+            (registry.find_row_index(validator)?, &extension.participation);
+        let record = participation.income_records.get_or_default(row_index);
+        Some(ValidatorParticipation {
+            live: registry.get_lifecycle(validator).is_in_set(height.get_next())
+                && self.get_role_candidates().is_live(validator),
+            last_vote_height: participation.last_vote_heights.get_or_default(row_index),
+            last_missed_height: record.last_missed_height,
+            sample_count: participation.counted_sample_count,
+            signed_sample_count: record.signed_sample_count,
+            unpaid_income: record.unpaid_income,
+            total_income: record.total_income,
+        })
+    }
+
+    /// Returns the decoded vote key of `validator`, if it is registered. Clones of the state share
+    /// the result.
+    pub fn load_vote_key(&self, validator: ValidatorId) -> Option<&VerifyingKey> {
+        self.state.registry.load_vote_key(validator)
     }
 
     /// Returns the producers of the lanes.
@@ -377,12 +432,36 @@ impl Membership {
 
 impl Serialize for Membership {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.state.serialize(serializer)
+        if self.state.has_extension() {
+            (&self.state, &self.state.extension).serialize(serializer)
+        } else {
+            (&self.state,).serialize(serializer)
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Membership {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::load_state(State::deserialize(deserializer)?).map_err(Error::custom)
+        Self::load_state(deserializer.deserialize_tuple(2, StateVisitor)?).map_err(Error::custom)
+    }
+}
+
+struct StateVisitor;
+
+impl<'de> Visitor<'de> for StateVisitor {
+    type Value = State;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a membership state")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<State, A::Error> {
+        let mut state: State =
+            parts.next_element()?.ok_or_else(|| Error::missing_field("state"))?;
+        if state.has_extension() {
+            state.extension =
+                parts.next_element()?.ok_or_else(|| Error::missing_field("extension"))?;
+        }
+        Ok(state)
     }
 }

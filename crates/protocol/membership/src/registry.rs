@@ -1,8 +1,9 @@
 //! The validators that have a bond or a duty, or had one recently.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use dervanta_crypto::Hash;
+use dervanta_crypto::bls::VerifyingKey;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Amount, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,19 @@ use crate::status::{BlockTime, Lifecycle};
 use crate::table::Table;
 use crate::validator::KeyIndex;
 use crate::{RegistrationError, Validator, ValidatorStage};
+
+/// A vote key that is decoded on first use, once for all clones of the state.
+#[derive(Debug, Clone, Default)]
+struct DecodedVoteKey(Arc<OnceLock<VerifyingKey>>);
+
+/// The record determines the value, so it never distinguishes two states.
+impl PartialEq for DecodedVoteKey {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for DecodedVoteKey {}
 
 /// Tables with one row for each validator. They are separate because they change at different
 /// rates.
@@ -27,6 +41,9 @@ pub(crate) struct Registry {
     /// Derived by [`Self::rebuild_key_index`].
     #[serde(skip)]
     pub key_index: Arc<KeyIndex>,
+    /// One for each row, from [`Self::rebuild_key_index`] on.
+    #[serde(skip)]
+    vote_keys: Arc<Vec<DecodedVoteKey>>,
 }
 
 impl Registry {
@@ -44,6 +61,7 @@ impl Registry {
             last_seen_heights: Table::new(last_seen_heights),
             next_id,
             key_index: Arc::default(),
+            vote_keys: Arc::default(),
         }
     }
 
@@ -77,6 +95,7 @@ impl Registry {
             key_index.insert_keys(id, validator);
         }
         self.key_index = Arc::new(key_index);
+        self.vote_keys = Arc::new(self.ids.iter().map(|_| DecodedVoteKey::default()).collect());
         Ok(())
     }
 
@@ -85,6 +104,7 @@ impl Registry {
         let id = self.next_id;
         self.next_id = id.get_next();
         Arc::make_mut(&mut self.key_index).insert_keys(id, &validator);
+        Arc::make_mut(&mut self.vote_keys).push(DecodedVoteKey::default());
         self.ids.push_record(id);
         self.validators.push_record(validator);
         self.lifecycles.push_record(Lifecycle::new(bond));
@@ -92,23 +112,26 @@ impl Registry {
         id
     }
 
-    /// Deletes the rows of `ids`, which ascend. It hashes every table again.
-    pub fn remove_validators(&mut self, ids: &[ValidatorId]) {
+    /// Deletes the rows of `ids`, which ascend, and returns their indices. It hashes every table
+    /// again.
+    pub fn remove_validators(&mut self, ids: &[ValidatorId]) -> Vec<usize> {
         let row_indices: Vec<_> = ids.iter().map(|&id| self.get_row_index(id)).collect();
-        for &index in &row_indices {
+        for &index in row_indices.iter().rev() {
+            Arc::make_mut(&mut self.vote_keys).remove(index);
             Arc::make_mut(&mut self.key_index).remove_keys(&self.validators[index]);
         }
         self.ids.remove_records(&row_indices);
         self.validators.remove_records(&row_indices);
         self.lifecycles.remove_records(&row_indices);
         self.last_seen_heights.remove_records(&row_indices);
+        row_indices
     }
 
-    fn find_row_index(&self, id: ValidatorId) -> Option<usize> {
+    pub fn find_row_index(&self, id: ValidatorId) -> Option<usize> {
         self.ids.binary_search(&id).ok()
     }
 
-    fn get_row_index(&self, id: ValidatorId) -> usize {
+    pub fn get_row_index(&self, id: ValidatorId) -> usize {
         self.find_row_index(id).unwrap_or_else(|| panic!("validator {id} is not registered"))
     }
 
@@ -126,6 +149,14 @@ impl Registry {
 
     pub fn get_record(&self, id: ValidatorId) -> &Validator {
         &self.validators[self.get_row_index(id)]
+    }
+
+    pub fn load_vote_key(&self, id: ValidatorId) -> Option<&VerifyingKey> {
+        let row_index = self.find_row_index(id)?;
+        Some(self.vote_keys[row_index].0.get_or_init(|| {
+            VerifyingKey::decode_trusted(&self.validators[row_index].vote_key)
+                .expect("the registration has verified vote_key")
+        }))
     }
 
     pub fn edit_record(&mut self, id: ValidatorId) -> &mut Validator {
@@ -161,7 +192,11 @@ impl Registry {
     }
 
     pub fn record_activity(&mut self, id: ValidatorId, height: Height) {
-        let last_seen_height = self.last_seen_heights.edit_record(self.get_row_index(id));
+        self.record_row_activity(self.get_row_index(id), height);
+    }
+
+    pub fn record_row_activity(&mut self, row_index: usize, height: Height) {
+        let last_seen_height = self.last_seen_heights.edit_record(row_index);
         *last_seen_height = height.max(*last_seen_height);
     }
 
@@ -194,7 +229,15 @@ impl Registry {
     }
 
     pub fn compute_hash(&self) -> Hash {
-        let Self { ids, validators, lifecycles, last_seen_heights, next_id, key_index: _ } = self;
+        let Self {
+            ids,
+            validators,
+            lifecycles,
+            last_seen_heights,
+            next_id,
+            key_index: _,
+            vote_keys: _,
+        } = self;
         let roots = [
             ids.get_root(),
             validators.get_root(),

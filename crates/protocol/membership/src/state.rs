@@ -7,7 +7,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    GroupId, Height, LaneSchedule, Parameters, Region, RoleCandidates, ValidatorId,
+    GroupId, Height, LaneSchedule, Parameters, ProtocolVersion, Region, RoleCandidates, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ use crate::error::StateError;
 use crate::groups::Groups;
 use crate::hashed::Hashed;
 use crate::pacing::Pace;
+use crate::participation::Participation;
 use crate::registry::Registry;
 use crate::status::BondLock;
 use crate::{Group, GroupEntry, KeySetup, Upgrade, Validator, validate_parameters};
@@ -43,6 +44,24 @@ pub(crate) struct State {
     pub schedule: Schedule,
     pub lanes: LaneSchedule,
     pub upgrade: Upgrade,
+    /// Its encoding follows that of the other fields if [`Self::has_extension`]. Otherwise it has
+    /// the default value.
+    #[serde(skip)]
+    pub extension: StateExtension,
+}
+
+/// The part of the state that protocol version 4 added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StateExtension {
+    pub participation: Participation,
+}
+
+impl StateExtension {
+    /// Returns the commitment to the whole state, whose other fields have `base_hash`.
+    fn extend_hash(&self, base_hash: Hash) -> Hash {
+        let Self { participation } = self;
+        hash_value("dervanta/membership-extension", &(base_hash, participation.compute_hash()))
+    }
 }
 
 /// The changes of the validator set that are requested or recent.
@@ -113,6 +132,7 @@ impl State {
             },
             lanes: LaneSchedule::default(),
             upgrade: Upgrade::default(),
+            extension: StateExtension::default(),
         }
     }
 
@@ -129,7 +149,11 @@ impl State {
 
     /// Returns the candidates for the roles of the height after `self.height`.
     pub fn get_role_candidates(&self) -> RoleCandidates {
-        RoleCandidates::default()
+        self.extension.participation.role_candidates[1].clone()
+    }
+
+    pub fn has_extension(&self) -> bool {
+        ProtocolVersion::from_number(self.upgrade.get_version(self.height)).rewards_participation()
     }
 
     pub fn find_key_setup_index(&self, group_id: GroupId) -> Option<usize> {
@@ -169,6 +193,7 @@ impl State {
             schedule,
             lanes,
             upgrade,
+            extension,
         } = self;
         let part_hashes = (
             registry.compute_hash(),
@@ -177,7 +202,7 @@ impl State {
             groups.compute_hash(),
             key_setups.iter().map(KeySetup::compute_hash).collect::<Vec<_>>(),
         );
-        hash_value(
+        let base_hash = hash_value(
             "dervanta/membership",
             &(
                 parameters,
@@ -191,7 +216,8 @@ impl State {
                 upgrade,
                 part_hashes,
             ),
-        )
+        );
+        if self.has_extension() { extension.extend_hash(base_hash) } else { base_hash }
     }
 
     /// Checks the invariants that reads rely on, and derives the fields that are not serialized.

@@ -82,6 +82,10 @@ impl Lifecycle {
         self.join_height.is_some_and(|join_height| join_height <= height)
     }
 
+    pub fn is_in_set(&self, height: Height) -> bool {
+        self.has_joined(height) && self.exit_height.is_none_or(|exit_height| height < exit_height)
+    }
+
     /// Returns whether, at `height`, the validator has yet to leave the set or is in a group.
     pub fn has_duties(&self, height: Height) -> bool {
         self.group_count > 0 || self.exit_height.is_none_or(|exit_height| height < exit_height)

@@ -62,6 +62,26 @@ impl<T: Clone + Serialize> Table<T> {
     }
 }
 
+/// A table in which a record beyond the end has the default value.
+impl<T: Copy + Default + Serialize> Table<T> {
+    pub fn get_or_default(&self, index: usize) -> T {
+        self.get(index).copied().unwrap_or_default()
+    }
+
+    pub fn edit_or_default(&mut self, index: usize) -> &mut T {
+        while self.len() <= index {
+            self.push_record(T::default());
+        }
+        self.edit_record(index)
+    }
+}
+
+impl<T: Clone + Serialize> Default for Table<T> {
+    fn default() -> Self {
+        Self::new(Vec::new())
+    }
+}
+
 impl<T> Deref for Table<T> {
     type Target = [T];
 

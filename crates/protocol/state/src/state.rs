@@ -131,6 +131,11 @@ impl State {
         self.tip.time.get_confirmed_time_ms()
     }
 
+    /// Returns the sum of all coins, which no block changes.
+    pub fn compute_total_coins(&self) -> u128 {
+        self.ledger.compute_total_coins() + self.membership.get_participation().income.sum_coins()
+    }
+
     /// Returns the statement that the tip's group signs for this state.
     pub fn get_statement(&self) -> StateStatement {
         let Tip { height, block_id, timestamp_ms, state_root, .. } = self.tip;

@@ -75,6 +75,12 @@ pub trait ValidatorRegistry {
 
     /// Slashes the offender of `evidence`.
     fn submit_evidence(&mut self, evidence: &Evidence) -> Result<(), Failure>;
+
+    /// Takes the validators' part of the block's `reward`, and returns the proposer's part. A
+    /// registry without validators takes nothing.
+    fn split_reward(&mut self, reward: Amount) -> Amount {
+        reward
+    }
 }
 
 /// A registry with a capacity of zero, for a ledger that runs without validators.

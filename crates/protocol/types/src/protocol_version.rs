@@ -50,6 +50,11 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
+    /// Returns whether samples of the commit votes decide the roles and most of the fees' recipients.
+    pub fn rewards_participation(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether a block can name the batches of lanes.
     pub fn has_lanes(self) -> bool {
         self >= Self::V2

@@ -34,6 +34,11 @@ impl RoleCandidates {
         self.absent_ids.binary_search(&id).is_err()
     }
 
+    /// Returns the number of validators of the set that are not live.
+    pub fn count_absences(&self) -> usize {
+        self.absent_ids.len()
+    }
+
     /// Returns whether `id` is live, and able to be a producer, gateway or collector.
     pub fn is_capable(&self, id: ValidatorId) -> bool {
         self.is_live(id) && self.incapable_ids.binary_search(&id).is_err()

@@ -7,7 +7,10 @@ use dervanta_crypto::{Ed25519Signature, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
-use crate::{ChainId, Evidence, GroupId, Height, Region, TransactionId, ValidatorId};
+use crate::{
+    ChainId, Evidence, GroupId, Height, ParticipationCertificate, Region, TransactionId,
+    ValidatorId,
+};
 
 /// Ed25519 namespace of validator transactions. The signed payload is the [`TransactionId`].
 pub const VALIDATOR_TRANSACTION_NAMESPACE: &[u8] = b"dervanta/validator-transaction";
@@ -66,6 +69,8 @@ pub enum ValidatorOperation {
         /// The version after the current one.
         version: u32,
     },
+    /// Adds signers to the open sample. Only one of its certifiers may, and only once.
+    CertifyParticipation(Box<ParticipationCertificate>),
 }
 
 /// The kinds of validator transactions. Each has its own share of a lane and of a block's checks.
@@ -89,6 +94,8 @@ pub enum ValidatorOperationKind {
     LateComplaint,
     /// Signals of readiness for a protocol version.
     Readiness,
+    /// Participation certificates.
+    Participation,
 }
 
 /// The order in which producers and blocks serve validator transactions, the least first.
@@ -112,6 +119,7 @@ impl ValidatorOperation {
             Self::Heartbeat { .. } => ValidatorOperationKind::Heartbeat,
             Self::SetAddress { .. } => ValidatorOperationKind::Address,
             Self::SignalReadiness { .. } => ValidatorOperationKind::Readiness,
+            Self::CertifyParticipation(_) => ValidatorOperationKind::Participation,
             Self::SetRegion(_) => ValidatorOperationKind::Region,
             Self::SubmitEvidence(_) => ValidatorOperationKind::Evidence,
             Self::Deal { .. } => ValidatorOperationKind::Deal,
@@ -137,6 +145,7 @@ impl ValidatorOperation {
             | Self::SetAddress { .. }
             | Self::SubmitEvidence(_)
             | Self::SetRegion(_)
+            | Self::CertifyParticipation(_)
             | Self::SignalReadiness { .. } => None,
         }
     }

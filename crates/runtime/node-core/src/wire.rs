@@ -100,6 +100,8 @@ impl PeerMessage {
             }
             Message::Share(..) => "share",
             Message::Vote(..) => "vote",
+            Message::SampleVote(..) => "sample_vote",
+            Message::SampleSum { .. } => "sample_sum",
             Message::RowAggregate { .. } => "row_aggregate",
             Message::Status(_) => "status",
             Message::HeightProofRequest => "height_proof_request",

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use dervanta_crypto::Sampler;
-use dervanta_types::AccountId;
+use dervanta_types::{AccountId, ValidatorId};
 use serde::Serialize;
 
 /// Number of behaviours that [`Behaviour::Random`] enables at each height.
@@ -66,6 +66,9 @@ pub enum Behaviour {
     DkgComplaintFlood,
     DkgCensor,
     FreeEntryFlood,
+    FreeRide,
+    HideVotes,
+    StayLive,
     Random,
 }
 
@@ -83,19 +86,21 @@ pub struct Settings {
     pub behaviours: BTreeSet<Behaviour>,
     /// The only sender that [`Behaviour::Censor`] targets. `None` targets every account.
     pub censored_sender: Option<AccountId>,
+    /// The validator that [`Behaviour::HideVotes`] targets.
+    pub hidden_validator: ValidatorId,
 }
 
 impl FromIterator<Behaviour> for Settings {
     fn from_iter<I: IntoIterator<Item = Behaviour>>(behaviours: I) -> Self {
-        Self { behaviours: behaviours.into_iter().collect(), censored_sender: None }
+        Self { behaviours: behaviours.into_iter().collect(), ..Self::default() }
     }
 }
 
 impl FromStr for Settings {
     type Err = anyhow::Error;
 
-    /// Parses names that commas or white space separate. `censor=ACCOUNT` sets `censored_sender`.
-    /// `none` and the empty list are honest.
+    /// Parses names that commas or white space separate. `censor=ACCOUNT` sets `censored_sender`,
+    /// and `hide-votes=VALIDATOR` sets `hidden_validator`. `none` and the empty list are honest.
     fn from_str(text: &str) -> Result<Self> {
         let mut settings = Self::default();
         let names = text.split(|character: char| character == ',' || character.is_whitespace());
@@ -106,6 +111,10 @@ impl FromStr for Settings {
                     .with_context(|| format!("{sender:?} is not an account index"))?;
                 settings.censored_sender = Some(AccountId(index));
                 settings.behaviours.insert(Behaviour::Censor);
+            } else if let Some(id) = name.strip_prefix("hide-votes=") {
+                let index = id.parse().with_context(|| format!("{id:?} is not a validator ID"))?;
+                settings.hidden_validator = ValidatorId(index);
+                settings.behaviours.insert(Behaviour::HideVotes);
             } else {
                 settings.behaviours.insert(parse_behaviour(name)?);
             }
@@ -123,12 +132,16 @@ fn parse_behaviour(name: &str) -> Result<Behaviour> {
 }
 
 /// Returns one height's mix. It omits the behaviours whose every message earns a ban of ten
-/// minutes, which would leave the node without peers for the later mixes.
+/// minutes, which would leave the node without peers for the later mixes, and those that take many
+/// heights to have an effect.
 pub fn sample_behaviours(sampler: &mut Sampler) -> BTreeSet<Behaviour> {
-    use Behaviour::{ForgeTransactions, InvalidShares, InvalidVotes, Random};
+    use Behaviour::{
+        ForgeTransactions, FreeRide, HideVotes, InvalidShares, InvalidVotes, Random, StayLive,
+    };
     let mut candidates = Behaviour::value_variants().to_vec();
     candidates.retain(|behaviour| {
-        ![ForgeTransactions, InvalidShares, InvalidVotes, Random].contains(behaviour)
+        ![ForgeTransactions, InvalidShares, InvalidVotes, Random, FreeRide, HideVotes, StayLive]
+            .contains(behaviour)
     });
     let indices = sampler.sample_distinct(candidates.len() as u64, RANDOM_MIX_SIZE);
     indices.into_iter().map(|index| candidates[index as usize]).collect()

@@ -87,6 +87,10 @@ impl Control {
         self.is_enabled(Behaviour::Censor) && entries.iter().any(is_censored)
     }
 
+    pub(crate) fn get_hidden_validator(&self) -> ValidatorId {
+        self.state.lock().settings.hidden_validator
+    }
+
     /// Counts one action of `behaviour`, and logs each count that is a power of two.
     pub fn record_action(&self, behaviour: Behaviour) {
         let State { settings, counts, .. } = &mut *self.state.lock();

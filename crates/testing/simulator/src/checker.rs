@@ -254,7 +254,8 @@ impl Checker {
         message: &Message,
     ) -> Result<(), Violation> {
         match message {
-            Message::Vote(vote, _) => self.check_vote(node, *vote),
+            Message::Vote(vote, _) => self.check_vote(node, *vote, false),
+            Message::SampleVote(vote, _) => self.check_vote(node, *vote, true),
             Message::Artifact(_, Artifact::Proposal(proposal)) if proposal.signer == node.id => {
                 self.check_proposal(node, proposal)
             }
@@ -263,7 +264,8 @@ impl Checker {
         }
     }
 
-    fn check_vote(&mut self, node: &Node, vote: Vote) -> Result<(), Violation> {
+    /// A commit vote that `may_be_late` can rest on its own certificate.
+    fn check_vote(&mut self, node: &Node, vote: Vote, may_be_late: bool) -> Result<(), Violation> {
         let (validator, Vote { height, view, kind }) = (node.id, vote);
         let may_equivocate = self.may_equivocate(node);
         let earlier_votes = self.votes.entry((validator, height, view)).or_default();
@@ -299,7 +301,8 @@ impl Checker {
                 let prepare = Vote { kind: VoteKind::Prepare(block_id), ..vote };
                 check_synced(node, height, "the prepare certificate", |record| match record {
                     SafetyRecord::Certificate(certificate) => {
-                        certificate.vote == prepare && view > View(0)
+                        (certificate.vote == prepare && view > View(0))
+                            || (certificate.vote == vote && may_be_late)
                     }
                     SafetyRecord::NotarizedCertificate(certificate, signature) => {
                         certificate.vote == prepare
@@ -464,11 +467,11 @@ impl Checker {
         let is_signed = |entry| workload.verify_entry(&self.keys, &entry).is_some();
         check_field("entry signature", block.iter_entries().all(is_signed))?;
 
-        let total_coins = self.chain.state.ledger.compute_total_coins();
+        let total_coins = self.chain.state.compute_total_coins();
         let output = self.chain.append_block(final_block.clone())?;
         output.events.iter().try_for_each(|event| self.check_membership_event(event))?;
         let results = output.executed_block.results;
-        check_field("coin total", self.chain.state.ledger.compute_total_coins() == total_coins)?;
+        check_field("coin total", self.chain.state.compute_total_coins() == total_coins)?;
         self.contexts.push(build_context(&mut *self.inputs, &self.chain.state));
         self.settled_draw_count += results.settled_draws.len() as u64;
         results.receipts.iter().map(|receipt| receipt.transaction_id).try_for_each(|id| {

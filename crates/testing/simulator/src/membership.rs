@@ -139,6 +139,8 @@ impl Membership {
             validators: self.get_validators(parent_height.get_next()).clone(),
             parent_role_candidates: state.membership.get_tip_role_candidates(),
             role_candidates: state.membership.get_role_candidates(),
+            open_sample: None,
+            has_missed_sample: false,
             active_groups: groups.clone(),
             lane_schedule: state.membership.get_lane_schedule().clone(),
             needs_state_signature: false,

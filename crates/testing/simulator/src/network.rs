@@ -100,6 +100,7 @@ impl MessageClass {
             Message::Share(Subject::State(_), _) => Self::StateCertificate,
             Message::Share(Subject::Notarization(..), _) => Self::Notarization,
             Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => classify_vote(vote.kind),
+            Message::SampleVote(..) | Message::SampleSum { .. } => Self::Commit,
             Message::Header(_)
             | Message::HeaderRequest(_)
             | Message::BatchAnnouncement(..)

@@ -6,6 +6,7 @@ use dervanta_overlay::BanCause;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
+use crate::sample_votes::RowSum;
 use crate::{Action, Artifact, Message, Route, Subject};
 
 /// The result of validating an artifact.
@@ -50,9 +51,11 @@ fn get_stage(message: &Message) -> Stage {
         Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => {
             Stage::View(vote.height, vote.view)
         }
+        Message::SampleVote(vote, _) => Stage::Height(vote.height),
         Message::Header(header) => Stage::View(header.height, View(0)),
         Message::Status(_)
         | Message::Subscribe
+        | Message::SampleSum { .. }
         | Message::HeightProofRequest
         | Message::HeightProof(_)
         | Message::HeaderRequest(_)
@@ -67,6 +70,10 @@ impl Replica {
     pub(super) fn handle_message(&mut self, peer: ValidatorId, message: Message) {
         if !self.is_allowed(peer, &message) {
             return;
+        }
+        // A sample also counts the votes that arrive after their height has ended.
+        if let Message::Vote(vote, signature) | Message::SampleVote(vote, signature) = message {
+            self.keep_vote(peer, vote, signature);
         }
         let is_next_beacon =
             |height| height == self.round.height.get_next() && self.round.selection.is_some();
@@ -94,6 +101,10 @@ impl Replica {
             Message::Vote(vote, signature) => self.handle_vote(peer, vote, signature),
             Message::RowAggregate { vote, columns, signature } => {
                 self.handle_row_aggregate(peer, vote, &columns, signature);
+            }
+            Message::SampleVote(..) => {}
+            Message::SampleSum { vote, columns, signature } => {
+                self.handle_sample_sum(peer, vote, RowSum { columns, signature });
             }
             Message::Status(status) => self.handle_status(peer, &status),
             Message::Subscribe => self.handle_subscribe(peer),

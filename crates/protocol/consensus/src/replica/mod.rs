@@ -10,6 +10,7 @@ mod dispatch;
 mod height_proofs;
 mod links;
 mod observing;
+mod participation;
 mod proposing;
 mod ranking;
 mod repair;
@@ -28,6 +29,7 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TransactionId, ValidatorId, View};
 
 pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
+use self::participation::Participation;
 use self::round::Round;
 use crate::catch_up::CatchUp;
 use crate::deferred::DeferredMessages;
@@ -53,6 +55,7 @@ pub struct Replica {
     lanes: LaneStore,
     /// The ID of the newest heartbeat, with the time from which another may replace it.
     heartbeat: Option<(TransactionId, Duration)>,
+    participation: Participation,
     catch_up: CatchUp,
     deferred: DeferredMessages,
     /// Outlives the round, because the next beacon's share leaves before that height starts.
@@ -91,6 +94,7 @@ impl Replica {
             round,
             lanes: LaneStore::default(),
             heartbeat: None,
+            participation: Participation::default(),
             deferred: DeferredMessages::default(),
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),
@@ -199,6 +203,9 @@ impl Replica {
         self.fetch_blocks(&ranking);
         self.prepare_execution(&ranking);
         self.execute_final_block();
+        self.send_sample_vote();
+        self.send_sample_sum();
+        self.certify_sample();
         self.renew_fence();
         self.send_status();
         self.maintain_collector_links();
@@ -239,6 +246,7 @@ impl Replica {
         let round = &self.round;
         self.lanes.start_height(round.height, &round.context);
         self.check_log_against_state();
+        self.start_participation_height();
     }
 
     fn handle_lane_event(&mut self, event: LaneEvent) {

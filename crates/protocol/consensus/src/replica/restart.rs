@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use dervanta_lanes::LaneRequest;
 use dervanta_types::{
-    Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorTransaction, ValidatorTransactionBody,
+    Entry, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorOperation,
+    ValidatorTransaction, ValidatorTransactionBody,
 };
 
 use super::Replica;
@@ -73,19 +74,22 @@ impl Replica {
         self.withdraw_heartbeat();
         self.round.has_heartbeat = true;
         self.persist_record(SafetyRecord::Signed(self.round.height));
-        let body = ValidatorTransactionBody {
-            validator: self.env.local_id,
-            signed_height: self.round.height,
-            operation: self.fence.get_heartbeat(),
-        };
-        let id = body.compute_id(&self.env.chain_id);
-        let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
-        let transaction = Box::new(ValidatorTransaction { body, signature });
+        let id = self.submit_operation(self.fence.get_heartbeat());
         // One that is signed during catch-up may have expired, so it must not delay the next.
         let is_early = !self.fence.is_final() && self.round.selection.is_none();
         let delay = 2 * self.env.timing.retry_interval * u32::from(!is_early);
         self.heartbeat = Some((id, now + delay));
+    }
+
+    /// Signs a validator transaction, and passes it to the data path.
+    pub(super) fn submit_operation(&mut self, operation: ValidatorOperation) -> TransactionId {
+        let (validator, signed_height) = (self.env.local_id, self.round.height);
+        let body = ValidatorTransactionBody { validator, signed_height, operation };
+        let id = body.compute_id(&self.env.chain_id);
+        let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
+        let transaction = Box::new(ValidatorTransaction { body, signature });
         self.env.send_lane_request(LaneRequest::Submit(vec![(id, Entry::Validator(transaction))]));
+        id
     }
 
     pub(super) fn withdraw_heartbeat(&mut self) {

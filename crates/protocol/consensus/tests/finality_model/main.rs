@@ -3,7 +3,8 @@
 //! The Byzantine validator signs every vote, both blocks may be notarized in every view, and any
 //! timer may expire at any time. A certificate that the votes so far allow may reach any validator
 //! at any later time, or never. Every step starts from the validator's safety log, so it covers a
-//! restart that loses the certificates received since the last vote.
+//! restart that loses the certificates received since the last vote. A commit certificate does not
+//! stop a validator, so any other vote can follow its late commit vote.
 //!
 //! `journal/finality-model-check.md` explains the reductions. `--nocapture` prints state counts
 //! and counterexamples.
@@ -106,4 +107,24 @@ fn finds_two_certificates_when_notarization_permits_second_prepare() {
 #[test]
 fn finds_deadlock_when_commit_is_logged_without_notarization() {
     assert_four_validator_result(Variant::UnloggedNotarization, Some(Violation::Deadlock));
+}
+
+#[test]
+fn finds_slashing_when_late_commit_follows_skip() {
+    assert_four_validator_result(Variant::LateCommitAfterSkip, Some(Violation::Slashing));
+}
+
+#[test]
+fn finds_slashing_when_late_commit_is_cast_two_views_later() {
+    assert_four_validator_result(Variant::LateCommitInAnyView, Some(Violation::Slashing));
+}
+
+#[test]
+fn finds_slashing_when_late_commit_precedes_the_fence() {
+    assert_four_validator_result(Variant::LateCommitWithOldLog, Some(Violation::Slashing));
+}
+
+#[test]
+fn finds_slashing_when_late_commit_is_not_logged() {
+    assert_four_validator_result(Variant::UnloggedLateCommit, Some(Violation::Slashing));
 }

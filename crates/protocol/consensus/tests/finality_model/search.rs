@@ -44,6 +44,8 @@ pub enum Violation {
     Deadlock,
     /// A block is final in a view without a notarization.
     UnnotarizedBlock,
+    /// A correct validator has signed two votes that are evidence against it.
+    Slashing,
 }
 
 #[derive(Debug)]
@@ -119,6 +121,12 @@ impl<const CORRECT_COUNT: usize> Search<CORRECT_COUNT> {
         let certificates = self.get_certificates(state);
         if (certificates & VoteSet::COMMITS).names_both_blocks() {
             return Some(Violation::Fork);
+        }
+        // With these variants the search goes on to the fork that such votes cause.
+        let causes_fork =
+            matches!(self.model.variant, Variant::CommitAfterSkip | Variant::UnloggedCommit);
+        if !causes_fork && state.logs.iter().any(Log::is_slashable) {
+            return Some(Violation::Slashing);
         }
         // Below a real quorum the search goes on to the fork itself.
         let has_real_quorum = self.model.quorum >= compute_quorum(CORRECT_COUNT + BYZANTINE_COUNT);

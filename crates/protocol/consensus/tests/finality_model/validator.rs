@@ -26,6 +26,14 @@ pub enum Variant {
     UnloggedNotarization,
     /// The view timer starts only on a notarization.
     TimerAfterNotarization,
+    /// Rule 7 ignores the validator's skip vote.
+    LateCommitAfterSkip,
+    /// Rule 7 also applies in a view whose log no longer holds that skip vote.
+    LateCommitInAnyView,
+    /// Rule 7 applies before the restart fence, with a log that has lost its votes.
+    LateCommitWithOldLog,
+    /// A late commit vote is sent before it is logged.
+    UnloggedLateCommit,
 }
 
 /// What a validator's safety log holds after its latest vote.
@@ -35,6 +43,8 @@ pub struct Log {
     pub votes: VoteSet,
     /// Invisible to the rules. It keeps a repeated vote from counting twice toward a quorum.
     unlogged_votes: VoteSet,
+    /// Invisible to the rules. All commit and skip votes that the validator has sent.
+    sent_votes: VoteSet,
 }
 
 /// A validator receives certificates, and then logs and sends one vote.
@@ -58,7 +68,15 @@ impl Log {
             certificates: self.certificates.swap_blocks(),
             votes: self.votes.swap_blocks(),
             unlogged_votes: self.unlogged_votes.swap_blocks(),
+            sent_votes: self.sent_votes.swap_blocks(),
         }
+    }
+
+    /// Returns whether the validator has sent a commit and a skip vote in one view.
+    pub fn is_slashable(&self) -> bool {
+        (self.sent_votes & VoteSet::COMMITS)
+            .iter_votes()
+            .any(|(view, _)| VoteSet::from((view, VoteKind::Skip)).is_subset(self.sent_votes))
     }
 
     /// Returns each vote that can come next, with each minimal set of certificates
@@ -74,11 +92,26 @@ impl Log {
             let finality = deliver_certificates(restarted.clone(), received);
             assert_order_independence(&restarted, received, &finality);
             let votes = list_enabled_votes(variant, &finality, &BLOCKS) - self.unlogged_votes;
-            for (view, kind) in (votes & universe).iter_votes() {
+            // A repeated vote adds nothing to a quorum.
+            let late_votes = list_late_votes(variant, &finality, self.certificates | received)
+                - votes
+                - self.sent_votes;
+            for (view, kind) in ((votes | late_votes) & universe).iter_votes() {
                 let mut running = finality.clone();
                 running.record_own_vote(view, kind);
                 let vote = VoteSet::from((view, kind));
-                let next_log = self.append_records(variant, received, vote, &running);
+                let is_late = vote.is_subset(late_votes);
+                let mut next_log = match variant {
+                    Variant::UnloggedLateCommit if is_late => {
+                        Self { unlogged_votes: self.unlogged_votes | vote, ..*self }
+                    }
+                    // The log drops a vote of an older view at once.
+                    _ if view.get_next() < finality.get_view() => *self,
+                    _ => self.append_records(variant, received, vote, &running),
+                };
+                next_log.sent_votes = self.sent_votes | (vote - VoteSet::PREPARES);
+                // A late vote needs the certificate of the same vote.
+                let received = received | (vote & late_votes);
                 let is_minimal = !(steps.iter()).any(|step| {
                     step.vote == vote && step.received_certificates.is_subset(received)
                 });
@@ -150,6 +183,26 @@ pub fn list_enabled_votes(
         _ => finality.decide_skip(),
     };
     prepares.chain(commit).chain(skip).collect()
+}
+
+/// Returns the votes that rule 7 allows if their commit certificates arrive. `finality` holds
+/// `certificates`.
+fn list_late_votes(variant: Variant, finality: &Finality, certificates: VoteSet) -> VoteSet {
+    let has_skipped = |view| finality.iter_own_votes().any(|vote| vote == (view, VoteKind::Skip));
+    let is_allowed = |&(view, kind): &(View, VoteKind)| {
+        let VoteKind::Commit(block_id) = kind else { return false };
+        match variant {
+            Variant::LateCommitAfterSkip => [view, view.get_next()].contains(&finality.get_view()),
+            Variant::LateCommitInAnyView => !has_skipped(view),
+            Variant::LateCommitWithOldLog => {
+                deliver_certificates(Finality::default(), certificates)
+                    .decide_late_commit(view, block_id)
+                    .is_some()
+            }
+            _ => finality.decide_late_commit(view, block_id).is_some(),
+        }
+    };
+    VoteSet::COMMITS.iter_votes().filter(is_allowed).collect()
 }
 
 fn deliver_certificates(mut finality: Finality, certificates: VoteSet) -> Finality {

@@ -80,6 +80,10 @@ impl ValidatorRegistry for BlockExecution<'_> {
         self.slash_validator(evidence.offender, Offence::Equivocation);
         Ok(())
     }
+
+    fn split_reward(&mut self, reward: Amount) -> Amount {
+        self.add_to_pool(reward)
+    }
 }
 
 impl State {

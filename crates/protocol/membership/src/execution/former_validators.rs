@@ -41,6 +41,7 @@ impl BlockExecution<'_> {
             .collect();
         referenced_ids.sort_unstable();
         ids.retain(|id| referenced_ids.binary_search(&id).is_err());
-        registry.remove_validators(&ids);
+        let row_indices = registry.remove_validators(&ids);
+        self.state.extension.participation.remove_rows(&row_indices);
     }
 }

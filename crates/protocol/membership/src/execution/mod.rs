@@ -4,8 +4,10 @@ mod bonds;
 mod dkg;
 mod epoch;
 mod former_validators;
+mod income;
 mod quota;
 mod rotation;
+mod samples;
 mod transactions;
 mod upgrades;
 
@@ -73,6 +75,7 @@ pub struct BlockExecution<'a> {
     state: &'a mut State,
     arithmetic: &'a dyn DealingArithmetic,
     chain_id: ChainId,
+    version: ProtocolVersion,
     height: Height,
     confirmed_time_ms: u64,
     randomness: Hash,
@@ -95,6 +98,7 @@ impl<'a> BlockExecution<'a> {
         let parent_set = state.get_validator_set(state.height).clone();
         let mut execution = Self {
             quotas: Quotas::new(&state.parameters, block),
+            version: ProtocolVersion::from_number(state.upgrade.get_version(height)),
             state,
             arithmetic,
             chain_id,
@@ -108,6 +112,10 @@ impl<'a> BlockExecution<'a> {
             execution.discard_pending_groups();
         }
         execution.events.extend(execution.state.activate_upgrade());
+        let rewards_participation = execution.version.rewards_participation();
+        if rewards_participation {
+            execution.record_validator_set();
+        }
         execution.execute_samples();
 
         let state = &mut *execution.state;
@@ -118,7 +126,11 @@ impl<'a> BlockExecution<'a> {
         }
         let positions = context.parent_signers.into_iter().flat_map(Bitmap::iter_positions);
         for &id in positions.map_while(|position| parent_set.get(position)) {
-            state.registry.record_activity(id, state.height);
+            let row_index = state.registry.get_row_index(id);
+            state.registry.record_row_activity(row_index, state.height);
+            if rewards_participation {
+                state.extension.participation.record_vote(row_index, state.height);
+            }
         }
         execution
     }
@@ -135,9 +147,13 @@ impl<'a> BlockExecution<'a> {
             self.sample_producers();
             self.start_key_setups();
         }
-        if self.height.get_next().0.is_multiple_of(self.state.parameters.epoch_length) {
+        if self.is_last_of_epoch() {
             self.finish_epoch();
         }
+    }
+
+    fn is_last_of_epoch(&self) -> bool {
+        self.height.get_next().0.is_multiple_of(self.state.parameters.epoch_length)
     }
 
     fn may_sample(&self) -> bool {
@@ -167,8 +183,8 @@ impl<'a> BlockExecution<'a> {
 
     /// Lets restarted producers publish again, from protocol version 3.
     fn renew_terms(&mut self) {
-        let State { lanes, registry, upgrade, .. } = &mut *self.state;
-        if ProtocolVersion::from_number(upgrade.get_version(self.height)).renews_terms() {
+        let State { lanes, registry, .. } = &mut *self.state;
+        if self.version.renews_terms() {
             lanes.renew_terms(self.height, |producer| {
                 let lifecycle = registry.find_lifecycle(producer)?;
                 (!lifecycle.is_slashed()).then_some(lifecycle.heartbeat_execution_height)
@@ -199,6 +215,14 @@ impl<'a> BlockExecution<'a> {
 
         self.state.height = self.height;
         self.events.extend(self.state.schedule_upgrade());
+        if self.version.rewards_participation() {
+            self.rotate_sample();
+            if self.is_last_of_epoch() {
+                self.distribute_pool();
+            }
+            self.state.freeze_role_candidates();
+            self.state.extension.participation.commit_changes();
+        }
         self.state.registry.commit_changes();
         self.state.groups.terms.commit_changes();
         self.events

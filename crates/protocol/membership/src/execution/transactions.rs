@@ -44,6 +44,9 @@ impl BlockExecution<'_> {
             ValidatorOperation::SignalReadiness { .. } => {
                 self.state.upgrade.record_signal(validator)
             }
+            ValidatorOperation::CertifyParticipation(certificate) => {
+                self.execute_certificate(validator, certificate);
+            }
             ValidatorOperation::SubmitEvidence(evidence) => {
                 self.execute_evidence(validator, evidence);
             }

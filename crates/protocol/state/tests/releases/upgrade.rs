@@ -44,7 +44,7 @@ fn check_upgrade_after_each_height(archive_name: &str) {
         }
         assert_eq!(restored_state.get_statement(), state.get_statement(), "height {height}");
         assert_eq!(state.ledger.check_invariants(), Ok(()));
-        assert_eq!(state.ledger.compute_total_coins(), total_coins);
+        assert_eq!(state.compute_total_coins(), total_coins);
         assert_eq!(
             state.ledger.get_summary().bonds.bonded,
             state.membership.compute_bonded_coins()

@@ -38,7 +38,7 @@ fn migrates_to_one_root_from_genesis_and_from_each_snapshot() {
         assert_eq!(state.summary, None);
         execute_empty_block(&mut state);
         assert_eq!(state.summary.unwrap().compute_root(), state.tip.state_root);
-        assert_eq!(state.ledger.compute_total_coins(), total_coins);
+        assert_eq!(state.compute_total_coins(), total_coins);
         state.get_statement()
     });
     assert_eq!(statements, [statements[0]; 3]);

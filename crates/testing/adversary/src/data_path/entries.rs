@@ -137,6 +137,20 @@ pub fn create_local_forward(env: &Environment, entries: Vec<Entry>) -> Input {
 fn trigger_drop(env: &Environment, entry: &Entry) -> bool {
     let control = &env.control;
     match entry {
+        Entry::Validator(transaction)
+            if matches!(
+                transaction.body.operation,
+                ValidatorOperation::CertifyParticipation(_)
+            ) =>
+        {
+            // The node's own certificate would hold the vote that it has sent to nobody.
+            let behaviours: &[_] = if transaction.body.validator == env.tip.local_id {
+                &[Behaviour::FreeRide, Behaviour::Withhold]
+            } else {
+                &[Behaviour::HideVotes]
+            };
+            behaviours.iter().any(|&behaviour| control.trigger_action(behaviour))
+        }
         Entry::Validator(transaction) => {
             transaction.body.operation.is_key_setup()
                 && transaction.body.validator != env.tip.local_id

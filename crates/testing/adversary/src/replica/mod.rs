@@ -1,6 +1,7 @@
 //! Faults of a proposer, a voter, a group member and a relay of consensus messages.
 
 mod environment;
+mod participation;
 mod proposals;
 mod relay;
 mod segments;
@@ -54,7 +55,8 @@ impl ReplicaAdversary {
             // The sum of both sides' votes would be a certificate that neither side can form.
             Input::Message(_, Message::Vote(..)) if env.is_spanning_partition() => return None,
             Input::Message(peer, message)
-                if sync::intercept_message(&env.control, *peer, message) =>
+                if sync::intercept_message(&env.control, *peer, message)
+                    || participation::intercept_message(env, *peer, message) =>
             {
                 return None;
             }
@@ -113,6 +115,12 @@ impl ReplicaAdversary {
 
     fn filter_envelope(&mut self, envelope: Envelope) -> Vec<Envelope> {
         let env = &mut self.env;
+        if participation::is_liveness_vote(env, &envelope.message) {
+            return vec![envelope];
+        }
+        if participation::trigger_omission(env, &envelope.message) {
+            return Vec::new();
+        }
         let envelopes = self.proposer.filter_envelope(env, envelope).into_iter();
         envelopes
             .filter_map(|envelope| {

@@ -6,6 +6,7 @@ use dervanta_consensus::{Grid, Message, Subject};
 use dervanta_types::{BlockId, View};
 
 use super::environment::{Envelope, Environment};
+use super::participation::is_signature;
 use crate::behaviour::Behaviour;
 
 const FLOOD_INTERVAL: Duration = Duration::from_millis(20);
@@ -13,19 +14,20 @@ const FLOOD_BURST_LENGTH: usize = 40;
 
 pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<Envelope> {
     let control = env.control.clone();
+    if is_signature(&envelope.message) && control.trigger_action(Behaviour::Withhold) {
+        return None;
+    }
     match &mut envelope.message {
-        Message::Share(..) | Message::Vote(..) | Message::RowAggregate { .. }
-            if control.trigger_action(Behaviour::Withhold) =>
-        {
-            return None;
-        }
         Message::Share(_, share) if control.trigger_action(Behaviour::InvalidShares) => {
             *share = env.sample_invalid_signature();
         }
-        Message::Vote(_, signature) if control.trigger_action(Behaviour::InvalidVotes) => {
+        Message::Vote(_, signature) | Message::SampleVote(_, signature)
+            if control.trigger_action(Behaviour::InvalidVotes) =>
+        {
             *signature = env.sample_invalid_signature();
         }
         Message::RowAggregate { columns, signature, .. }
+        | Message::SampleSum { columns, signature, .. }
             if control.trigger_action(Behaviour::InvalidVotes) =>
         {
             // A collector prefers the largest aggregate of a row, so this one claims the whole row.

@@ -6,6 +6,7 @@ mod groups;
 mod lanes;
 mod long_pause;
 mod observers;
+mod participation;
 mod proposers;
 mod restart;
 mod seeds;

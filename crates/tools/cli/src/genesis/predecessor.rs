@@ -194,7 +194,13 @@ impl PreviousState {
             chain_id: state.chain_id,
             beacon: state.describe_next_beacon(signature),
         });
-        Ok(state.ledger.create_successor(next_beacon.as_ref(), refunds, parameters)?)
+        let payments = state.membership.iter_validators().filter_map(|(id, validator)| {
+            Some((validator.owner, state.membership.get_validator_participation(id)?.unpaid_income))
+        });
+        // The last epoch has not ended, so nobody has earned its pool.
+        let income = state.membership.get_participation().income;
+        let ledger = state.ledger.settle_income(payments, Amount(income.pool.0 + income.burned.0));
+        Ok(ledger.create_successor(next_beacon.as_ref(), refunds, parameters)?)
     }
 
     /// Returns the chains that the new genesis commits to.

@@ -204,7 +204,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
         Vec::from_iter(state.membership.iter_validators().map(|(_, record)| record.owner.0));
     owners.sort();
     assert_eq!(owners, Vec::from_iter(ACCOUNT_COUNT..first_lost_owner));
-    assert_eq!(state.ledger.compute_total_coins(), previous.ledger.compute_total_coins());
+    assert_eq!(state.ledger.compute_total_coins(), previous.compute_total_coins());
 
     let (_nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
     // The old wallets work, and the first change of a listing is not older than its last one.

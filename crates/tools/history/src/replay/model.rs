@@ -63,6 +63,8 @@ pub struct Model {
     pub(super) version: u32,
     pub(super) totals: BlockTotals,
     pub(super) burned: u64,
+    /// The fees that the validators' pool has received, less the income that owners have withdrawn.
+    pub(super) pooled: u64,
     /// Size of the live state.
     pub state_bytes: u64,
     pub(super) congestion: u64,
@@ -117,6 +119,7 @@ impl Model {
             version: header.version,
             totals: BlockTotals::default(),
             burned: 0,
+            pooled: 0,
             congestion: 0,
             prices: Prices::default(),
             counts_by_expiry: HashMap::new(),
@@ -156,7 +159,7 @@ impl Model {
     }
 
     /// Returns the sum of all balances, escrowed prizes, unsettled revenue and deposits, bonds and
-    /// burned fees.
+    /// burned and pooled fees.
     pub fn compute_total_coins(&self) -> u128 {
         let mut total: u128 =
             self.accounts.get_records().iter().map(|account| u128::from(account.balance.0)).sum();
@@ -169,6 +172,7 @@ impl Model {
             + u128::from(self.bonds.bonded.0)
             + u128::from(self.bonds.forfeited.0)
             + u128::from(self.burned)
+            + u128::from(self.pooled)
     }
 
     /// Records the `penalties` of the last replayed block.
@@ -217,7 +221,9 @@ impl Model {
         self.hash_ticket_lists();
         self.close_sold_out_draws();
         self.close_due_draws();
-        self.credit_account(input.fee_recipient, self.totals.reward);
+        let proposer_part = registry.split_reward(Amount(self.totals.reward)).0;
+        self.pooled += self.totals.reward - proposer_part;
+        self.credit_account(input.fee_recipient, proposer_part);
         self.state_bytes += REPLAY_STATE_BYTES * executions.len() as u64;
         self.state_bytes -= REPLAY_STATE_BYTES * self.counts_by_expiry.remove(&height).unwrap_or(0);
         self.update_prices();
