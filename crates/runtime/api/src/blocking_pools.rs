@@ -12,7 +12,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinError;
 
-use crate::quota::{Connection, POOL_COUNT, Pool, acquire_permit};
+use crate::queue_delays::QueueDelays;
+use crate::quota::{Connection, Pool, THREAD_POOL_COUNT, acquire_permit};
 
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
@@ -38,8 +39,9 @@ pub(crate) struct BlockingPools {
     /// Only its blocking threads are used. It is `None` once dropped.
     runtime: Option<Runtime>,
     /// The calls that may run at once, indexed by [`Pool`].
-    pools: [Arc<Semaphore>; POOL_COUNT],
+    pools: [Arc<Semaphore>; THREAD_POOL_COUNT],
     stalled_reads: Arc<Semaphore>,
+    delays: QueueDelays,
 }
 
 impl BlockingPools {
@@ -61,7 +63,13 @@ impl BlockingPools {
             runtime: Some(runtime),
             pools: pool_sizes.map(|size| Arc::new(Semaphore::new(size))),
             stalled_reads: Arc::new(Semaphore::new(MAX_STALLED_READ_COUNT)),
+            delays: QueueDelays::default(),
         })
+    }
+
+    /// Returns how long the calls have waited that a new one of the current client would follow.
+    pub fn get_queue_delay(&self, pool: Pool) -> Duration {
+        self.delays.get_delay(pool, Connection::get_current().get_address())
     }
 
     /// Runs `call` once the current client has had its turn in each of `pools`.
@@ -72,8 +80,11 @@ impl BlockingPools {
     ) -> Result<T, JoinError> {
         let mut permits = CallPermits::default();
         for &pool in pools {
-            permits.client_turns.push(Connection::get_current().wait_for_turn(pool).await);
-            permits.threads.push(acquire_permit(&self.pools[pool as usize]).await);
+            let connection = Connection::get_current();
+            let (client, turn) = (connection.get_address(), connection.wait_for_turn(pool));
+            permits.client_turns.push(self.delays.measure_wait((pool, Some(client)), turn).await);
+            let thread = acquire_permit(&self.pools[pool as usize]);
+            permits.threads.push(self.delays.measure_wait((pool, None), thread).await);
         }
         // The call owns the permits, because it keeps running if the client disconnects.
         let permits = Arc::new(Mutex::new(permits));

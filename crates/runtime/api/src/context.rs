@@ -11,6 +11,7 @@ use crate::blocking_pools::BlockingPools;
 use crate::error::{HttpError, HttpResult};
 use crate::event_source::EventSource;
 use crate::quota::{Connection, Permit, Pool, QuotaError, Resource};
+use crate::response_pacer::ResponsePacer;
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
 /// A message can quote the request, with escapes that multiply its size.
@@ -31,7 +32,8 @@ pub(crate) struct Context {
     pub events: EventSource,
     /// The OpenAPI document, from its first request.
     pub document: OnceLock<Bytes>,
-    pools: BlockingPools,
+    pub pacer: Option<Arc<ResponsePacer>>,
+    pub pools: BlockingPools,
 }
 
 impl Context {
@@ -43,6 +45,7 @@ impl Context {
         Ok(Self {
             events: EventSource::default(),
             document: OnceLock::new(),
+            pacer: limits.uplink.clone().map(ResponsePacer::new),
             pools: BlockingPools::new(limits.max_replay_read_count)?,
             backend: Arc::new(backend),
             index,

@@ -13,10 +13,13 @@ mod extract;
 mod index_backend;
 mod limits;
 mod proxies;
+mod queue_delays;
 mod quota;
 mod response_budget;
+mod response_pacer;
 mod routes;
 mod server;
+mod shedding;
 mod wait;
 
 pub use backend::{
@@ -29,4 +32,5 @@ pub use index_backend::{
 };
 pub use limits::ApiLimits;
 pub use proxies::TrustedProxy;
+pub use response_pacer::Uplink;
 pub use server::{serve_api, serve_router};

@@ -1,11 +1,13 @@
 //! Bounds on the resources that clients can occupy.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{self, getrlimit};
 
 use crate::proxies::TrustedProxy;
 use crate::quota::{Quotas, Resource};
+use crate::response_pacer::Uplink;
 
 /// This much of a request body or a response is bounded by the connection count alone, so that a
 /// purchase and its receipt pass while large transfers hold the byte budgets.
@@ -49,6 +51,10 @@ pub struct ApiLimits {
     pub read_wait_timeout: Duration,
     /// Time without an event after which a stream sends a comment.
     pub keep_alive_interval: Duration,
+    /// Wait for a signature check from which further submissions are refused.
+    pub max_queue_delay: Duration,
+    /// The link whose spare rate limits the responses.
+    pub uplink: Option<Arc<dyn Uplink>>,
     /// Their requests are charged to the clients that they name.
     pub trusted_proxies: Vec<TrustedProxy>,
 }
@@ -72,6 +78,8 @@ impl Default for ApiLimits {
             body_timeout: Duration::from_secs(10),
             read_wait_timeout: Duration::from_secs(2),
             keep_alive_interval: Duration::from_secs(5),
+            max_queue_delay: Duration::from_millis(100),
+            uplink: None,
             trusted_proxies: Vec::new(),
         }
     }

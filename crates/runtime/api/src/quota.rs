@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 const RESOURCE_COUNT: usize = Resource::BlockBytes as usize + 1;
-pub(crate) const POOL_COUNT: usize = Pool::Replay as usize + 1;
+const POOL_COUNT: usize = Pool::LongResponse as usize + 1;
+pub(crate) const THREAD_POOL_COUNT: usize = Pool::Replay as usize + 1;
 /// Calls of one client that run or wait in a pool. Its others wait behind them, so clients take turns.
 const MAX_CLIENT_CALL_COUNT: usize = 2;
 /// One subscriber controls a whole IPv6 prefix of this length.
@@ -50,8 +51,8 @@ impl Resource {
     }
 }
 
-/// A kind of blocking call, of which a bounded number run at once.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// A kind of work at which clients take turns.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Pool {
     MemoryRead,
     DiskRead,
@@ -61,6 +62,9 @@ pub(crate) enum Pool {
     /// Proofs whose cost grows with the account table.
     BalanceProof,
     Replay,
+    /// This and the next wait for the uplink, and have no threads.
+    UrgentResponse,
+    LongResponse,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -303,7 +307,7 @@ impl Connection {
         }
     }
 
-    fn get_address(&self) -> IpAddr {
+    pub fn get_address(&self) -> IpAddr {
         self.client.lock().address
     }
 

@@ -11,10 +11,7 @@ use crate::context::ContextState;
 use crate::error::HttpResult;
 use crate::limits::UNCHARGED_BYTES;
 use crate::quota::{Connection, Permit, QuotaError, Resource};
-
-/// Marks the response to a request that has had an effect, which a 429 would deny.
-#[derive(Clone)]
-pub(crate) struct HasEffect;
+use crate::response_pacer::HasEffect;
 
 struct ChargedBytes {
     bytes: Bytes,

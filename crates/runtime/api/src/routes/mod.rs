@@ -38,6 +38,7 @@ use crate::context::{ApiRouter, Context, ContextState};
 use crate::error::{HttpError, HttpResult};
 use crate::quota::Resource;
 use crate::response_budget::charge_response;
+use crate::response_pacer::pace_response;
 
 pub(crate) type JsonResult<T> = HttpResult<Json<T>>;
 
@@ -52,6 +53,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .layer(CorsLayer::permissive())
         .layer(middleware::map_request_with_state(context.clone(), status::check_options_probe))
         .layer(middleware::map_response(forbid_caching_by_default))
+        .layer(middleware::map_response_with_state(context.pacer.clone(), pace_response))
         .with_state(context)
 }
 

@@ -14,7 +14,8 @@ use super::openapi::errors::{BodyErrors, QueryErrors, SubmitErrors};
 use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
-use crate::response_budget::HasEffect;
+use crate::response_pacer::HasEffect;
+use crate::shedding::SpareCapacity;
 
 pub(super) fn build_transaction_router() -> ApiRouter {
     ApiRouter::new()
@@ -61,6 +62,7 @@ impl ToSchema for SubmitBody {
 )]
 async fn submit_transactions(
     State(context): ContextState,
+    _: SpareCapacity,
     JsonBody(body, _permit): JsonBody<SubmitBody>,
 ) -> HttpResult<(Extension<HasEffect>, Json<SubmitResponse>)> {
     let transactions = match (body.transaction, body.transactions) {

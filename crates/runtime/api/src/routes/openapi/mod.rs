@@ -87,6 +87,8 @@ fn describe_api(limits: &ApiLimits) -> String {
         body_timeout,
         read_wait_timeout,
         keep_alive_interval,
+        max_queue_delay,
+        uplink: _,
         trusted_proxies: _,
     } = limits;
     format!(
@@ -102,6 +104,7 @@ fn describe_api(limits: &ApiLimits) -> String {
          | Waiting requests | {max_long_poll_count} | 429 |\n\
          | Receipt queries in progress | {max_receipt_query_count} | 429 |\n\
          | Transactions awaiting verification | {max_queued_transaction_count} | 429 |\n\
+         | Wait of earlier submissions for their checks | {max_queue_delay:?} | 429 |\n\
          | Requests awaiting a disk read | {max_queued_disk_read_count} | 429 |\n\
          | Event streams | {max_event_stream_count} | 429 |\n\
          | Concurrent disk reads for event streams | {max_replay_read_count} | waits |\n\
