@@ -13,6 +13,8 @@ use crate::{BatchReference, ChainId, Height, ValidatorId};
 pub const LANE_COUNT: usize = 8;
 /// Bytes that a lane batch counts toward a block in addition to its payload.
 pub const LANE_BATCH_OVERHEAD_BYTES: u32 = 160;
+/// A bit of a lane batch's `surcharge`, so that stored blocks and evidence keep their encoding.
+const BACKLOG_FLAG: u32 = 1 << 31;
 /// Ed25519 namespace of lane batches. The signed payload is [`LaneBatchId::compute_payload`].
 pub const LANE_BATCH_NAMESPACE: &[u8] = b"dervanta/lane-batch";
 /// Number of regions that a validator can declare.
@@ -113,7 +115,22 @@ impl LaneBatchHeader {
 
     /// Returns what the batch counts toward a block and toward its lane's window.
     pub fn get_weight(&self) -> u32 {
-        self.payload.get_weight().saturating_add(LANE_BATCH_OVERHEAD_BYTES)
+        self.get_size_bytes().saturating_add(self.get_surcharge())
+    }
+
+    /// Returns what the atomic groups of the batch weigh beyond their bytes.
+    pub fn get_surcharge(&self) -> u32 {
+        self.payload.surcharge & !BACKLOG_FLAG
+    }
+
+    /// Returns whether the producer states that entries wait for its lane. Only routing uses that.
+    pub fn has_backlog(&self) -> bool {
+        self.payload.surcharge & BACKLOG_FLAG != 0
+    }
+
+    /// Makes [`Self::has_backlog`] true.
+    pub fn set_backlog_flag(&mut self) {
+        self.payload.surcharge |= BACKLOG_FLAG;
     }
 
     /// Returns what the batch counts toward a limit on bandwidth.

@@ -28,7 +28,7 @@ impl LaneBatch {
 
     /// Returns whether the header states the weight of `payload`.
     pub fn has_correct_weight(&self) -> bool {
-        self.header.payload.surcharge == self.payload.get_surcharge()
+        self.header.get_surcharge() == self.payload.get_surcharge()
     }
 }
 
