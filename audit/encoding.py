@@ -59,6 +59,8 @@ def define_variants(**variants: Encoder) -> Encoder:
 
     def encode_variant(value: Json) -> bytes:
         name, fields = split_variant(value)
+        if name not in variants:
+            raise NotImplementedError(f"the audit lacks {name!r}; expected one of {[*variants]}")
         return indices[name] + variants[name](fields)
 
     return encode_variant

@@ -7,6 +7,7 @@ import {
   defineOptional,
   defineRecord,
   defineString,
+  isUnknownName,
   type Parser,
   U53,
 } from './schema/codec.js';
@@ -24,6 +25,8 @@ export interface Page<T> {
   entries: T[];
   /** Cursor of the next page; `null` on the last. */
   nextCursor: string | null;
+  /** The records that `entries` omits because this SDK cannot decode them, if there are any. */
+  unsupportedIds?: number[];
 }
 
 /** Settings of a list. */
@@ -50,12 +53,39 @@ const CURSOR: Codec<string> = {
 
 /** Defines a page of entries. The lists are never encoded, so an entry needs only a parser. */
 export function definePage<T>(entry: Parser<T>): Parser<Page<T>> {
-  return defineRecord<Page<T>>({
+  return defineRecord<Omit<Page<T>, 'unsupportedIds'>>({
     height: U53,
     firstHeight: defineOptional(U53),
     entries: defineList(entry as Codec<T>, MAX_PAGE_SIZE),
     nextCursor: defineOptional(CURSOR),
   });
+}
+
+const RECORD_ID = defineRecord({ id: U53 });
+
+/** Defines a page of records, of which any may have a variant that this SDK lacks. */
+export function defineOpenPage<T>(record: Parser<T>): Parser<Page<T>> {
+  const page = definePage<{ record: T } | { id: number }>({
+    parse(json) {
+      try {
+        return { record: record.parse(json) };
+      } catch (error) {
+        if (!isUnknownName(error)) throw error;
+        return RECORD_ID.parse(json);
+      }
+    },
+  });
+  return {
+    parse(json) {
+      const { entries, ...fields } = page.parse(json);
+      const unsupportedIds = entries.flatMap((entry) => ('id' in entry ? [entry.id] : []));
+      return {
+        ...fields,
+        entries: entries.flatMap((entry) => ('record' in entry ? [entry.record] : [])),
+        ...(unsupportedIds.length > 0 && { unsupportedIds }),
+      };
+    },
+  };
 }
 
 /** An unverified list. Request single pages, or iterate over all entries with `for await`. */

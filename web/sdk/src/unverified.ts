@@ -4,6 +4,7 @@ import type { ChainView } from './chain-view.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
 import {
+  defineOpenPage,
   definePage,
   type HistoryOptions,
   type ListOptions,
@@ -273,11 +274,11 @@ export class UnverifiedReader {
     return this.#createList(defineWithId(ITEM), { path }, options);
   }
 
-  /** Lists the draws, or those with `options.status`, newest first. */
+  /** Lists the draws, or those with `options.status`, newest first. See `Page.unsupportedIds`. */
   listDraws(options: ListOptions & { status?: DrawStatus['type'] } = {}): PagedList<WithId<Draw>> {
     checkOptions(options, { limit: true, status: true });
     const request = { path: 'draws', query: { status: options.status } };
-    return this.#createList(defineWithId(DRAW), request, options);
+    return this.#createList(defineWithId(DRAW), request, options, true, defineOpenPage);
   }
 
   async #describeNode<T>(parser: Parser<T>, path: string, { endpoint, signal }: NodeOptions) {
@@ -291,11 +292,12 @@ export class UnverifiedReader {
     { path, query }: NodeRequest,
     { limit, signal }: ListOptions,
     needsIndex = true,
+    defineParser = definePage,
   ): PagedList<T> {
     if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
     return new PagedList((cursor) => {
       const request = { path, query: { ...query, limit, cursor: cursor ?? undefined } };
-      return this.#readCurrent(definePage(entry), request, { signal, needsIndex });
+      return this.#readCurrent(defineParser(entry), request, { signal, needsIndex });
     });
   }
 

@@ -46,5 +46,7 @@ test.each<[string, Parser<unknown>, (variant: object) => object]>([
   };
   const names = listNames(schemas[schemaName] ?? {});
   expect(names.length).toBeGreaterThan(1);
-  expect([...names, 'added_later'].filter(isUnknown)).toEqual(['added_later']);
+  // The SDK refuses market operations, as market.test.ts checks.
+  const unsupportedNames = schemaName === 'Operation' ? ['market'] : [];
+  expect([...names, 'added_later'].filter(isUnknown)).toEqual([...unsupportedNames, 'added_later']);
 });

@@ -74,6 +74,7 @@ fn create_account_admission(
         | Operation::RecoverAccount { .. }
         | Operation::CreateCollection(_)
         | Operation::MintEditions { .. }
+        | Operation::Market(_)
         | Operation::CreateDrawWithRules { .. }
         | Operation::BuyTicketsWithTotal { .. } => (Payer::PLAIN_CLASS, fee, 0),
     };

@@ -53,6 +53,7 @@ impl Layout for AccountLayout {
     type Record = Account;
     type Row = Amount;
     type Leaves = [Balances; FANOUT];
+    const RECORDS_PER_LEAF: usize = Account::RECORDS_PER_LEAF;
     const MAX_ROW_COUNT: u64 = u32::MAX as u64;
 
     fn create_row(&mut self, index: u64, account: Account) -> Amount {

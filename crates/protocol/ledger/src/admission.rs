@@ -120,6 +120,8 @@ impl Ledger {
         } else {
             0
         };
+        // Execution measures these.
+        usage.metered_bytes = 0;
         usage
     }
 

@@ -101,7 +101,8 @@ impl LedgerBuilder {
 impl Ledger {
     /// Returns the genesis state of a chain that continues this one, with the same IDs and supply.
     /// Finished draws, the replay set and the key histories are dropped, and `bond_refunds` are paid to their accounts.
-    /// `next_beacon` is this chain's beacon of the next height, which then decides the closed draws.
+    /// `next_beacon` is this chain's beacon of the next height, which then decides the closed draws
+    /// and the pending plays.
     ///
     /// # Panics
     ///
@@ -117,6 +118,7 @@ impl Ledger {
         (ledger.accounts, ledger.items) = (self.accounts.clone(), self.items.clone());
         (ledger.burned, *draws) = (self.burned, self.draws.get_table().clone());
         ledger.collections = self.collections.clone();
+        ledger.market = self.market.create_successor(next_beacon);
         for &account in self.get_key_records().get_records().keys() {
             ledger.accounts.edit_keys(account, |keys| keys.change.height = Height(0));
         }

@@ -1,7 +1,5 @@
 //! The operations that create collections and mint their items.
 
-use std::sync::Arc;
-
 use dervanta_types::*;
 
 use crate::Ledger;
@@ -25,22 +23,26 @@ impl Ledger {
         count: u64,
         recipient: AccountId,
     ) -> Result<Created, Failure> {
-        let mut collection =
-            self.collections.get_collection(id).ok_or(Failure::UnknownCollection)?;
-        let serials = collection.minted_count..collection.minted_count + count;
-        if collection.issuer != issuer {
-            return Err(Failure::NotCollectionIssuer);
-        }
-        if serials.end > collection.terms.supply_cap {
-            return Err(Failure::SupplyCapExceeded);
-        }
+        self.check_issuance(issuer, PrizeSource::Collection(id), count.into())?;
         self.accounts.check_existence(recipient)?;
+        self.append_editions(id, count, recipient).map(|first_item| Created::Items { first_item })
+    }
+
+    /// Creates `count` items within the supply cap of the collection `id`, and returns the first.
+    pub(crate) fn append_editions(
+        &mut self,
+        id: CollectionId,
+        count: u64,
+        recipient: AccountId,
+    ) -> Result<ItemId, Failure> {
         let first_item = ItemId(self.items.get_record_count());
         if first_item.0 + count > MAX_LEAF_COUNT {
             return Err(Failure::CapacityExceeded);
         }
-        Arc::make_mut(&mut collection).minted_count = serials.end;
-        self.collections.edit_row(id.0, |row| *row = Some(collection));
+        let (issuer, serials) = self.collections.edit_record(id.0, |collection| {
+            collection.minted_count += count;
+            (collection.issuer, collection.minted_count - count..collection.minted_count)
+        });
         for serial in serials {
             let (owner, edition) =
                 (Owner::Account(recipient), Some(Edition { collection: id, serial }));
@@ -51,6 +53,6 @@ impl Ledger {
             })?;
             self.record_owner(ItemId(index), None, owner);
         }
-        Ok(Created::Items { first_item })
+        Ok(first_item)
     }
 }

@@ -3,7 +3,7 @@
 //! Subtrees with equal hashes are skipped, so the cost depends on the difference and not on the size.
 
 use dervanta_types::encoding::decode;
-use dervanta_types::{Account, Collection, Draw, Item, Record};
+use dervanta_types::{Account, Collection, Draw, Item};
 
 use crate::Ledger;
 use crate::table::{Layout, Table};
@@ -58,7 +58,7 @@ fn diff_records<'a, L: Layout<Record: PartialEq>>(
     old_table: Option<&'a Table<L>>,
     new_table: &'a Table<L>,
 ) -> impl Iterator<Item = RecordChange<L::Record>> {
-    let (mut buffer, leaf_length) = (Vec::new(), L::Record::RECORDS_PER_LEAF);
+    let (mut buffer, leaf_length) = (Vec::new(), L::RECORDS_PER_LEAF);
     diff_leaves(old_table.map(Table::get_tree), new_table.get_tree()).flat_map(move |leaf_index| {
         let [mut old_records, mut new_records] = [old_table, Some(new_table)].map(|table| {
             let records = table.and_then(|table| load_records(table, leaf_index, &mut buffer));

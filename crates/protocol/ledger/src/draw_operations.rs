@@ -1,5 +1,7 @@
 //! The operations on draws, and the coins and items that enter and leave their escrow.
 
+use std::collections::BTreeMap;
+
 use dervanta_types::*;
 
 use crate::balances::Counterparty;
@@ -22,16 +24,27 @@ impl Ledger {
             return Err(Failure::CloseTimePassed);
         }
         for prize in &terms.prizes {
-            let Prize::Item(item) = *prize else { continue };
-            self.transfer_item(item, creator, Owner::Draw(id))?;
+            match *prize {
+                Prize::Item(item) => self.transfer_item(item, creator, Owner::Draw(id))?,
+                Prize::Asset { asset, .. } => _ = self.load_asset(asset)?,
+                Prize::Coins(_) => {}
+            }
         }
-        let deposit = self.compute_deposit(terms, rules, context)?;
-        self.escrow_coins(creator, terms.sum_coin_prizes(rules), BalanceCause::DrawEscrow, id)?;
-        let deposit = self.escrow_coins(creator, deposit, BalanceCause::DrawDeposit, id)?;
+        for rule in rules {
+            let DrawRule::Asset(asset) = *rule else { continue };
+            self.load_asset(asset)?;
+            self.open_holding(creator, asset);
+        }
+        let (deposit, escrow) =
+            (self.compute_deposit(terms, rules, context)?, Counterparty::Draw(id));
+        for (asset, cost) in sum_escrowed_amounts(terms, rules, 0) {
+            self.debit_cost(creator, asset, cost, BalanceCause::DrawEscrow, escrow)?;
+        }
+        self.debit_cost(creator, AssetId::COIN, deposit, BalanceCause::DrawDeposit, escrow)?;
         self.draws.open_draw(Draw {
             status_height: context.height,
             open_time_ms: context.timestamp_ms,
-            deposit,
+            deposit: Amount(deposit as u64),
             ..Draw::new(creator, terms.clone(), rules.to_vec())
         })
     }
@@ -41,7 +54,7 @@ impl Ledger {
         body: &TransactionBody,
         id: DrawId,
         purchase: Purchase,
-        expected_total: Option<Amount>,
+        (asset, expected_total): (AssetId, Option<Amount>),
         context: &BlockContext,
     ) -> Result<Created, Failure> {
         let stored_draw = self.draws.get_draw(id)?;
@@ -52,6 +65,9 @@ impl Ledger {
         }
         if purchase.ticket_count > remaining_count {
             return Err(Failure::SoldOut);
+        }
+        if asset != draw.get_asset() {
+            return Err(Failure::AssetMismatch);
         }
         let cost = draw.terms.compute_ticket_cost(purchase.ticket_count);
         if expected_total.is_some_and(|total| u128::from(total.0) != cost) {
@@ -70,7 +86,10 @@ impl Ledger {
         {
             return Err(Failure::StateFull);
         }
-        self.escrow_coins(purchase.buyer, cost, BalanceCause::TicketPurchase, id)?;
+        let (cause, escrow) = (BalanceCause::TicketPurchase, Counterparty::Draw(id));
+        self.debit_cost(purchase.buyer, asset, cost, cause, escrow)?;
+        // A free ticket can win a tier too.
+        self.open_holding(purchase.buyer, asset);
         // A second reference would make the write copy the draw.
         drop(stored_draw);
         self.draws.add_purchase(id, purchase);
@@ -95,7 +114,7 @@ impl Ledger {
             return Err(Failure::BlockLimitExceeded);
         }
         self.draws.cancel_draw(id);
-        self.return_escrow(id, draw, 0, Amount(0));
+        self.return_escrow(id, draw, 0);
         Ok(())
     }
 
@@ -104,68 +123,66 @@ impl Ledger {
         let DrawStatus::Settled { winners, .. } = &draw.status else {
             unreachable!("draw {id} is not settled");
         };
-        let (source, mut paid_coins) = (Counterparty::Draw(id), 0);
-        for (&Winner { account, .. }, prize) in winners.iter().zip(draw.iter_awarded_prizes()) {
+        let source = Counterparty::Draw(id);
+        for (&Winner { ticket, account }, prize) in winners.iter().zip(draw.iter_awarded_prizes()) {
+            let is_sold = ticket < draw.ticket_count;
+            let cause = if is_sold { BalanceCause::Prize } else { BalanceCause::DrawEscrow };
             match prize {
-                Prize::Coins(amount) => {
-                    self.credit_coins(account, amount, BalanceCause::Prize, source);
-                    paid_coins += amount.0;
+                Prize::Coins(amount) => self.credit_coins(account, amount, cause, source),
+                Prize::Asset { asset, amount } => {
+                    self.credit_asset(account, asset, amount, cause, source)
                 }
                 Prize::Item(item) => self.release_prize(item, draw.creator, account),
             }
         }
-        let shares = draw.sum_revenue_shares();
-        let revenue = Amount(draw.compute_revenue().0 - shares.0);
-        self.credit_coins(draw.creator, revenue, BalanceCause::DrawRevenue, source);
-        self.return_escrow(id, draw, winners.len(), Amount(paid_coins - shares.0));
+        let revenue = Amount(draw.compute_revenue().0 - draw.sum_revenue_shares().0);
+        self.credit_asset(
+            draw.creator,
+            draw.get_asset(),
+            revenue,
+            BalanceCause::DrawRevenue,
+            source,
+        );
+        self.return_escrow(id, draw, winners.len());
     }
 
     /// Returns the price of each of `purchases` to its buyer, and the rest to the creator.
     pub(crate) fn pay_refunds(&mut self, id: DrawId, purchases: &[Purchase]) {
         let draw = &self.draws.get_draw(id).expect("the draw finished in this block").record;
+        let (asset, source) = (draw.get_asset(), Counterparty::Draw(id));
         for &Purchase { buyer, ticket_count } in purchases {
-            let cost = convert_escrowed_coins(draw.terms.compute_ticket_cost(ticket_count));
-            self.credit_coins(buyer, cost, BalanceCause::TicketRefund, Counterparty::Draw(id));
+            let cost = draw.terms.compute_ticket_cost(ticket_count);
+            self.credit_escrow(buyer, asset, cost, BalanceCause::TicketRefund, source);
         }
-        self.return_escrow(id, draw, 0, Amount(0));
+        self.return_escrow(id, draw, 0);
     }
 
-    /// Returns the deposit and the prizes after the first `winner_count` to the creator. Those
-    /// winners took `awarded_coins` of the escrowed prizes.
-    fn return_escrow(
-        &mut self,
-        id: DrawId,
-        draw: &Draw,
-        winner_count: usize,
-        awarded_coins: Amount,
-    ) {
+    /// Returns the deposit and the prizes after the first `winner_count` to the creator.
+    fn return_escrow(&mut self, id: DrawId, draw: &Draw, winner_count: usize) {
         for prize in draw.terms.prizes.iter().skip(winner_count) {
             if let Prize::Item(item) = *prize {
                 self.release_prize(item, draw.creator, draw.creator);
             }
         }
-        let escrowed_coins = convert_escrowed_coins(draw.terms.sum_coin_prizes(&draw.rules));
-        let (remainder, source) =
-            (Amount(escrowed_coins.0 - awarded_coins.0), Counterparty::Draw(id));
-        self.credit_coins(draw.creator, remainder, BalanceCause::DrawEscrow, source);
+        let source = Counterparty::Draw(id);
+        for (asset, amount) in sum_escrowed_amounts(&draw.terms, &draw.rules, winner_count) {
+            self.credit_escrow(draw.creator, asset, amount, BalanceCause::DrawEscrow, source);
+        }
         self.credit_coins(draw.creator, draw.deposit, BalanceCause::DrawDeposit, source);
-    }
-
-    /// Debits and returns a `cost` that may exceed every possible balance.
-    fn escrow_coins(
-        &mut self,
-        account: AccountId,
-        cost: u128,
-        cause: BalanceCause,
-        draw: DrawId,
-    ) -> Result<Amount, Failure> {
-        let cost = Amount(u64::try_from(cost).map_err(|_| Failure::InsufficientBalance)?);
-        self.debit_coins(account, cost, cause, Counterparty::Draw(draw)).map(|()| cost)
     }
 }
 
-fn convert_escrowed_coins(coins: u128) -> Amount {
-    Amount(coins.try_into().expect("the supply fits u64"))
+/// Returns the total of each asset in [`DrawTerms::iter_escrowed_amounts`], ascending by asset.
+fn sum_escrowed_amounts(
+    terms: &DrawTerms,
+    rules: &[DrawRule],
+    skipped_count: usize,
+) -> BTreeMap<AssetId, u128> {
+    let mut totals = BTreeMap::new();
+    for (asset, amount) in terms.iter_escrowed_amounts(rules, skipped_count) {
+        *totals.entry(asset).or_default() += amount;
+    }
+    totals
 }
 
 /// Fails unless the block of `context` can sell tickets of `draw`, or cancel it.

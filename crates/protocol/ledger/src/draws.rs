@@ -7,7 +7,7 @@ use dervanta_crypto::Hash;
 use dervanta_types::encoding::append_encoding;
 use dervanta_types::{
     AccountId, Amount, BlockResults, Draw, DrawChange, DrawId, DrawRecord, DrawStatus, Failure,
-    PURCHASE_STATE_BYTES, Purchase, SettledDraw, select_winners,
+    PURCHASE_STATE_BYTES, Purchase, SettledDraw,
 };
 use imbl::OrdMap;
 
@@ -33,6 +33,7 @@ impl Layout for DrawLayout {
     /// `None` once the draw has left the state.
     type Row = Option<Arc<StoredDraw>>;
     type Leaves = [Self::Row; FANOUT];
+    const RECORDS_PER_LEAF: usize = 1;
 
     fn create_row(&mut self, _: u64, record: Draw) -> Self::Row {
         Some(Arc::new(StoredDraw {
@@ -266,7 +267,7 @@ impl Draws {
             };
             let purchases: Vec<_> = draw.tickets.iter_purchases(0).collect();
             let randomness = draw.record.select_randomness(randomness);
-            let winners = select_winners(&randomness, id, &purchases, draw.record.count_prizes());
+            let winners = draw.record.select_winners(&randomness, id, &purchases);
             results.settled_draws.push(SettledDraw { draw: id, purchases });
             let status = DrawStatus::Settled { closing_height, winners };
             self.requeue_draw(id, |draw| draw.report_status(id, status, results));

@@ -70,6 +70,17 @@ pub struct ExecutedBlock {
     pub draw_tree: MerkleTree,
 }
 
+/// What the current transaction has paid for so far.
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub payer: AccountId,
+    pub max_fee: Amount,
+    /// At most `max_fee`.
+    pub fee: Amount,
+    /// Size of its new records.
+    pub state_bytes: u64,
+}
+
 /// What the transactions of one block share besides the ledger.
 pub(crate) struct BlockScope<'a> {
     pub context: &'a BlockContext<'a>,
@@ -82,12 +93,21 @@ pub(crate) struct BlockScope<'a> {
     ordered_records: Vec<RecordId>,
     /// Total size of the records that the block has created.
     created_bytes: u64,
+    pub meter: Meter,
     /// Sum of `TransactionBody::count_budgeted_operations` over the groups that the block has run.
     group_operation_count: u64,
     fees: BlockFees,
 }
 
 impl BlockScope<'_> {
+    /// Fails unless the block can create the records of the current transaction.
+    pub fn check_block_limit(&self) -> Result<(), Failure> {
+        let max_bytes = self.context.parameters.max_block_bytes.into();
+        (self.created_bytes + self.meter.state_bytes <= max_bytes)
+            .then_some(())
+            .ok_or(Failure::BlockLimitExceeded)
+    }
+
     /// Returns whether the current transaction has yet to pass the order check of `record`.
     pub fn begin_order_check(&mut self, record: RecordId) -> bool {
         let is_first = !self.ordered_records.contains(&record);
@@ -125,6 +145,7 @@ impl Ledger {
         }
         self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
         self.settle_closed_draws(&context.randomness, &mut results);
+        self.settle_plays(&context.randomness);
         let mut sold_out_budget = ClosingBudget::new(context.version);
         if !context.version.closes_draws_in_turns() {
             self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
@@ -154,6 +175,7 @@ impl Ledger {
         for refunded in &results.settled_draws[settled_count..] {
             self.pay_refunds(refunded.draw, &refunded.purchases);
         }
+        self.refund_expired_offers(context.closing_time_ms);
         results.settled_draws.sort_by_key(|settled| settled.draw);
         self.draws.report_version_1_draws(&mut scope.cancellation_budget, &mut results);
         results.finished_draws.sort_by_key(|finished| finished.draw_id);
@@ -196,6 +218,7 @@ impl Ledger {
             transaction_id: TransactionId([0; 32]),
             ordered_records: Vec::new(),
             created_bytes,
+            meter: Meter::default(),
             group_operation_count,
             fees,
         }
@@ -236,6 +259,7 @@ impl Ledger {
         self.draws.commit_changes();
         self.key_histories.commit_changes();
         self.channels.commit_changes();
+        self.market.commit_changes();
     }
 
     fn prefetch_records(&self, transactions: &[CheckedTransaction]) {
@@ -265,6 +289,7 @@ impl Ledger {
                 | Operation::RecoverAccount { .. }
                 | Operation::CreateCollection(_)
                 | Operation::MintEditions { .. }
+                | Operation::Market(_)
                 | Operation::CreateDrawWithRules { .. }
                 | Operation::BuyTicketsWithTotal { .. } => {}
             }
@@ -308,8 +333,12 @@ impl Ledger {
         scope.transaction_id = transaction_id;
 
         let mut group = None;
+        let savepoint = can_write_market(body).then(|| self.market.begin_write_set());
         let result = self
             .apply_atomically(|ledger| ledger.apply_transaction(scope, body, &offer, &mut group));
+        if let Some(savepoint) = savepoint {
+            self.market.end_write_set(savepoint, result.is_ok());
+        }
         let (outcome, fee) = match result {
             Ok((created, fee)) => (Outcome::Applied(created), fee),
             Err(failure) => {
@@ -338,13 +367,11 @@ impl Ledger {
             _ => Failure::InsufficientFee,
         })?;
         self.debit_coins(offer.payer, fee, BalanceCause::Fee, Counterparty::Protocol)?;
-        let parameters = scope.context.parameters;
-        let created_bytes = scope.created_bytes + offer.usage.state_bytes;
-        if offer.usage.state_bytes > 0 {
-            self.check_capacity(parameters, offer.usage.state_bytes)?;
-            if created_bytes > parameters.max_block_bytes.into() {
-                return Err(Failure::BlockLimitExceeded);
-            }
+        let state_bytes = offer.usage.state_bytes;
+        scope.meter = Meter { payer: offer.payer, max_fee: offer.max_fee, fee, state_bytes };
+        if state_bytes > 0 {
+            self.check_capacity(scope.context.parameters, state_bytes)?;
+            scope.check_block_limit()?;
         }
         if scope.context.version.has_record_versions() {
             self.check_preconditions(body)?;
@@ -364,8 +391,8 @@ impl Ledger {
             result?
         };
         self.advance_channels(body);
-        scope.created_bytes = created_bytes;
-        Ok((created, fee))
+        scope.created_bytes += scope.meter.state_bytes;
+        Ok((created, scope.meter.fee))
     }
 
     /// Returns the size of the state with `new_bytes` more, unless that exceeds the limit.
@@ -377,6 +404,14 @@ impl Ledger {
         let state_bytes = self.get_state_bytes() + new_bytes;
         (state_bytes <= parameters.max_state_bytes).then_some(state_bytes).ok_or(Failure::StateFull)
     }
+}
+
+/// Returns whether `body` needs a write set of the market, whose cost any other transaction avoids.
+#[inline]
+fn can_write_market(body: &TransactionBody) -> bool {
+    (body.iter_operations()).any(|operation| {
+        operation.uses_market() || matches!(operation, Operation::CancelDraw { .. })
+    })
 }
 
 #[cfg(test)]

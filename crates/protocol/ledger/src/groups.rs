@@ -22,6 +22,18 @@ impl RoyaltyRecords for Ledger {
         let record = &self.draws.get_draw(draw).ok()?.record;
         Some((record.creator, record.terms.ticket_price))
     }
+
+    fn find_commission(&self, item: ItemId) -> Option<Commission> {
+        self.items.get_row(item.0)?.listing?.commission
+    }
+
+    fn find_offer(&self, offer: OfferId) -> Option<Offer> {
+        self.get_offer(offer)
+    }
+
+    fn find_table_creator(&self, table: TableId) -> Option<AccountId> {
+        Some(self.market.tables.get_record(table.0)?.creator)
+    }
 }
 
 impl Ledger {

@@ -7,6 +7,7 @@ use dervanta_types::*;
 use crate::Ledger;
 use crate::draws::StoredDraw;
 use crate::items::ItemRow;
+use crate::shared_table::SharedRecord;
 
 /// Reason that a genesis allocation or a snapshot is not a valid state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +37,8 @@ pub enum InvariantError {
     InvalidStatus { draw: DrawId, height: Height },
     #[error("ticket list of draw {draw} does not match the draw's record")]
     TicketListMismatch { draw: DrawId },
+    #[error("{kind} {index} is malformed, or inconsistent with the other records")]
+    InvalidMarketRecord { kind: &'static str, index: u64 },
     #[error("IDs with expiry {expiry} are unordered, or cannot be included at height {height}")]
     InvalidReplayBucket { expiry: Height, height: Height },
 }
@@ -53,7 +56,8 @@ fn require_empty(field: &'static str, is_empty: bool) -> Result<(), InvariantErr
 }
 
 impl CheckedRecord for Account {}
-impl CheckedRecord for Collection {}
+impl CheckedRecord for Holding {}
+impl<R: SharedRecord> CheckedRecord for R {}
 impl CheckedRecord for Draw {}
 
 impl CheckedRecord for Item {
@@ -77,11 +81,13 @@ impl Ledger {
             .try_for_each(|index| self.check_collection(CollectionId(index)))?;
 
         // Each prize consumes its entry, so that prizes and escrowed items correspond one to one.
-        let mut escrows = BTreeSet::new();
+        let (mut escrows, mut table_items) = (BTreeSet::new(), BTreeSet::new());
         for (index, item) in self.items.iter_rows() {
             self.check_item(ItemId(index), &item)?;
             if let Owner::Draw(draw) = item.owner {
                 escrows.insert((ItemId(index), draw));
+            } else if let Owner::Table(table) = item.owner {
+                table_items.insert((ItemId(index), table));
             }
         }
         for (id, draw) in self.draws.iter_draws() {
@@ -101,10 +107,15 @@ impl Ledger {
         if let Some(&(item, draw)) = escrows.first() {
             return Err(InvariantError::EscrowMismatch { item, draw });
         }
+        self.check_market(table_items)?;
         self.check_replay_set()
     }
 
-    fn check_account(&self, role: &'static str, account: AccountId) -> Result<(), InvariantError> {
+    pub(crate) fn check_account(
+        &self,
+        role: &'static str,
+        account: AccountId,
+    ) -> Result<(), InvariantError> {
         let result = self.accounts.check_existence(account);
         result.map_err(|_| InvariantError::UnknownAccount { role, account })
     }
@@ -145,9 +156,11 @@ impl Ledger {
         {
             return Err(InvariantError::InvalidEdition { item: id, collection });
         }
+        self.check_listing(id, item)?;
         match (item.owner, item.price) {
             (Owner::Account(owner), _) => self.check_account("owner", owner),
             (Owner::Draw(draw), Some(_)) => Err(InvariantError::EscrowMismatch { item: id, draw }),
+            (Owner::Table(_), price) => require_empty("price of a prize", price.is_none()),
             (Owner::Draw(_), None) | (Owner::Burned, _) => Ok(()),
         }
     }
@@ -170,7 +183,7 @@ impl Ledger {
                 *closing_height <= height && draw.is_below_minimum()
             }
             DrawStatus::Settled { closing_height, winners } => {
-                let winner_count = draw.count_prizes().min(draw.ticket_count as usize);
+                let winner_count = draw.count_prizes().min(draw.count_drawn_tickets() as usize);
                 *closing_height < height && winners.len() == winner_count
             }
             DrawStatus::Cancelled => draw.ticket_count == 0,

@@ -5,9 +5,9 @@ use std::fmt;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Account, AccountChannels, AccountId, Amount, BondTotals, Collection, CollectionId, Draw,
-    DrawId, ExtensionRoot, Height, Item, ItemId, KEY_STATE_BYTES, KeyHistory, LedgerSummary, Owner,
-    Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, RootKind, TransactionId,
+    Account, AccountChannels, AccountId, Amount, AssetId, BondTotals, Collection, CollectionId,
+    Draw, DrawId, ExtensionRoot, Height, Item, ItemId, KEY_STATE_BYTES, KeyHistory, LedgerSummary,
+    Owner, Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, RootKind, TransactionId,
 };
 
 use crate::TraceEvent;
@@ -16,6 +16,7 @@ use crate::closing::Queue;
 use crate::collections::CollectionTable;
 use crate::draws::Draws;
 use crate::items::ItemTable;
+use crate::market::Market;
 use crate::replay_set::ReplaySet;
 use crate::sparse_table::SparseTable;
 use crate::version_seed::VersionSeed;
@@ -49,6 +50,7 @@ pub struct Ledger {
     pub(crate) replay_set: ReplaySet,
     pub(crate) key_histories: SparseTable<KeyHistory>,
     pub(crate) channels: SparseTable<AccountChannels>,
+    pub(crate) market: Market,
     pub(crate) bonds: BondTotals,
     pub(crate) burned: Amount,
     pub(crate) congestion: u32,
@@ -74,6 +76,7 @@ impl Ledger {
             replay_set,
             key_histories: SparseTable::default(),
             channels: SparseTable::default(),
+            market: Market::default(),
             bonds,
             burned,
             congestion,
@@ -84,7 +87,7 @@ impl Ledger {
         }
     }
 
-    /// Returns the commitment to the state, except for the channels.
+    /// Returns the commitment to the state, except for the trees of [`Self::list_roots`].
     pub fn get_summary(&self) -> LedgerSummary {
         LedgerSummary {
             height: self.height,
@@ -106,10 +109,12 @@ impl Ledger {
 
     /// Returns the roots that extend [`Self::get_summary`] from protocol version 4.
     pub fn list_roots(&self) -> Vec<ExtensionRoot> {
-        vec![
+        let mut roots = vec![
             ExtensionRoot { kind: RootKind::KEY_HISTORIES, root: self.key_histories.get_root() },
             ExtensionRoot { kind: RootKind::CHANNELS, root: self.channels.get_root() },
-        ]
+        ];
+        roots.extend(self.market.list_roots());
+        roots
     }
 
     /// Returns the height of the last executed block, or 0 at genesis.
@@ -236,19 +241,13 @@ impl Ledger {
         (distance > 0).then(|| Height(expiry.0.saturating_sub(distance.into())))
     }
 
-    /// Sums all balances, the coins that draws hold in escrow, and the bonded, forfeited and burned
+    /// Sums all balances, the coins in escrow, and the bonded, forfeited and burned
     /// coins. No block changes the result.
     pub fn compute_total_coins(&self) -> u128 {
         let balances = self.accounts.iter_rows().map(|(_, balance)| balance);
         let amounts = balances.chain([self.bonds.bonded, self.bonds.forfeited, self.burned]);
-        let escrows = (self.draws.iter_draws().filter(|(_, draw)| !draw.record.is_finished())).map(
-            |(_, draw)| {
-                let Draw { terms, rules, ticket_count, deposit, .. } = &draw.record;
-                terms.sum_coin_prizes(rules)
-                    + terms.compute_ticket_cost(*ticket_count)
-                    + u128::from(deposit.0)
-            },
-        );
+        let escrows = (self.iter_escrows())
+            .filter_map(|(asset, amount)| (asset == AssetId::COIN).then_some(amount));
         // Only a state that fails `check_invariants` can saturate.
         amounts.map(|amount| u128::from(amount.0)).chain(escrows).fold(0, u128::saturating_add)
     }
@@ -265,6 +264,7 @@ impl Ledger {
         self.accounts.get_state_bytes()
             + KEY_STATE_BYTES * self.get_key_records().get_records().len() as u64
             + self.channels.get_state_bytes()
+            + self.market.get_state_bytes()
             + self.items.get_state_bytes()
             + self.collections.get_state_bytes()
             + self.draws.get_table().get_state_bytes()

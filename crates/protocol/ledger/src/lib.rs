@@ -22,6 +22,8 @@ mod items;
 mod key_operations;
 mod keys;
 mod ledger;
+mod market;
+mod market_rules;
 mod names;
 mod operations;
 mod partial;
@@ -35,6 +37,7 @@ mod results_verification;
 mod retired_tree;
 mod sequence_numbers;
 mod sequence_order;
+mod shared_table;
 mod snapshot;
 mod sparse_table;
 mod stack_map;
@@ -52,7 +55,9 @@ pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::InvariantError;
 pub use keys::KeyRecords;
 pub use ledger::Ledger;
-pub use partial::{BlockTimes, PartialLedger, Records, Simulation, Totals};
+pub use partial::{
+    BlockTimes, MarketRecords, MarketTotals, PartialLedger, Records, Simulation, Totals,
+};
 pub use results_size::{compute_max_entry_results_bytes, compute_max_results_bytes};
 pub use results_verification::decode_proven_results;
 pub use retired_tree::RetiredTree;

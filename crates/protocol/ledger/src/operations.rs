@@ -84,17 +84,30 @@ impl Ledger {
                 return self.create_draw(sender, terms, &[], context).map(Created::Draw);
             }
             Operation::CreateDrawWithRules { ref terms, ref rules } => {
-                return self.create_draw(sender, terms, rules, context).map(Created::Draw);
+                return self.apply_metered(scope, |ledger, _| {
+                    ledger.create_draw(sender, terms, rules, context).map(Created::Draw)
+                });
             }
             Operation::BuyTickets { draw, ticket_count } => {
                 let purchase = Purchase { buyer: sender, ticket_count };
-                return self.buy_tickets(body, draw, purchase, None, context);
+                return self.buy_tickets(body, draw, purchase, (AssetId::COIN, None), context);
             }
             Operation::BuyTicketsWithTotal { draw, ticket_count, total } => {
                 let purchase = Purchase { buyer: sender, ticket_count };
-                return self.buy_tickets(body, draw, purchase, Some(total), context);
+                return self.buy_tickets(
+                    body,
+                    draw,
+                    purchase,
+                    (AssetId::COIN, Some(total)),
+                    context,
+                );
             }
             Operation::CancelDraw { draw } => self.cancel_draw(sender, draw, scope)?,
+            Operation::Market(ref operation) => {
+                return self.apply_metered(scope, |ledger, scope| {
+                    ledger.dispatch_market_operation(scope, body, sender, operation)
+                });
+            }
             Operation::Bond(ref request) => {
                 return self
                     .bond_validator(sender, request, scope.registry)

@@ -50,6 +50,7 @@ impl PreviousSequences {
             | Operation::RecoverAccount { .. }
             | Operation::CreateCollection(_)
             | Operation::MintEditions { .. }
+            | Operation::Market(_)
             | Operation::CreateDrawWithRules { .. }
             | Operation::BuyTicketsWithTotal { .. } => None,
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerkleRoot, hash_leaves};
 use dervanta_types::encoding::{append_varint, decode};
-use dervanta_types::{Failure, LeafProof, Record, RecordProof};
+use dervanta_types::{Failure, LeafProof, RecordProof};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -21,11 +21,13 @@ type Leaf<L> = <<L as Layout>::Leaves as LeafArray>::Leaf;
 /// The in-memory layout of a table's records.
 pub(crate) trait Layout: Clone + Default {
     /// The form in which records are hashed and served.
-    type Record: Record + DeserializeOwned;
+    type Record: DeserializeOwned;
     /// The form in which execution reads and writes a record. The default is that of an empty leaf.
     type Row: Clone + Default;
     /// The form in which leaves are stored.
     type Leaves: LeafArray;
+    /// Number of records in a full leaf.
+    const RECORDS_PER_LEAF: usize;
     /// Maximum number of IDs that the table assigns.
     const MAX_ROW_COUNT: u64 = MAX_LEAF_COUNT;
 
@@ -81,7 +83,7 @@ pub(crate) struct Table<L: Layout> {
 }
 
 impl<L: Layout> Table<L> {
-    const ROWS_PER_LEAF: u64 = L::Record::RECORDS_PER_LEAF as u64;
+    const ROWS_PER_LEAF: u64 = L::RECORDS_PER_LEAF as u64;
 
     /// Returns a table of `row_count` rows in empty leaves, for [`Self::load_leaves`].
     pub fn with_row_count(row_count: u64) -> Self {

@@ -2,7 +2,7 @@
 //!
 //! A ticket is an applied purchase. A prize is a credit or a change of owner that names its draw.
 
-use dervanta_types::{AccountId, Amount, BalanceCause, Created, DrawId, ItemId, Operation, Owner};
+use dervanta_types::*;
 
 /// One debit or credit. A new account starts at 0 coins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,6 +19,10 @@ pub struct BalanceChange {
     pub counterparty: Option<AccountId>,
     /// The draw whose escrow paid or received the coins.
     pub draw: Option<DrawId>,
+    /// The prize table that paid or received them.
+    pub table: Option<TableId>,
+    /// The offer whose escrow received or returned them.
+    pub offer: Option<OfferId>,
 }
 
 /// The creation, move or burn of one item.
@@ -32,7 +36,7 @@ pub struct OwnershipChange {
     pub owner: Owner,
 }
 
-/// The exchange of an item for coins.
+/// The exchange of an item for an amount.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Sale {
     /// The item.
@@ -42,16 +46,25 @@ pub struct Sale {
     /// Its new owner.
     pub buyer: AccountId,
     /// What the buyer paid.
-    pub price: Amount,
-    /// The part of `price` that the issuer received.
-    pub royalty: Amount,
+    pub payment: SalePayment,
+    /// The offer whose escrow paid it.
+    pub offer: Option<OfferId>,
 }
 
 /// A step of a block that took effect.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TraceEvent {
-    /// A debit or a credit.
+    /// A debit or a credit of coins.
     Balance(BalanceChange),
+    /// A debit or a credit of another asset. Its amount is not 0.
+    Holding(AssetId, BalanceChange),
+    /// The settlement of a purchase of plays. It follows the events of its prizes.
+    Play {
+        /// The creator of the table.
+        creator: AccountId,
+        /// The plays and their results.
+        settled: SettledPlay,
+    },
     /// A change of an item's owner.
     Ownership(OwnershipChange),
     /// A sale. It follows its `Ownership` and `Balance` events.

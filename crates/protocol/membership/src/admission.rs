@@ -103,6 +103,7 @@ impl State {
             | Operation::RecoverAccount { .. }
             | Operation::CreateCollection(_)
             | Operation::MintEditions { .. }
+            | Operation::Market(_)
             | Operation::CreateDrawWithRules { .. }
             | Operation::BuyTicketsWithTotal { .. } => Ok(()),
         }

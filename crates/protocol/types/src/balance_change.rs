@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Reason that coins entered or left an account.
+/// Reason that coins or units of an asset entered or left an account.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BalanceCause {
@@ -13,7 +13,7 @@ pub enum BalanceCause {
     Transfer,
     /// The initial balance of a new account.
     AccountCreation,
-    /// The price of an item. The seller receives it without the royalty.
+    /// The price of an item. The seller receives it without the royalty and the commission.
     ItemSale,
     /// The issuer's share of a sale.
     Royalty,
@@ -37,6 +37,18 @@ pub enum BalanceCause {
     Genesis,
     /// In a statement: the balance before its first height.
     OpeningBalance,
+    /// A marketplace's share of a sale.
+    Commission,
+    /// The price of an offer that enters escrow, or returns.
+    OfferEscrow,
+    /// The price of plays, which the table's creator receives at once.
+    PlayPurchase,
+    /// A prize of a table.
+    PlayPrize,
+    /// The prizes of a series that enter escrow, or return.
+    TableEscrow,
+    /// Units of an asset that are minted or burned.
+    Issuance,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,

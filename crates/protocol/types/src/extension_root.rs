@@ -18,6 +18,18 @@ impl RootKind {
     pub const KEY_HISTORIES: Self = Self(0);
     /// The [`AccountChannels`](crate::AccountChannels) of each account.
     pub const CHANNELS: Self = Self(1);
+    /// Each [`Asset`](crate::Asset).
+    pub const ASSETS: Self = Self(12);
+    /// Each [`Holding`](crate::Holding), in order of creation.
+    pub const HOLDINGS: Self = Self(13);
+    /// Each [`PrizeTable`](crate::PrizeTable).
+    pub const TABLES: Self = Self(14);
+    /// The [`PendingPlay`](crate::PendingPlay)s that the last block sold.
+    pub const PENDING_PLAYS: Self = Self(15);
+    /// The [`SettledPlay`](crate::SettledPlay)s of the last block.
+    pub const SETTLED_PLAYS: Self = Self(16);
+    /// Each [`Offer`](crate::Offer).
+    pub const OFFERS: Self = Self(17);
 
     /// Returns the root of this tree, which is empty unless `roots` lists it.
     pub fn find_root(self, roots: &[ExtensionRoot]) -> MerkleRoot {

@@ -110,6 +110,18 @@ define_index!(
     CollectionId, u64
 );
 define_index!(
+    /// An asset. The coin is 0, and the others count from 1 in order of creation.
+    AssetId, u32
+);
+define_index!(
+    /// Index of a prize table, in order of creation.
+    TableId, u64
+);
+define_index!(
+    /// Index of an offer, in order of creation.
+    OfferId, u64
+);
+define_index!(
     /// Index of a validator, in order of registration. It never changes, unlike the validator's
     /// position in an epoch's set.
     ValidatorId, u32
@@ -123,7 +135,8 @@ define_index!(
     ChannelId, u32
 );
 define_wide_integer!(
-    /// A number of coins. JSON holds it as a decimal string, since it can exceed 2^53.
+    /// A number of coins, or of units of the asset that its record names. JSON holds it as a decimal
+    /// string, since it can exceed 2^53.
     Amount
 );
 define_wide_integer!(

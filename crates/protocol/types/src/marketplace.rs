@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    AccountId, Amount, CollectionId, DrawId, DrawStatus, GroupOutcome, Height, ItemId, Operation,
-    Outcome, Prize, TransactionExtension, TransactionId,
+    AccountId, Amount, AssetAmount, CollectionId, DrawId, DrawStatus, GroupOutcome, Height, ItemId,
+    Operation, Outcome, Prize, SalePayment, TransactionExtension, TransactionId,
 };
 
 /// Number of entries in a [`ListPage`] if the request names no limit.
@@ -233,6 +233,8 @@ pub struct TicketEntry {
     pub won_coins: Amount,
     /// The item prizes among those.
     pub won_items: Vec<ItemId>,
+    /// The prizes in other assets among those.
+    pub won_assets: Vec<AssetAmount>,
 }
 
 /// The result of tickets.
@@ -256,12 +258,16 @@ pub enum TicketResult {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TradeKind {
-    /// The new owner bought a listing.
+    /// The new owner bought it for coins, without a commission.
     Sale,
     /// The previous owner transferred it, as in a gift or a swap.
     Transfer,
     /// The new owner won it in a draw of the previous owner.
     Prize,
+    /// The new owner bought it for an asset other than the coin, or with a commission.
+    MarketSale,
+    /// The new owner won it in a prize table of the previous owner.
+    PlayPrize,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,
@@ -284,6 +290,8 @@ pub struct TradeEntry {
     pub price: Option<Amount>,
     /// In a sale: the part of `price` that was a royalty.
     pub royalty: Option<Amount>,
+    /// In a market sale: what the buyer paid, and to whom.
+    pub payment: Option<SalePayment>,
     /// For a prize: the draw.
     pub draw: Option<DrawId>,
     /// The transaction; `None` for a prize.

@@ -7,8 +7,8 @@ use utoipa::ToSchema;
 
 use crate::encoding::append_encoding;
 use crate::{
-    AccountId, Amount, CollectionId, DrawId, DrawRecord, DrawStatus, Height, ItemId, Purchase,
-    RetiredIds, TransactionId, ValidatorId, hash_leaf_value,
+    AccountId, Amount, AssetId, CollectionId, DrawId, DrawRecord, DrawStatus, Height, ItemId,
+    OfferId, Purchase, RetiredIds, TableId, TransactionId, ValidatorId, hash_leaf_value,
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
@@ -36,7 +36,7 @@ pub enum Failure {
     PriceMismatch,
     #[error("the draw is no longer open")]
     DrawNotOpen,
-    #[error("fewer tickets remain than were requested")]
+    #[error("fewer tickets or plays remain than were requested")]
     SoldOut,
     #[error("the close time is not after the block's timestamp")]
     CloseTimePassed,
@@ -90,7 +90,7 @@ pub enum Failure {
     UnknownCollection,
     #[error("the sender is not the issuer of the collection")]
     NotCollectionIssuer,
-    #[error("the collection would exceed its supply_cap")]
+    #[error("the collection or asset would exceed its supply_cap, with the reserved prizes")]
     SupplyCapExceeded,
     #[error("the group pays the seller of an item with a royalty in another way; list and buy it")]
     RoyaltyBypassed,
@@ -110,6 +110,30 @@ pub enum Failure {
     SalesSuspended,
     #[error("the account has reached its daily limit of key changes or of recoveries")]
     KeyChangeLimitExceeded,
+    #[error("the asset does not exist")]
+    UnknownAsset,
+    #[error("the sender is not the issuer of the asset")]
+    NotAssetIssuer,
+    #[error("the price is in another asset than the operation names")]
+    AssetMismatch,
+    #[error("the prize table does not exist")]
+    UnknownTable,
+    #[error("the prize table is no longer open")]
+    TableNotOpen,
+    #[error("the sender did not create the prize table")]
+    NotTableCreator,
+    #[error("the remaining count of the outcome is below min_stock")]
+    StockBelowMinimum,
+    #[error("the expiry time of the listing or offer has passed")]
+    ExpiryTimePassed,
+    #[error("the royalty and the commission together exceed the price")]
+    CommissionTooHigh,
+    #[error("the offer does not exist, or is filled or refunded")]
+    UnknownOffer,
+    #[error("the sender did not create the offer")]
+    NotBidder,
+    #[error("the offer does not buy this item")]
+    ItemNotCovered,
 }
 
 /// What an applied transaction created.
@@ -138,6 +162,17 @@ pub enum Created {
         /// The first of them.
         first_item: ItemId,
     },
+    /// A new asset.
+    Asset(AssetId),
+    /// A new prize table.
+    Table(TableId),
+    /// A purchase of plays.
+    Plays {
+        /// Its index among the block's pending plays, and among the next block's settled plays.
+        play_index: u32,
+    },
+    /// A new offer.
+    Offer(OfferId),
 }
 
 /// The outcome of an included transaction.

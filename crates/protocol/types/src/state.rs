@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountChannels, AccountId, Amount, BondTotals, Collection, DrawId, Edition, ExtensionRoot,
-    Height, KeyHistory, Prices, RecordVersion, RootKind,
+    Height, KeyHistory, Listing, Prices, RecordVersion, RootKind, TableId,
 };
 
 /// A record in one of the state's tables.
@@ -65,6 +65,8 @@ pub enum Owner {
     Draw(DrawId),
     /// Nobody: the last owner destroyed the item.
     Burned,
+    /// A prize table that holds the item in escrow.
+    Table(TableId),
 }
 
 impl Owner {
@@ -76,12 +78,13 @@ impl Owner {
 
 /// A game item.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Item {
     /// Current holder.
     pub owner: Owner,
     /// Account that minted the item.
     pub issuer: AccountId,
-    /// Asking price, if the item is listed.
+    /// Asking price in coins, if the item is listed without further terms.
     pub price: Option<Amount>,
     /// Display name.
     pub name: String,
@@ -90,6 +93,10 @@ pub struct Item {
     pub version: RecordVersion,
     /// The item's collection and serial number. Such an item has an empty name.
     pub edition: Option<Edition>,
+    /// Replaces `price` if the item is listed with an asset, an expiry or a commission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub listing: Option<Box<Listing>>,
 }
 
 impl Item {
@@ -103,7 +110,15 @@ impl Item {
     /// Returns an item as `issuer` mints it.
     pub const fn new(issuer: AccountId, name: String) -> Self {
         let owner = Owner::Account(issuer);
-        Self { owner, issuer, price: None, name, version: RecordVersion(0), edition: None }
+        Self {
+            owner,
+            issuer,
+            price: None,
+            name,
+            version: RecordVersion(0),
+            edition: None,
+            listing: None,
+        }
     }
 }
 

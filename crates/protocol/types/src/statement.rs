@@ -48,7 +48,7 @@ pub struct StatementRow {
     pub cause: BalanceCause,
     /// The whole change, including `fee`.
     pub amount: SignedAmount,
-    /// The transaction's fee, in the first of its payer's rows; otherwise 0.
+    /// The transaction's fee, in one of its payer's rows; otherwise 0.
     pub fee: Amount,
     /// The balance after the change.
     pub balance: Amount,

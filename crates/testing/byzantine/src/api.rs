@@ -245,7 +245,7 @@ impl RecordSource for FaultyBackend {
             |item| {
                 item.owner = match item.owner {
                     Owner::Account(owner) => Owner::Account(owner.get_next()),
-                    Owner::Draw(_) | Owner::Burned => Owner::Account(item.issuer),
+                    Owner::Draw(_) | Owner::Table(_) | Owner::Burned => Owner::Account(item.issuer),
                 };
             },
         )

@@ -3,5 +3,7 @@
 #![allow(missing_docs, reason = "only tests use this crate")]
 
 pub mod fixture;
+pub mod market;
+pub mod market_workload;
 pub mod random_bodies;
 pub mod workload;

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use dervanta_client::{
     Client, ClientError, TransactionBuilder, compute_lowest_odds, compute_odds_at_cap,
 };
-use dervanta_types::{Amount, Draw, DrawId, Operation};
+use dervanta_types::{Amount, AssetId, Draw, DrawId, Operation};
 use serde_json::json;
 
 use crate::confirmation::{get_max_unconfirmed_amount, is_interactive, prompt_confirmation};
@@ -62,6 +62,12 @@ impl TicketArguments {
         let purchase = Operation::BuyTickets { draw: self.draw, ticket_count: self.ticket_count };
         purchase.check_form().map_err(ClientError::from)?;
         let draw = client.retry_draw_read(|| client.get_draw(self.draw)).await?.value;
+        ensure!(
+            draw.get_asset() == AssetId::COIN,
+            "draw {} sells tickets for asset {}; this command supports only coins",
+            self.draw,
+            draw.get_asset()
+        );
         let cost = draw.terms.compute_ticket_cost(self.ticket_count);
         let cost = (u64::try_from(cost).ok())
             .with_context(|| format!("the tickets cost {cost} coins, which exceeds any balance"))?;

@@ -175,6 +175,7 @@ fn iter_key_steps(body: &TransactionBody) -> impl Iterator<Item = (AccountId, Op
         | Operation::MintItem { .. }
         | Operation::TransferItem { .. }
         | Operation::ListItem { .. }
+        | Operation::Market(_)
         | Operation::CancelListing { .. }
         | Operation::BuyItem { .. }
         | Operation::CreateDraw(_)

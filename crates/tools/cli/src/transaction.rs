@@ -100,7 +100,7 @@ impl TransactionCommand {
                 let chain_id = options.require_chain_id()?;
                 let transaction = load_transaction(&file, &chain_id)?;
                 let effects = print_review(options, &chain_id, &transaction, true).await?;
-                check_effects(options, &effects, None)
+                check_effects(options, &transaction.body, &effects, None)
             }
             Self::Sign(arguments) => arguments.sign_file(options).await,
             Self::SendInOrder(arguments) => arguments.run_command(options).await,
@@ -129,7 +129,8 @@ impl SignArguments {
         let account = wallet.get_account().filter(|_| !self.as_key);
         let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
         if !self.no_precheck {
-            check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
+            check_effects(options, &transaction.body, &effects, Some(signer))
+                .context("nothing was signed")?;
             check_listing_order(&options.wallet, &chain_id, &transaction.body)
                 .context("nothing was signed")?;
             check_wallet_key_changes(options, &chain_id, &transaction.body)

@@ -23,7 +23,10 @@ pub async fn print_review(
     let mut effects = compute_effects(body, &Records::default());
     let is_incomplete = check_completeness(&effects, None).is_err();
     let is_inexact = effects.iter().any(|effect| !effect.is_exact);
-    if (is_incomplete || (is_read_required && is_inexact)) && options.has_endpoints() {
+    if (is_incomplete || (is_read_required && is_inexact))
+        && options.has_endpoints()
+        && !body.uses_market()
+    {
         match async { read_effects(&options.connect_client().await?, body).await }.await {
             Ok(detailed_effects) => {
                 // They are unknown for a buyer that owns the item, as it does after the purchase. Only
@@ -68,9 +71,13 @@ fn check_completeness(effects: &[AccountEffect], signer: Option<Cosigner>) -> Re
 /// Fails unless `effects` are known for `signer`, or else for every signer.
 pub fn check_effects(
     options: &GlobalOptions,
+    body: &TransactionBody,
     effects: &[AccountEffect],
     signer: Option<Cosigner>,
 ) -> Result<()> {
+    if body.uses_market() {
+        return check_completeness(effects, signer);
+    }
     check_completeness(effects, signer).context(if options.has_endpoints() {
         "the transaction cannot apply, names a record that does not exist, or buys a signer's item \
          without a list_item step"

@@ -11,11 +11,10 @@ const MAX_LISTING_COUNT: usize = MAX_ACCEPTED_VERSION_COUNT - 1;
 
 /// Returns the existing items that `body` lists.
 pub fn iter_listed_items(body: &TransactionBody) -> impl Iterator<Item = ItemId> {
-    let has_listing =
-        body.iter_operations().any(|operation| matches!(operation, Operation::ListItem { .. }));
+    let has_listing = body.iter_operations().any(|operation| operation.get_listed_item().is_some());
     let steps = has_listing.then(|| iter_steps(body)).into_iter().flatten();
     steps.filter_map(|step| {
-        let Operation::ListItem { item, .. } = step.operation else { return None };
+        let item = step.operation.get_listed_item()?;
         (step.reference_mask == 0).then_some(item)
     })
 }

@@ -128,6 +128,7 @@ impl Quote {
     }
 
     /// Performs [`Self::compute_fee`] with the existing `draws` of which `body` buys tickets.
+    /// It omits [`Usage::metered_bytes`], as a node does at admission.
     pub fn compute_exact_fee(
         &self,
         body: &TransactionBody,
@@ -135,7 +136,11 @@ impl Quote {
     ) -> Amount {
         let ticket_bytes =
             body.measure_ticket_bytes(|id| Some(measure_purchase(&draws.get(&id)?.rules)));
-        self.prices.compute_fee(&Usage { ticket_bytes, ..self.measure_usage(body) })
+        self.prices.compute_fee(&Usage {
+            ticket_bytes,
+            metered_bytes: 0,
+            ..self.measure_usage(body)
+        })
     }
 
     /// Returns a maximum fee for `body` that tolerates a rise of the prices while it is pending.

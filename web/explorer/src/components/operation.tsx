@@ -51,6 +51,18 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   channel_number_early: 'The channel has not applied all lower numbers yet',
   key_change_limit_exceeded: 'The account has reached its daily limit of key changes',
   sales_suspended: 'The chain’s time is past the draw’s close, but is not confirmed yet',
+  unknown_asset: 'The asset does not exist',
+  not_asset_issuer: 'The sender is not the issuer of the asset',
+  asset_mismatch: 'The price is in another asset',
+  unknown_table: 'The prize table does not exist',
+  table_not_open: 'The prize table is no longer open',
+  not_table_creator: 'The sender did not create the prize table',
+  stock_below_minimum: 'Fewer prizes remain than the player required',
+  expiry_time_passed: 'The listing or offer has expired',
+  commission_too_high: 'The royalty and the commission exceed the price',
+  unknown_offer: 'The offer does not exist, or is filled or refunded',
+  not_bidder: 'The sender did not create the offer',
+  item_not_covered: 'The offer does not buy this item',
 };
 
 /** Describes every step of `body`. One step of a trade alone would read like a gift. */
@@ -248,6 +260,12 @@ export function OutcomeDetail({
           Created items from <IndexLink kind="item" index={created.firstItem} />.
         </>
       );
+    case 'asset':
+    case 'table':
+    case 'offer':
+      return <>{`Created ${created.type} ${formatNumber(created.id)}.`}</>;
+    case 'plays':
+      return <>Bought plays, which the next block settles.</>;
     default:
       return (
         <>

@@ -4,7 +4,7 @@ import { useLocation } from 'preact-iso/router';
 
 import { readLongestHistory } from '../chain/history.js';
 import { useQuery } from '../chain/use-query.js';
-import { formatNumber } from '../text/format.js';
+import { formatCount, formatNumber } from '../text/format.js';
 import { Icon } from './icon.js';
 import { QueryView } from './query-view.js';
 import { EmptyState } from './status.js';
@@ -49,14 +49,20 @@ export function PagedView<T>(props: PagedViewProps<T>) {
 
   return (
     <QueryView query={query}>
-      {({ entries, nextCursor, firstHeight }) => (
+      {({ entries, nextCursor, firstHeight, unsupportedIds }) => (
         <>
-          {entries.length === 0 ? (
+          {entries.length === 0 && !unsupportedIds ? (
             <EmptyState>
               {cursor === undefined ? emptyText : 'The list has no further entries.'}
             </EmptyState>
           ) : (
             <ul class={layout}>{entries.map(renderEntry)}</ul>
+          )}
+          {unsupportedIds && (
+            <p class="muted small">
+              This page omits {formatCount(unsupportedIds.length, 'record')} with rules that the
+              explorer does not support.
+            </p>
           )}
           {nextCursor === null && firstHeight != null && firstHeight > 1 && (
             <p class="muted small">

@@ -1,6 +1,7 @@
 import type { Collection, Draw, DrawStatus, Item, WithId } from '@dervanta/sdk';
 
 import { formatCoins, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { summarizePrizes } from '../text/prizes.js';
 import { Emblem } from './emblem.js';
 import { CollectionBadge, ItemIdentity } from './item.js';
@@ -26,6 +27,9 @@ export function renderItemTile(item: WithId<Item>) {
         <div class="stack narrow">
           <ItemIdentity item={item} />
           {item.price !== null && <strong class="price">{formatCoins(item.price)}</strong>}
+          {item.listing && (
+            <strong class="price">{formatAmount(item.listing.asset, item.listing.price)}</strong>
+          )}
         </div>
       </a>
     </li>

@@ -95,6 +95,7 @@ export function SignerLink({ beacon }: { beacon: VerifiedBeacon }) {
 
 export function OwnerLink({ owner }: { owner: Owner }) {
   if (owner.type === 'burned') return <>Nobody</>;
+  if (owner.type === 'table') return <>Prize table {formatNumber(owner.id)}, as a prize</>;
   if (owner.type === 'account') return <IndexLink kind="address" index={owner.id} />;
   return (
     <>

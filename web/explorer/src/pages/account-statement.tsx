@@ -26,6 +26,12 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
   draw_revenue: 'Ticket revenue',
   bond: 'Validator bond',
   proposer_reward: 'Block reward',
+  commission: 'Commission',
+  offer_escrow: 'Price held by an offer',
+  play_purchase: 'Plays',
+  play_prize: 'Prize of a play',
+  table_escrow: 'Prizes held by a table',
+  issuance: 'Issuance',
   other: 'Other',
 };
 

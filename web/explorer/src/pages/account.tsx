@@ -18,6 +18,7 @@ import {
 } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatIdentifier, formatNumber, formatTickets } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { summarizePrizes } from '../text/prizes.js';
 import type { Player } from '../wallet/player.js';
 import { AccountStatement } from './account-statement.js';
@@ -160,13 +161,18 @@ function AccountLists({ account }: { account: number }) {
 }
 
 function renderTicketRow(account: number, entry: TicketEntry) {
-  const { draw, firstTicket, ticketCount, transactionId, wonCoins, wonItems } = entry;
-  const isEmptyWin = entry.result === 'won' && wonCoins === 0n && wonItems.length === 0;
+  const { draw, firstTicket, ticketCount, transactionId, wonCoins, wonItems, wonAssets } = entry;
+  const hasCoinsOrItems = wonCoins > 0n || wonItems.length > 0;
+  const isEmptyWin = entry.result === 'won' && !hasCoinsOrItems && wonAssets.length === 0;
   const result = isEmptyWin ? 'lost' : entry.result;
   const { tone, label } = APPEARANCE_BY_RESULT[result];
   const prizes: Prize[] = [
     { type: 'coins', amount: wonCoins },
     ...wonItems.map((id): Prize => ({ type: 'item', id })),
+  ];
+  const prizeTexts = [
+    ...(hasCoinsOrItems ? [summarizePrizes(prizes)] : []),
+    ...wonAssets.map(({ asset, amount }) => formatAmount(asset, amount)),
   ];
   return (
     <li key={`${draw}/${firstTicket}`}>
@@ -174,7 +180,7 @@ function renderTicketRow(account: number, entry: TicketEntry) {
         <p>
           {formatIdentifier(formatTickets(firstTicket, ticketCount))} of{' '}
           <IndexLink kind="draw" index={draw} />
-          {result === 'won' && ` won ${summarizePrizes(prizes)}`}
+          {result === 'won' && ` won ${prizeTexts.join(', ')}`}
         </p>
         <p class="row small">
           <a href={`/tx/${transactionId}`}>Receipt</a>

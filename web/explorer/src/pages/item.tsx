@@ -18,6 +18,7 @@ import {
   formatShare,
   formatTimestamp,
 } from '../text/format.js';
+import { describeListing, describePayment } from '../text/market.js';
 import {
   ActionForm,
   ActionSection,
@@ -61,9 +62,7 @@ export function ItemPage({ index }: { index: number }) {
                     <Fact label="Owner">
                       <OwnerLink owner={item.owner} />
                     </Fact>
-                    <Fact label="Price">
-                      {item.price === null ? 'Not for sale' : formatCoins(item.price)}
-                    </Fact>
+                    <Fact label="Price">{describePrice(item)}</Fact>
                     <Fact label="Minted by">
                       <IndexLink kind="address" index={item.issuer} />
                     </Fact>
@@ -101,6 +100,11 @@ export function ItemPage({ index }: { index: number }) {
   );
 }
 
+function describePrice({ price, listing }: Item): string {
+  if (listing) return `${describeListing(listing)}. This explorer cannot buy on these terms.`;
+  return price === null ? 'Not for sale' : formatCoins(price);
+}
+
 function CollectionFacts({ collection, serial }: Edition) {
   const query = useCollectionTerms(collection);
   return (
@@ -131,6 +135,8 @@ function renderTradeRow({
   owner,
   price,
   royalty,
+  kind,
+  payment,
   draw,
   transactionId,
 }: TradeEntry) {
@@ -140,6 +146,10 @@ function renderTradeRow({
         <p>
           {price !== null ? (
             `Sold for ${formatCoins(price)}`
+          ) : payment !== null ? (
+            `Sold for ${describePayment(payment)}`
+          ) : kind === 'play_prize' ? (
+            'Won in a prize table'
           ) : draw !== null ? (
             <>
               Won in <IndexLink kind="draw" index={draw} />
@@ -198,7 +208,7 @@ function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
 
 function OwnerActions({
   item,
-  record: { price, edition, issuer, version },
+  record: { listing, price, edition, issuer, version },
   height,
 }: {
   height: number;
@@ -208,7 +218,9 @@ function OwnerActions({
   const { client, collections, player } = useExplorer();
   const submissions = player?.outbox.submissions.value ?? [];
   const isListed =
-    price !== null || listReachableListings(item, version, height, submissions).length > 0;
+    price !== null ||
+    listing !== undefined ||
+    listReachableListings(item, version, height, submissions).length > 0;
   async function createListing(values: FormData, signer: number): Promise<TransactionRequest> {
     const newPrice = readAmount(values, 'Price in coins');
     const royaltyPpm =

@@ -8,6 +8,7 @@ import {
   redactUrl,
   ResponseError,
 } from '../errors.js';
+import { isUnknownName } from '../schema/codec.js';
 import { NODE_STATUS } from '../schema/api.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
@@ -275,7 +276,8 @@ export class Endpoints {
   #recordReadError(node: Endpoint, error: DervantaError): void {
     if (error.code === 'not_indexed')
       node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
-    else if (!isNodeIncapable(error) && !isDataAbsent(error)) this.recordFailure(node, error);
+    else if (!isNodeIncapable(error) && !isDataAbsent(error) && !isUnknownName(error.cause))
+      this.recordFailure(node, error);
   }
 }
 

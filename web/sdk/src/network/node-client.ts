@@ -1,7 +1,7 @@
 /** HTTP requests to one node, with bounded time and size. */
 
 import { DervantaError, FormatError, NodeError, ResponseError } from '../errors.js';
-import { parseJson, type Parser } from '../schema/codec.js';
+import { isUnknownName, parseJson, type Parser } from '../schema/codec.js';
 import { API_ERROR } from '../schema/responses.js';
 import { Deadline } from '../timing.js';
 import { fetchResponse, throwTransportError } from './fetch.js';
@@ -161,8 +161,10 @@ async function readJson<T>(parser: Parser<T>, response: Response, signal: AbortS
     return parseJson(parser, await readText(response, signal));
   } catch (cause) {
     if (!(cause instanceof FormatError)) throw cause;
-    const message = `invalid response with HTTP status ${response.status}: ${cause.message}`;
-    throw new NodeError('invalid_response', message, { cause });
+    const prefix = isUnknownName(cause)
+      ? 'unsupported record or operation, such as one with an asset or fixed odds'
+      : `invalid response with HTTP status ${response.status}`;
+    throw new NodeError('invalid_response', `${prefix}: ${cause.message}`, { cause });
   }
 }
 

@@ -535,7 +535,7 @@ export const PRIZE_ENTRY = codec.defineRecord<PrizeEntry>({
   prize: PRIZE,
 });
 
-/** Reason that coins entered or left an account. */
+/** Reason that coins or units of an asset entered or left an account. */
 export type BalanceCause =
   | 'fee'
   | 'transfer'
@@ -552,6 +552,12 @@ export type BalanceCause =
   | 'proposer_reward'
   | 'genesis'
   | 'opening_balance'
+  | 'commission'
+  | 'offer_escrow'
+  | 'play_purchase'
+  | 'play_prize'
+  | 'table_escrow'
+  | 'issuance'
   | 'other';
 
 export const BALANCE_CAUSE = codec.defineOpenEnum(
@@ -571,6 +577,12 @@ export const BALANCE_CAUSE = codec.defineOpenEnum(
     'proposer_reward',
     'genesis',
     'opening_balance',
+    'commission',
+    'offer_escrow',
+    'play_purchase',
+    'play_prize',
+    'table_escrow',
+    'issuance',
   ],
   'other',
 );
@@ -589,7 +601,7 @@ export interface StatementRow {
   cause: BalanceCause;
   /** The whole change, including `fee`. */
   amount: bigint;
-  /** The transaction's fee, in the first of its payer's rows; otherwise 0. */
+  /** The transaction's fee, in one of its payer's rows; otherwise 0. */
   fee: bigint;
   /** The balance after the change. */
   balance: bigint;
@@ -626,6 +638,19 @@ export type TicketResult = 'open' | 'won' | 'lost' | 'refunded' | 'other';
 
 export const TICKET_RESULT = codec.defineOpenEnum(['open', 'won', 'lost', 'refunded'], 'other');
 
+/** An amount of one asset. */
+export interface AssetAmount {
+  /** The asset. */
+  asset: number;
+  /** Number of its smallest units. */
+  amount: bigint;
+}
+
+export const ASSET_AMOUNT = codec.defineRecord<AssetAmount>({
+  asset: codec.U32,
+  amount: codec.U64,
+});
+
 /** An applied purchase of tickets. */
 export interface TicketEntry {
   /** The draw. */
@@ -646,6 +671,8 @@ export interface TicketEntry {
   wonCoins: bigint;
   /** The item prizes among those. */
   wonItems: number[];
+  /** The prizes in other assets among those. */
+  wonAssets: AssetAmount[];
 }
 
 export const TICKET_ENTRY = codec.defineRecord<TicketEntry>({
@@ -658,12 +685,35 @@ export const TICKET_ENTRY = codec.defineRecord<TicketEntry>({
   prizeCount: codec.U32,
   wonCoins: codec.U64,
   wonItems: codec.defineList(codec.U53, MAX_PRIZE_COUNT),
+  wonAssets: codec.defineList(ASSET_AMOUNT, 256),
 });
 
 /** The way in which an item changed its owner. */
-export type TradeKind = 'sale' | 'transfer' | 'prize' | 'other';
+export type TradeKind = 'sale' | 'transfer' | 'prize' | 'market_sale' | 'play_prize' | 'other';
 
-export const TRADE_KIND = codec.defineOpenEnum(['sale', 'transfer', 'prize'], 'other');
+export const TRADE_KIND = codec.defineOpenEnum(
+  ['sale', 'transfer', 'prize', 'market_sale', 'play_prize'],
+  'other',
+);
+
+/** The price of a sale, and the parts of it that the seller does not receive. */
+export interface SalePayment {
+  /** Asset of all three amounts. */
+  asset: number;
+  /** What the buyer paid. */
+  price: bigint;
+  /** The part of `price` that the issuer received. */
+  royalty: bigint;
+  /** The part of `price` that the marketplace received. */
+  commission: bigint;
+}
+
+export const SALE_PAYMENT = codec.defineRecord<SalePayment>({
+  asset: codec.U32,
+  price: codec.U64,
+  royalty: codec.U64,
+  commission: codec.U64,
+});
 
 /** One change of an item's owner. */
 export interface TradeEntry {
@@ -681,6 +731,8 @@ export interface TradeEntry {
   price: bigint | null;
   /** In a sale: the part of `price` that was a royalty. */
   royalty: bigint | null;
+  /** In a market sale: what the buyer paid, and to whom. */
+  payment: SalePayment | null;
   /** For a prize: the draw. */
   draw: number | null;
   /** The transaction; `null` for a prize. */
@@ -695,6 +747,7 @@ export const TRADE_ENTRY = codec.defineRecord<TradeEntry>({
   owner: codec.U32,
   price: codec.defineOptional(codec.U64),
   royalty: codec.defineOptional(codec.U64),
+  payment: codec.defineOptional(SALE_PAYMENT),
   draw: codec.defineOptional(codec.U53),
   transactionId: codec.defineOptional(codec.defineByteArray(32)),
 });

@@ -1,6 +1,7 @@
 /** Accounts and items. */
 
 import {
+  type Codec,
   defineByteArray,
   defineList,
   defineOptional,
@@ -11,10 +12,12 @@ import {
   ED25519_PUBLIC_KEY,
   type Hex,
   mapCodec,
+  mergeRecords,
   U32,
   U53,
   U64,
 } from './codec.js';
+import { ASKING_PRICE, type AskingPrice } from './listing.js';
 
 /** Maximum length of the name of an item, a draw or a collection, in UTF-8 bytes. */
 export const MAX_NAME_BYTES = 128;
@@ -89,17 +92,18 @@ export const CHANNELS = mapCodec(
   (channels) => ({ channels }),
 );
 
-/** The holder of an item: an account, a draw that holds it in escrow as a prize, or nobody. */
+/** The holder of an item: an account, a draw or prize table that holds it in escrow, or nobody. */
 export type Owner =
-  { type: 'account'; id: number } | { type: 'draw'; id: number } | { type: 'burned' };
+  | { type: 'account'; id: number }
+  | { type: 'draw'; id: number }
+  | { type: 'burned' }
+  | { type: 'table'; id: number };
 
 /** A game item. */
-export interface Item {
+export interface Item extends AskingPrice {
   owner: Owner;
   /** Account that minted the item. */
   issuer: number;
-  /** Asking price, if the item is listed. */
-  price: bigint | null;
   /** Display name, which any user can choose. It is empty in a collection. */
   name: string;
   /** Each listing, cancellation and change of owner replaces it. Pass it in `itemVersions`. */
@@ -116,14 +120,20 @@ export interface Edition {
 
 export const ID = defineWrapper('id', U53);
 
-export const ITEM = defineRecord<Item>({
-  owner: defineVariant<Owner>({ account: ID, draw: ID, burned: null }),
-  issuer: U32,
-  price: defineOptional(U64),
-  name: NAME,
-  version: U64,
-  edition: defineOptional(defineRecord<Edition>({ collection: U53, serial: U53 })),
-});
+export const ITEM: Codec<Item> = mergeRecords(
+  defineRecord({
+    owner: defineVariant<Owner>({ account: ID, draw: ID, burned: null, table: ID }),
+    issuer: U32,
+  }),
+  mergeRecords(
+    ASKING_PRICE,
+    defineRecord({
+      name: NAME,
+      version: U64,
+      edition: defineOptional(defineRecord<Edition>({ collection: U53, serial: U53 })),
+    }),
+  ),
+);
 
 export const BURNED_ITEM: Item = {
   owner: { type: 'burned' },

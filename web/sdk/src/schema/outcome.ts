@@ -57,6 +57,18 @@ const FAILURES = [
   'channel_number_early',
   'sales_suspended',
   'key_change_limit_exceeded',
+  'unknown_asset',
+  'not_asset_issuer',
+  'asset_mismatch',
+  'unknown_table',
+  'table_not_open',
+  'not_table_creator',
+  'stock_below_minimum',
+  'expiry_time_passed',
+  'commission_too_high',
+  'unknown_offer',
+  'not_bidder',
+  'item_not_covered',
 ] as const;
 
 /** Reason that an included transaction had no effect beyond its fee. */
@@ -71,7 +83,11 @@ export type Created =
   | { type: 'tickets'; firstTicket: number }
   | { type: 'validator'; id: number }
   | { type: 'collection'; id: number }
-  | { type: 'items'; firstItem: number };
+  | { type: 'items'; firstItem: number }
+  | { type: 'asset'; id: number }
+  | { type: 'table'; id: number }
+  | { type: 'plays'; playIndex: number }
+  | { type: 'offer'; id: number };
 
 /** The outcome of an included transaction. */
 export type Outcome = { type: 'applied'; created: Created } | { type: 'failed'; failure: Failure };
@@ -85,6 +101,10 @@ const CREATED = defineVariant<Created>({
   validator: ID,
   collection: ID,
   items: defineRecord({ firstItem: U53 }),
+  asset: ID,
+  table: ID,
+  plays: defineRecord({ playIndex: U32 }),
+  offer: ID,
 });
 
 export const OUTCOME = defineVariant<Outcome>({

@@ -91,7 +91,9 @@ export function computeEffect(
     }
     if (!isOwned(item)) continue;
     if (price === null) {
-      if (isOwned(oldItem) && oldItem?.price !== null) effect.unlistedItems.push(id);
+      const isCancelled =
+        oldItem?.price !== null || (oldItem.listing !== undefined && !item.listing);
+      if (isOwned(oldItem) && isCancelled) effect.unlistedItems.push(id);
     } else if (simulation.listedItems.has(id)) {
       const royalty = computeShare(price, simulation.getRoyaltyPpm(item, account));
       effect.listings.push({ item: name, price, proceeds: price - royalty });

@@ -208,10 +208,10 @@ export class Simulation {
       case 'list_item':
         this.#royaltyGuard.recordListing(operation.item);
         this.listedItems.add(operation.item);
-        this.#getOwnedItem(signer, operation.item).price = operation.price;
+        setPrice(this.#getOwnedItem(signer, operation.item), operation.price);
         break;
       case 'cancel_listing':
-        this.#getOwnedItem(signer, operation.item).price = null;
+        setPrice(this.#getOwnedItem(signer, operation.item), null);
         break;
       case 'burn_item':
         this.#getOwnedItem(signer, operation.item).owner = { type: 'burned' };
@@ -319,7 +319,8 @@ export class Simulation {
       if (prize.type === 'coins') continue;
       const item = this.#getOwnedItem(creator, prize.id);
       this.#royaltyGuard.recordPrize(this.#describeSale(item, creator));
-      [item.owner, item.price] = [{ type: 'draw', id }, null];
+      item.owner = { type: 'draw', id };
+      setPrice(item, null);
     }
     const escrow = computeEscrow(prizes, rules);
     if (escrow > 0n || filterRules(rules, 'prize_tier').some((tier) => tier.revenueSharePpm > 0))
@@ -483,7 +484,8 @@ export class Simulation {
   }
 
   #moveItem(item: Item, recipient: number): void {
-    [item.owner, item.price] = [{ type: 'account', id: recipient }, null];
+    item.owner = { type: 'account', id: recipient };
+    setPrice(item, null);
   }
 
   #debitCoins(id: number, amount: bigint, code: Failure = 'insufficient_balance'): void {
@@ -501,4 +503,9 @@ export class Simulation {
     const account = this.records.account.get(id);
     if (account) account.balance += amount;
   }
+}
+
+function setPrice(item: Item, price: bigint | null): void {
+  item.price = price;
+  delete item.listing;
 }

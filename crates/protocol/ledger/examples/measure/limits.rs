@@ -14,7 +14,7 @@ use crate::{execute_next_block, print_duration, print_memory};
 
 /// Number of the smallest transactions in a block of 20 MiB.
 const FULL_BLOCK_LENGTH: u32 = 280_000;
-const FULL_BLOCK_BYTES: u64 = 20 << 20;
+pub const FULL_BLOCK_BYTES: u64 = 20 << 20;
 const COIN_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
 
 /// Runs each scenario from genesis. Blocks that only prepare a scenario exceed the block size.
@@ -164,7 +164,7 @@ fn execute_operations(
     execute_next_block(ledger, &build_transactions(expiry, operations));
 }
 
-fn build_transactions(
+pub fn build_transactions(
     expiry: u64,
     operations: impl IntoIterator<Item = (u32, Operation)>,
 ) -> Vec<Transaction> {

@@ -2,9 +2,11 @@
 //!
 //! Usage: `measure [BLOCK_LENGTH] [STATE_COUNT] [BLOCK_COUNT]`, with defaults 15000, 3 and 120. Each
 //! block executes on a clone, while `STATE_COUNT` consecutive states are alive. The first half of
-//! the blocks is not timed. `measure limits` measures the most expensive blocks instead.
+//! the blocks is not timed. `measure limits` measures the most expensive blocks instead, and
+//! `measure market` those with assets, plays and offers.
 
 mod limits;
+mod market;
 mod workload;
 
 use std::collections::VecDeque;
@@ -24,10 +26,15 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::workload::{ROUND_INTERVAL_MS, Workload, build_genesis, build_parameters};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    if std::env::args().nth(1).as_deref() == Some("limits") {
-        limits::measure_limits();
-        return Ok(());
+    match std::env::args().nth(1).as_deref() {
+        Some("limits") => limits::measure_limits(),
+        Some("market") => market::measure_market(),
+        _ => measure_workload()?,
     }
+    Ok(())
+}
+
+fn measure_workload() -> Result<(), Box<dyn Error>> {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
     let mut workload = Workload::new(parse_argument(1, 15_000)?);

@@ -4,10 +4,12 @@
 mod packing;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use dervanta_types::encoding::{append_encoding, append_varint};
 use dervanta_types::{
-    AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner, RecordVersion,
+    AccountId, Amount, Edition, EncodedPrice, Failure, ITEM_STATE_BYTES, Item, ItemId,
+    LISTING_STATE_BYTES, Listing, Owner, Record, RecordVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,11 +38,14 @@ pub(crate) struct ItemRow {
     pub price: Option<Amount>,
     pub version: RecordVersion,
     name: Name,
+    /// Replaces `price`. A packed row ends with it, so that any other row spends no byte on it.
+    #[serde(skip)]
+    pub listing: Option<Arc<Listing>>,
 }
 
 impl ItemRow {
     pub fn create_unlisted(owner: Owner, issuer: AccountId, name: Name) -> Self {
-        Self { owner, issuer, price: None, version: RecordVersion(0), name }
+        Self { owner, issuer, price: None, version: RecordVersion(0), name, listing: None }
     }
 
     /// Returns the fields of the item, if [`PlainItem`] has all that are set.
@@ -52,6 +57,7 @@ impl ItemRow {
                 price: None,
                 version,
                 name: Name::Interned(name_index),
+                listing: None,
             } => Some(PlainItem { owner, issuer, name_index, version }),
             _ => None,
         }
@@ -70,7 +76,7 @@ impl ItemRow {
         previous_account: AccountId,
         seed: Option<VersionSeed>,
     ) {
-        (self.owner, self.price) = (owner, None);
+        (self.owner, self.price, self.listing) = (owner, None, None);
         if let Some(seed) = seed {
             self.version = seed.derive_item_version(item, self.version);
         } else if owner.get_account().is_some_and(|account| account != previous_account) {
@@ -109,16 +115,18 @@ impl Layout for ItemLayout {
     type Record = Item;
     type Row = ItemRow;
     type Leaves = ByteStrings;
+    const RECORDS_PER_LEAF: usize = Item::RECORDS_PER_LEAF;
 
     fn create_row(&mut self, _: u64, item: Item) -> ItemRow {
-        let Item { owner, issuer, price, name, version, edition } = item;
+        let Item { owner, issuer, price, name, version, edition, listing } = item;
         let name = edition.map_or_else(|| self.intern_name(name), Name::Edition);
-        ItemRow { owner, issuer, price, version, name }
+        ItemRow { owner, issuer, price, version, name, listing: listing.map(Arc::from) }
     }
 
     /// The tuple has the fields of an [`Item`] in their order, and copies no name.
     fn encode_record(&self, _: u64, row: &ItemRow, buffer: &mut Vec<u8>) {
-        let (ItemRow { owner, issuer, price, version, .. }, edition) = (row, row.get_edition());
+        let (ItemRow { owner, issuer, version, .. }, edition) = (row, row.get_edition());
+        let price = EncodedPrice::new(row.price, row.listing.as_deref());
         self.read_name(row, |name| {
             append_encoding(&(owner, issuer, price, name, version, edition), buffer);
         });
@@ -127,7 +135,11 @@ impl Layout for ItemLayout {
     fn measure_row(&self, row: &ItemRow) -> u64 {
         match row.owner {
             Owner::Burned => 0,
-            _ => ITEM_STATE_BYTES + self.read_name(row, str::len) as u64,
+            _ => {
+                ITEM_STATE_BYTES
+                    + self.read_name(row, str::len) as u64
+                    + row.listing.as_ref().map_or(0, |_| LISTING_STATE_BYTES)
+            }
         }
     }
 
@@ -187,7 +199,8 @@ impl ItemTable {
         let row = self.get_row(item.0)?;
         let name = self.get_layout().read_name(&row, str::to_owned);
         let ItemRow { owner, issuer, price, version, .. } = row;
-        Some(Item { owner, issuer, price, name, version, edition: row.get_edition() })
+        let listing = row.listing.as_deref().copied().map(Box::new);
+        Some(Item { owner, issuer, price, name, version, edition: row.get_edition(), listing })
     }
 
     /// Applies `edit` to `item`, unless that is unknown or burned.

@@ -51,10 +51,16 @@ impl<'a> PackedRow<'a> {
         match self.read_plain_item() {
             Some(PlainItem { owner, issuer, name_index, version }) => {
                 let (owner, name) = (Owner::Account(owner), Name::Interned(name_index));
-                ItemRow { owner, issuer, price: None, version, name }
+                ItemRow { owner, issuer, price: None, version, name, listing: None }
             }
             None if self.is_burned() => ItemRow::default(),
-            None => decode(self.split_encoding().0).expect("pack_row has encoded the row"),
+            None => {
+                let (row, suffix) = postcard::take_from_bytes(self.split_encoding().0)
+                    .expect("pack_row has encoded the row");
+                let listing = (!suffix.is_empty())
+                    .then(|| decode(suffix).expect("pack_row has encoded the listing"));
+                ItemRow { listing, ..row }
+            }
         }
     }
 
@@ -128,7 +134,8 @@ pub(crate) fn pack_row(row: &ItemRow, buffer: &mut Vec<u8>) {
     } else if row.owner == Owner::Burned {
         buffer.push(BURNED_HEADER);
     } else {
-        let encoding = encode(row);
+        let mut encoding = encode(row);
+        row.listing.iter().for_each(|listing| append_encoding(listing, &mut encoding));
         append_encoding(&(ENCODED_HEADER, encoding.len()), buffer);
         buffer.extend_from_slice(&encoding);
     }
@@ -159,6 +166,7 @@ mod tests {
                         price: None,
                         version,
                         name,
+                        listing: None,
                     }));
                 }
             }

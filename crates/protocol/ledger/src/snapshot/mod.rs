@@ -4,6 +4,7 @@
 //! snapshot fails at its first false frame, and never takes more memory than the true one.
 
 mod frames;
+mod market;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use dervanta_types::{
 use self::frames::{
     DRAW_FRAME_LEVEL, FRAME_LEVEL, MAX_FRAME_BYTES, read_array, read_tree, write_tree,
 };
+use self::market::{read_market, write_market};
 use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
 use crate::ledger::ReplayRoots;
@@ -110,7 +112,8 @@ impl Ledger {
         let mut runs = buckets.iter_leaves(0).flat_map(|(_, bucket)| &bucket.runs);
         runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))?;
         write_sparse_table(writer, &self.key_histories)?;
-        write_sparse_table(writer, &self.channels)
+        write_sparse_table(writer, &self.channels)?;
+        write_market(writer, &self.market)
     }
 
     fn read_trees(
@@ -142,6 +145,7 @@ impl Ledger {
             replay_set,
             key_histories,
             channels,
+            market: read_market(reader, extension_roots)?,
             bonds,
             burned,
             congestion,
@@ -167,15 +171,23 @@ fn write_table<L: Layout>(
     })
 }
 
-fn read_table<L: Layout<Record: CheckedRecord>>(
+fn read_table<L: Layout<Record: CheckedRecord + Record>>(
     reader: &mut dyn Read,
     summary: &LedgerSummary,
     frame_level: usize,
 ) -> Result<Table<L>, LedgerSnapshotError> {
     let row_count = L::Record::get_record_count(summary);
+    read_rows(reader, &L::Record::get_table_root(summary, &[]), row_count, frame_level)
+}
+
+fn read_rows<L: Layout<Record: CheckedRecord>>(
+    reader: &mut dyn Read,
+    root: &MerkleRoot,
+    row_count: u64,
+    frame_level: usize,
+) -> Result<Table<L>, LedgerSnapshotError> {
     require_match(row_count <= L::MAX_ROW_COUNT)?;
     let mut table = Table::<L>::with_row_count(row_count);
-    let root = &L::Record::get_table_root(summary, &[]);
     require_match(table.get_root().leaf_count == root.leaf_count)?;
     read_tree(reader, root, frame_level, &mut |leaves| {
         table.load_leaves(&leaves, |bytes, row_count| {

@@ -11,6 +11,7 @@ mod groups;
 mod growth;
 mod keys;
 mod listing_sequences;
+mod market;
 mod migration;
 mod operations;
 mod prices;

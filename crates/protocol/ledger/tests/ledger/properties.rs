@@ -54,7 +54,9 @@ fn conserves_coins_and_keeps_one_owner_for_each_item() {
             for id in (0..ledger.get_summary().item_count).map(ItemId) {
                 match ledger.get_item(id).unwrap().owner {
                     Owner::Draw(draw) => assert_eq!(prize_owners.get(&id), Some(&draw)),
-                    Owner::Account(_) | Owner::Burned => assert_eq!(prize_owners.get(&id), None),
+                    Owner::Account(_) | Owner::Burned | Owner::Table(_) => {
+                        assert_eq!(prize_owners.get(&id), None)
+                    }
                 }
             }
         });

@@ -136,6 +136,7 @@ impl Quotas {
                 | Operation::RecoverAccount { .. }
                 | Operation::CreateCollection(_)
                 | Operation::MintEditions { .. }
+                | Operation::Market(_)
                 | Operation::CreateDrawWithRules { .. }
                 | Operation::BuyTicketsWithTotal { .. } => {}
             }

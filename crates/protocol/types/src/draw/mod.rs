@@ -3,6 +3,8 @@
 mod rules;
 mod ticket_list;
 
+use std::borrow::Cow;
+
 use dervanta_crypto::{Hash, Sampler};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -10,7 +12,9 @@ use utoipa::ToSchema;
 pub use self::rules::*;
 pub use self::ticket_list::*;
 use crate::encoding::{deserialize_bounded_list, hash_value};
-use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES, Parameters};
+use crate::{
+    AccountId, Amount, AssetId, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES, Parameters,
+};
 
 /// Maximum length of a ticket list. A draw that reaches it is sold out.
 pub const MAX_PURCHASE_COUNT: u32 = 10_000_000;
@@ -43,6 +47,29 @@ pub enum Prize {
     Coins(Amount),
     /// An item that the creator owns.
     Item(ItemId),
+    /// Units of an asset from the creator's holding.
+    Asset {
+        /// An asset other than the coin.
+        asset: AssetId,
+        /// Number of its smallest units.
+        amount: Amount,
+    },
+}
+
+impl Prize {
+    /// Returns the prize of `amount` of any `asset`.
+    pub fn from_amount(asset: AssetId, amount: Amount) -> Self {
+        if asset == AssetId::COIN { Self::Coins(amount) } else { Self::Asset { asset, amount } }
+    }
+
+    /// Returns the asset and the amount, unless the prize is an item.
+    pub fn get_amount(self) -> Option<(AssetId, Amount)> {
+        match self {
+            Self::Coins(amount) => Some((AssetId::COIN, amount)),
+            Self::Asset { asset, amount } => Some((asset, amount)),
+            Self::Item(_) => None,
+        }
+    }
 }
 
 /// The rules of a draw, fixed at its creation.
@@ -50,7 +77,7 @@ pub enum Prize {
 pub struct DrawTerms {
     /// Display name.
     pub name: String,
-    /// Price of one ticket.
+    /// Price of one ticket, in coins unless the draw has the rule `asset`.
     pub ticket_price: Amount,
     /// Sales end with the purchase that reaches this number of tickets.
     pub ticket_cap: u32,
@@ -66,7 +93,7 @@ pub struct DrawTerms {
 pub struct Winner {
     /// Number of the winning ticket.
     pub ticket: u32,
-    /// Holder of that ticket.
+    /// Holder of that ticket. With fixed odds, the creator holds the unsold tickets.
     pub account: AccountId,
 }
 
@@ -166,6 +193,21 @@ impl Draw {
             && self.terms.close_time_ms
                 > time_ms.saturating_sub(parameters.get_close_tolerance_ms())
             && self.count_remaining_tickets() > 0
+    }
+
+    /// Returns the winners for the complete ticket list `purchases`. `randomness` is the result of
+    /// [`Self::select_randomness`].
+    pub fn select_winners(
+        &self,
+        randomness: &Hash,
+        id: DrawId,
+        purchases: &[Purchase],
+    ) -> Vec<Winner> {
+        let mut purchases = Cow::Borrowed(purchases);
+        if let ticket_count @ 1.. = self.count_drawn_tickets().saturating_sub(self.ticket_count) {
+            purchases.to_mut().push(Purchase { buyer: self.creator, ticket_count });
+        }
+        select_winners(randomness, id, &purchases, self.count_prizes())
     }
 
     /// Returns whether the draw is settled, cancelled or refunded, and so holds nothing in escrow.

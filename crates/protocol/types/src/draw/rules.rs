@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::beacon::BeaconResponse;
-use crate::{Amount, ChainId, Document, Draw, DrawTerms, Prize};
+use crate::{Amount, AssetId, ChainId, Document, Draw, DrawTerms, Prize};
 
 /// Maximum number of rules that the creator of a draw sets.
 pub const MAX_RULE_COUNT: usize = 32;
@@ -21,7 +21,7 @@ pub const MAX_REFUND_COUNT: u32 = 1_000_000;
 pub struct PrizeTier {
     /// Number of prizes.
     pub winner_count: u32,
-    /// Coins from the creator's balance for each winner.
+    /// What each winner receives from the creator, in the draw's asset.
     pub amount: Amount,
     /// Millionths of the ticket revenue that the tier's winners also share equally.
     pub revenue_share_ppm: u32,
@@ -55,6 +55,17 @@ pub enum DrawRule {
     /// The beacon that decides the draw, instead of that of `closing_height + 1`. Only the genesis
     /// of a relaunch sets this rule, as the last one of a closed draw.
     PreviousBeacon(Box<PreviousBeacon>),
+    /// The asset of the ticket price, of the tiers and of any refund, instead of the coin.
+    Asset(AssetId),
+    /// The winning tickets are drawn among `ticket_cap`. The prize of an unsold one returns.
+    FixedOdds,
+}
+
+pub(crate) fn find_asset(rules: &[DrawRule]) -> Option<AssetId> {
+    rules.iter().find_map(|rule| match *rule {
+        DrawRule::Asset(asset) => Some(asset),
+        _ => None,
+    })
 }
 
 fn iter_tiers(rules: &[DrawRule]) -> impl Iterator<Item = &PrizeTier> {
@@ -78,20 +89,40 @@ impl DrawTerms {
         winner_counts.fold(self.prizes.len(), usize::saturating_add)
     }
 
-    /// Returns the coins that the creator escrows for the prizes and for the tiers in `rules`.
-    pub fn sum_coin_prizes(&self, rules: &[DrawRule]) -> u128 {
-        let amounts = self.prizes.iter().map(|prize| match prize {
-            Prize::Coins(amount) => u128::from(amount.0),
-            Prize::Item(_) => 0,
-        });
-        let tier_amounts =
-            iter_tiers(rules).map(|tier| u128::from(tier.amount.0) * u128::from(tier.winner_count));
-        amounts.chain(tier_amounts).sum()
+    /// Returns whether a draw with `rules` has an asset or fixed odds.
+    pub fn uses_market(&self, rules: &[DrawRule]) -> bool {
+        self.prizes.iter().any(|prize| matches!(prize, Prize::Asset { .. }))
+            || rules.iter().any(|rule| matches!(rule, DrawRule::Asset(_) | DrawRule::FixedOdds))
     }
 
-    /// Returns whether a draw with `rules` has a coin prize or a share of its revenue as a prize.
-    pub(crate) fn has_coin_prize(&self, rules: &[DrawRule]) -> bool {
-        self.sum_coin_prizes(rules) > 0 || iter_tiers(rules).any(|tier| tier.revenue_share_ppm > 0)
+    /// Returns the amounts that the creator escrows for the prizes and for the tiers in `rules`,
+    /// except for the first `skipped_count` prizes.
+    pub fn iter_escrowed_amounts(
+        &self,
+        rules: &[DrawRule],
+        skipped_count: usize,
+    ) -> impl Iterator<Item = (AssetId, u128)> {
+        let amounts = self.prizes.iter().skip(skipped_count).filter_map(|prize| prize.get_amount());
+        let asset = find_asset(rules).unwrap_or(AssetId::COIN);
+        let mut end_index = self.prizes.len();
+        let tier_amounts = iter_tiers(rules).map(move |tier| {
+            end_index += tier.winner_count as usize;
+            let count = end_index.saturating_sub(skipped_count).min(tier.winner_count as usize);
+            (asset, u128::from(tier.amount.0) * count as u128)
+        });
+        amounts.map(|(asset, amount)| (asset, amount.0.into())).chain(tier_amounts)
+    }
+
+    /// Returns the coins that the creator escrows for the prizes and for the tiers in `rules`.
+    pub fn sum_coin_prizes(&self, rules: &[DrawRule]) -> u128 {
+        let amounts = self.iter_escrowed_amounts(rules, 0);
+        amounts.filter_map(|(asset, amount)| (asset == AssetId::COIN).then_some(amount)).sum()
+    }
+
+    /// Returns whether a draw with `rules` has an amount or a share of its revenue as a prize.
+    pub(crate) fn has_amount_prize(&self, rules: &[DrawRule]) -> bool {
+        self.iter_escrowed_amounts(rules, 0).any(|(_, amount)| amount > 0)
+            || iter_tiers(rules).any(|tier| tier.revenue_share_ppm > 0)
     }
 
     /// Returns the price of `ticket_count` tickets.
@@ -121,6 +152,17 @@ impl Draw {
     /// Returns the number of prizes, including those of the tiers.
     pub fn count_prizes(&self) -> usize {
         self.terms.count_prizes(&self.rules)
+    }
+
+    /// Returns the asset of the ticket price and of the tiers.
+    pub fn get_asset(&self) -> AssetId {
+        find_asset(&self.rules).unwrap_or(AssetId::COIN)
+    }
+
+    /// Returns the number of tickets among which the winners are drawn.
+    pub fn count_drawn_tickets(&self) -> u32 {
+        let has_fixed_odds = self.rules.contains(&DrawRule::FixedOdds);
+        if has_fixed_odds { self.terms.ticket_cap } else { self.ticket_count }
     }
 
     /// Returns the maximum number of tickets for each account, if there is one.
@@ -169,23 +211,28 @@ impl Draw {
     /// Returns the prize of each winner, in order, if the draw settles with its current tickets.
     pub fn iter_awarded_prizes(&self) -> impl Iterator<Item = Prize> {
         let tier_prizes = self.iter_tier_awards().flat_map(|(tier, winner_count, share)| {
-            let prize = Prize::Coins(Amount(tier.amount.0.saturating_add(share.0)));
+            let prize =
+                Prize::from_amount(self.get_asset(), Amount(tier.amount.0.saturating_add(share.0)));
             std::iter::repeat_n(prize, winner_count as usize)
         });
-        self.terms.prizes.iter().copied().take(self.ticket_count as usize).chain(tier_prizes)
+        self.terms
+            .prizes
+            .iter()
+            .copied()
+            .take(self.count_drawn_tickets() as usize)
+            .chain(tier_prizes)
     }
 
-    /// Returns the coins among [`Self::iter_awarded_prizes`].
-    pub fn sum_awarded_coins(&self) -> Amount {
-        let listed_coins =
-            self.terms.prizes.iter().take(self.ticket_count as usize).map(|prize| match prize {
-                Prize::Coins(amount) => amount.0,
-                Prize::Item(_) => 0,
-            });
-        let tier_coins = self.iter_tier_awards().map(|(tier, winner_count, share)| {
+    /// Returns the total of `asset` among [`Self::iter_awarded_prizes`].
+    pub fn sum_awarded_amounts(&self, asset: AssetId) -> Amount {
+        let listed_amounts = (self.terms.prizes.iter().take(self.count_drawn_tickets() as usize))
+            .filter_map(|prize| prize.get_amount())
+            .filter_map(|(prize_asset, amount)| (prize_asset == asset).then_some(amount.0));
+        let tier_awards = self.iter_tier_awards().filter(|_| self.get_asset() == asset);
+        let tier_amounts = tier_awards.map(|(tier, winner_count, share)| {
             tier.amount.0.saturating_add(share.0).saturating_mul(winner_count.into())
         });
-        Amount(listed_coins.chain(tier_coins).fold(0, u64::saturating_add))
+        Amount(listed_amounts.chain(tier_amounts).fold(0, u64::saturating_add))
     }
 
     /// Returns the part of [`Self::iter_awarded_prizes`] that the ticket revenue pays.
@@ -195,7 +242,8 @@ impl Draw {
 
     /// Returns each tier that has a winner, the number of those, and the revenue share of each.
     fn iter_tier_awards(&self) -> impl Iterator<Item = (&PrizeTier, u32, Amount)> {
-        let mut remaining_count = self.ticket_count.saturating_sub(self.terms.prizes.len() as u32);
+        let mut remaining_count =
+            self.count_drawn_tickets().saturating_sub(self.terms.prizes.len() as u32);
         iter_tiers(&self.rules).map_while(move |tier| {
             let winner_count = tier.winner_count.min(remaining_count);
             remaining_count -= winner_count;

@@ -13,7 +13,8 @@ use super::{
 };
 use crate::encoding::deserialize_bounded_list;
 use crate::{
-    AccountId, Cosigner, GroupOperation, MAX_GROUP_LENGTH, MAX_MEMO_BYTES, ProtocolVersion,
+    AccountId, Cosigner, GroupOperation, MAX_GROUP_LENGTH, MAX_MEMO_BYTES, MAX_SETTLEMENT_WEIGHT,
+    ProtocolVersion,
 };
 
 /// An optional part of a transaction.
@@ -185,6 +186,9 @@ impl TransactionBody {
         if self.get_signer(*payer_index).and_then(Cosigner::get_account).is_none() {
             return Err(FormError::InvalidPayer(*payer_index));
         }
+        if self.get_settlement_weight() > MAX_SETTLEMENT_WEIGHT {
+            return Err(FormError::SettlementTooLarge);
+        }
         self.iter_operations().enumerate().try_for_each(|(operation_index, operation)| {
             self.check_group_operation(operation_index, operation)
                 .map_err(|cause| FormError::InOperation { operation_index, cause: cause.into() })
@@ -221,6 +225,7 @@ impl TransactionBody {
             | RecoverAccount { .. }
             | CreateCollection(_)
             | MintEditions { .. }
+            | Market(_)
             | CreateDrawWithRules { .. }
             | BuyTicketsWithTotal { .. } => {}
         }

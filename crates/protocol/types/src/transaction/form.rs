@@ -12,7 +12,7 @@ pub const MAX_NAME_BYTES: usize = 128;
 /// Maximum number of prizes that the terms of a draw list. Tiers add to them.
 pub const MAX_PRIZE_COUNT: usize = 256;
 /// Width of an ID or a serial number, which JSON readers must not round.
-const ID_BIT_COUNT: u32 = 53;
+pub(crate) const ID_BIT_COUNT: u32 = 53;
 
 /// Reason that a transaction is invalid in every state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +65,14 @@ pub enum FormError {
     NotAscending(&'static str),
     #[error("a precondition names a channel of account {0}, which does not sign the transaction")]
     ChannelOfNonSigner(AccountId),
+    #[error("item {0} can be won only once, so its outcome needs a series and a weight of 1")]
+    RepeatableItemPrize(ItemId),
+    #[error("a draw with fixed_odds cannot have a tier with a revenue_share_ppm")]
+    RevenueShareWithFixedOdds,
+    #[error("a transaction may either buy at most {MAX_PLAY_COUNT} plays or close one table")]
+    SettlementTooLarge,
+    #[error("an operation with an asset, a table, an offer or fixed odds needs a max_fee")]
+    MaxFeeRequired,
     #[error("operation {operation_index}: {cause}")]
     InOperation { operation_index: usize, cause: Box<FormError> },
 }
@@ -99,6 +107,7 @@ impl Operation {
                 check_width("collection", collection.0, ID_BIT_COUNT)?;
                 check_count("count", *count, MAX_MINT_COUNT)
             }
+            Self::Market(operation) => operation.check_form(),
             Self::CreateAccount { .. }
             | Self::Transfer { .. }
             | Self::Bond(_)
@@ -126,7 +135,7 @@ impl DrawTerms {
         let (prize_count, ticket_cap) = (self.count_prizes(rules), self.ticket_cap);
         self.prizes.iter().try_for_each(|prize| match prize {
             Prize::Item(item) => check_width("item", item.0, ID_BIT_COUNT),
-            Prize::Coins(_) => Ok(()),
+            Prize::Coins(_) | Prize::Asset { .. } => Ok(()),
         })?;
         check_count("ticket_cap", ticket_cap, u32::MAX)?;
         check_rules(rules, ticket_cap)?;
@@ -157,16 +166,19 @@ fn check_rules(rules: &[DrawRule], ticket_cap: u32) -> Result<(), FormError> {
             DrawRule::MinTicketCount(count) => {
                 check_count("min_ticket_count", *count, ticket_cap.min(MAX_REFUND_COUNT))
             }
-            DrawRule::FixedDate => Ok(()),
+            DrawRule::FixedDate | DrawRule::Asset(_) | DrawRule::FixedOdds => Ok(()),
             DrawRule::AdmissionKey(key) => check_key("admission_key", key),
             DrawRule::Document(document) => check_document(document),
             DrawRule::PreviousBeacon(_) => Err(FormError::ReservedRule),
         }?;
     }
+    if total_share_ppm > 0 && rules.contains(&DrawRule::FixedOdds) {
+        return Err(FormError::RevenueShareWithFixedOdds);
+    }
     check_maximum("the sum of revenue_share_ppm", total_share_ppm, MAX_SHARE_PPM.into())
 }
 
-fn check_name(name: &str) -> Result<(), FormError> {
+pub(crate) fn check_name(name: &str) -> Result<(), FormError> {
     if name.len() > MAX_NAME_BYTES { Err(FormError::NameTooLong(name.len())) } else { Ok(()) }
 }
 
@@ -178,7 +190,7 @@ fn check_key(field: &'static str, key: &Ed25519PublicKey) -> Result<(), FormErro
     if is_weak_key(key) { Err(FormError::WeakKey(field)) } else { Ok(()) }
 }
 
-pub(super) fn check_count<T: Into<u64>>(
+pub(crate) fn check_count<T: Into<u64>>(
     field: &'static str,
     count: T,
     maximum: T,
@@ -189,7 +201,7 @@ pub(super) fn check_count<T: Into<u64>>(
     }
 }
 
-pub(super) fn check_maximum<T: Into<u64>>(
+pub(crate) fn check_maximum<T: Into<u64>>(
     field: &'static str,
     value: T,
     maximum: T,
@@ -198,7 +210,7 @@ pub(super) fn check_maximum<T: Into<u64>>(
     if value > maximum { Err(FormError::AboveMaximum { field, value, maximum }) } else { Ok(()) }
 }
 
-pub(super) fn check_width(
+pub(crate) fn check_width(
     field: &'static str,
     value: u64,
     bit_count: u32,

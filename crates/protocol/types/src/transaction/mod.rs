@@ -4,6 +4,9 @@ mod entry;
 mod extension;
 mod form;
 mod group;
+mod market_form;
+mod market_operation;
+mod market_reference;
 mod operation;
 mod precondition;
 mod reference;
@@ -16,6 +19,7 @@ pub use self::entry::*;
 pub use self::extension::*;
 pub use self::form::*;
 pub use self::group::*;
+pub use self::market_operation::*;
 pub use self::operation::*;
 pub use self::precondition::*;
 pub use self::reference::RecordId;
@@ -92,6 +96,10 @@ impl TransactionBody {
         self.extensions.iter().try_for_each(|extension| extension.check_form(self))?;
         match (self.get_group(), &self.operation) {
             (Some(group), _) => self.check_group(group)?,
+            (None, operation) if operation.uses_market() => {
+                self.max_fee.ok_or(FormError::MaxFeeRequired)?;
+                operation.check_form()?;
+            }
             (None, operation @ Operation::CreateDrawWithRules { .. }) => operation.check_form()?,
             (None, operation) if !self.get_preconditions().is_empty() => {
                 self.check_operation(operation)?
@@ -109,6 +117,11 @@ impl TransactionBody {
         (self.iter_operations().map(Operation::get_min_version))
             .chain(self.extensions.iter().map(TransactionExtension::get_min_version))
             .fold(format_version, Ord::max)
+    }
+
+    /// Returns whether [`Operation::uses_market`] holds for any operation.
+    pub fn uses_market(&self) -> bool {
+        self.iter_operations().any(Operation::uses_market)
     }
 
     /// Returns the greatest distance from an including block to `expiry`.
@@ -150,6 +163,7 @@ impl TransactionBody {
             | Operation::RecoverAccount { .. }
             | Operation::CreateCollection(_)
             | Operation::MintEditions { .. }
+            | Operation::Market(_)
             | Operation::CreateDrawWithRules { .. }
             | Operation::BuyTicketsWithTotal { .. } => Ok(()),
         }

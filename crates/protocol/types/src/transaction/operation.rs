@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use crate::encoding::deserialize_bounded_list;
 use crate::{
     AccountId, Amount, BondRequest, CollectionId, CollectionTerms, DrawId, DrawRule, DrawTerms,
-    Evidence, ItemId, MAX_RULE_COUNT, ProtocolVersion, ValidatorId,
+    Evidence, ItemId, MAX_RULE_COUNT, MarketOperation, ProtocolVersion, ValidatorId,
 };
 
 /// The effect that a transaction requests.
@@ -138,14 +138,44 @@ pub enum Operation {
         /// Must equal the price of all the tickets.
         total: Amount,
     },
+    /// An operation on an asset, a listing with terms, a prize table or an offer.
+    Market(Box<MarketOperation>),
+}
+
+impl From<MarketOperation> for Operation {
+    fn from(operation: MarketOperation) -> Self {
+        Self::Market(Box::new(operation))
+    }
 }
 
 impl Operation {
+    /// Returns the content of [`Self::Market`].
+    #[inline]
+    pub fn get_market_operation(&self) -> Option<&MarketOperation> {
+        if let Self::Market(operation) = self { Some(operation) } else { None }
+    }
+
+    /// Returns the item, if the operation lists one.
+    pub fn get_listed_item(&self) -> Option<ItemId> {
+        if let Some(&MarketOperation::ListItem { item, .. }) = self.get_market_operation() {
+            return Some(item);
+        }
+        if let Self::ListItem { item, .. } = *self { Some(item) } else { None }
+    }
+
+    /// Returns whether this is a [`MarketOperation`], or creates a draw with an asset or fixed odds.
+    pub fn uses_market(&self) -> bool {
+        self.get_market_operation().is_some()
+            || self.get_draw_terms().is_some_and(|(terms, rules)| terms.uses_market(rules))
+    }
+
     /// Returns the first version whose blocks may hold the operation.
     pub fn get_min_version(&self) -> ProtocolVersion {
         use Operation::*;
 
         match self {
+            Market(_) => ProtocolVersion::V4,
+            CreateDraw(_) | CreateDrawWithRules { .. } if self.uses_market() => ProtocolVersion::V4,
             CreateAccount { .. }
             | Transfer { .. }
             | MintItem { .. }
@@ -176,6 +206,7 @@ impl Operation {
         match *self {
             Self::BuyTickets { draw, ticket_count }
             | Self::BuyTicketsWithTotal { draw, ticket_count, .. } => Some((draw, ticket_count)),
+            Self::Market(ref operation) => operation.get_purchase(),
             Self::CreateAccount { .. }
             | Self::Transfer { .. }
             | Self::MintItem { .. }
@@ -223,6 +254,7 @@ impl Operation {
             | Self::RecoverAccount { .. }
             | Self::CreateCollection(_)
             | Self::MintEditions { .. }
+            | Self::Market(_)
             | Self::BuyTicketsWithTotal { .. } => None,
         }
     }
@@ -250,6 +282,7 @@ impl Operation {
             | Self::SetRecoveryKey { .. }
             | Self::CreateCollection(_)
             | Self::MintEditions { .. }
+            | Self::Market(_)
             | Self::CreateDrawWithRules { .. }
             | Self::BuyTicketsWithTotal { .. } => None,
         }

@@ -221,6 +221,12 @@ impl TransactionBody {
                     let items = list_existing_items(operation, reference_mask);
                     keys.extend(items.map(PreconditionKey::Item));
                 }
+                Market(ref market_operation) => {
+                    if market_operation.needs_item_versions() {
+                        let items = list_existing_items(operation, reference_mask);
+                        keys.extend(items.map(PreconditionKey::Item));
+                    }
+                }
                 SetRecoveryKey { .. } => {
                     keys.extend(self.list_requesters()[index].map(PreconditionKey::Recovery))
                 }

@@ -3,7 +3,10 @@
 use std::borrow::Cow;
 
 use super::{Cosigner, FormError, GroupOperation, Operation, TransactionBody};
-use crate::{AccountId, CollectionId, Created, DrawId, ItemId, Prize};
+use crate::{
+    AccountId, AssetId, CollectionId, Created, DrawId, DrawRule, DrawTerms, ItemId, OfferId, Prize,
+    TableId,
+};
 
 /// The ID of a record of any kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -16,6 +19,12 @@ pub enum RecordId {
     Draw(DrawId),
     /// A collection.
     Collection(CollectionId),
+    /// An asset.
+    Asset(AssetId),
+    /// A prize table.
+    Table(TableId),
+    /// An offer.
+    Offer(OfferId),
 }
 
 impl RecordId {
@@ -26,6 +35,9 @@ impl RecordId {
             Self::Item(id) => id.0,
             Self::Draw(id) => id.0,
             Self::Collection(id) => id.0,
+            Self::Asset(id) => id.0.into(),
+            Self::Table(id) => id.0,
+            Self::Offer(id) => id.0,
         }
     }
 }
@@ -38,17 +50,23 @@ impl Created {
             Self::Item(id) | Self::Items { first_item: id } => Some(RecordId::Item(id)),
             Self::Draw(id) => Some(RecordId::Draw(id)),
             Self::Collection(id) => Some(RecordId::Collection(id)),
-            Self::Nothing | Self::Tickets { .. } | Self::Validator(_) => None,
+            Self::Asset(id) => Some(RecordId::Asset(id)),
+            Self::Table(id) => Some(RecordId::Table(id)),
+            Self::Offer(id) => Some(RecordId::Offer(id)),
+            Self::Nothing | Self::Tickets { .. } | Self::Plays { .. } | Self::Validator(_) => None,
         }
     }
 }
 
 /// A field of an operation that can hold a reference.
-enum IdField<'a> {
+pub(crate) enum IdField<'a> {
     Account(&'a mut AccountId),
     Item(&'a mut ItemId),
     Draw(&'a mut DrawId),
     Collection(&'a mut CollectionId),
+    Asset(&'a mut AssetId),
+    Table(&'a mut TableId),
+    Offer(&'a mut OfferId),
 }
 
 impl IdField<'_> {
@@ -58,6 +76,9 @@ impl IdField<'_> {
             Self::Item(id) => id.to_index(),
             Self::Draw(id) => id.to_index(),
             Self::Collection(id) => id.to_index(),
+            Self::Asset(id) => id.to_index(),
+            Self::Table(id) => id.to_index(),
+            Self::Offer(id) => id.to_index(),
         }
     }
 
@@ -68,6 +89,9 @@ impl IdField<'_> {
             (Self::Item(field), RecordId::Item(id)) => **field = id,
             (Self::Draw(field), RecordId::Draw(id)) => **field = id,
             (Self::Collection(field), RecordId::Collection(id)) => **field = id,
+            (Self::Asset(field), RecordId::Asset(id)) => **field = id,
+            (Self::Table(field), RecordId::Table(id)) => **field = id,
+            (Self::Offer(field), RecordId::Offer(id)) => **field = id,
             _ => return None,
         }
         Some(())
@@ -94,13 +118,9 @@ fn list_id_fields(operation: &mut Operation) -> Vec<IdField<'_>> {
         MintEditions { collection, recipient, .. } => {
             vec![IdField::Collection(collection), IdField::Account(recipient)]
         }
-        CreateDraw(terms) | CreateDrawWithRules { terms, .. } => {
-            let fields = terms.prizes.iter_mut().filter_map(|prize| match prize {
-                Prize::Item(item) => Some(IdField::Item(item)),
-                Prize::Coins(_) => None,
-            });
-            fields.collect()
-        }
+        CreateDraw(terms) => list_draw_fields(terms, &mut []),
+        CreateDrawWithRules { terms, rules } => list_draw_fields(terms, rules),
+        Market(operation) => operation.list_id_fields(),
         CreateAccount { .. }
         | MintItem { .. }
         | Bond(_)
@@ -113,6 +133,19 @@ fn list_id_fields(operation: &mut Operation) -> Vec<IdField<'_>> {
     }
 }
 
+fn list_draw_fields<'a>(terms: &'a mut DrawTerms, rules: &'a mut [DrawRule]) -> Vec<IdField<'a>> {
+    let prize_fields = terms.prizes.iter_mut().filter_map(|prize| match prize {
+        Prize::Item(item) => Some(IdField::Item(item)),
+        Prize::Asset { asset, .. } => Some(IdField::Asset(asset)),
+        Prize::Coins(_) => None,
+    });
+    let rule_fields = rules.iter_mut().filter_map(|rule| match rule {
+        DrawRule::Asset(asset) => Some(IdField::Asset(asset)),
+        _ => None,
+    });
+    prize_fields.chain(rule_fields).collect()
+}
+
 impl Operation {
     /// Returns the IDs in the operation's fields, in the order of the bits of a reference mask.
     pub fn list_record_ids(&self) -> Vec<RecordId> {
@@ -121,6 +154,9 @@ impl Operation {
             IdField::Item(id) => RecordId::Item(*id),
             IdField::Draw(id) => RecordId::Draw(*id),
             IdField::Collection(id) => RecordId::Collection(*id),
+            IdField::Asset(id) => RecordId::Asset(*id),
+            IdField::Table(id) => RecordId::Table(*id),
+            IdField::Offer(id) => RecordId::Offer(*id),
         };
         list_id_fields(&mut self.clone()).into_iter().map(copy_id).collect()
     }
@@ -192,6 +228,7 @@ impl GroupOperation {
             MintItem { .. } | MintEditions { .. } => Some(Created::Item(ItemId(0))),
             CreateDraw(_) | CreateDrawWithRules { .. } => Some(Created::Draw(DrawId(0))),
             CreateCollection(_) => Some(Created::Collection(CollectionId(0))),
+            Market(operation) => operation.get_created_kind(),
             Transfer { .. }
             | TransferItem { .. }
             | ListItem { .. }

@@ -114,7 +114,6 @@ impl RecordSource for ProofService {
         let next_beacon = self.head.get_beacon_after(state.tip.height);
         let reject =
             |code, cause| Err(state.create_error(code, format!("draw {id} {cause}")).into());
-        let prize_count = draw.count_prizes();
         let (closing_height, winners) = match (draw.status.clone(), next_beacon) {
             (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
             // The next block settles a closed draw, so its `closing_height` is the state's.
@@ -122,7 +121,7 @@ impl RecordSource for ProofService {
                 let randomness = compute_randomness(&self.genesis.chain_id, Some(&beacon));
                 let randomness = draw.select_randomness(&randomness);
                 let purchases = state.ledger.get_purchases(id).unwrap_or_default();
-                (closing_height, select_winners(&randomness, id, &purchases, prize_count))
+                (closing_height, draw.select_winners(&randomness, id, &purchases))
             }
             (DrawStatus::Closed { .. }, None) => {
                 return reject(ErrorCode::NotFinal, "is closed, and awaits the next beacon");

@@ -32,7 +32,8 @@ fn iter_wins(draw: &Draw) -> impl Iterator<Item = (Winner, Prize)> {
         DrawStatus::Settled { winners, .. } => &winners[..],
         _ => &[],
     };
-    winners.iter().copied().zip(draw.iter_awarded_prizes())
+    let wins = winners.iter().copied().zip(draw.iter_awarded_prizes());
+    wins.filter(|(winner, _)| winner.ticket < draw.ticket_count)
 }
 
 fn describe_purchase(
@@ -139,6 +140,7 @@ impl HistoryReader<'_> {
                 prize_count: 0,
                 won_coins: Amount(0),
                 won_items: Vec::new(),
+                won_assets: Vec::new(),
             };
             let tickets = first_ticket..first_ticket + ticket_count;
             for (_, prize) in wins.into_iter().filter(|(ticket, _)| tickets.contains(ticket)) {
@@ -146,6 +148,9 @@ impl HistoryReader<'_> {
                 match prize {
                     Prize::Coins(amount) => entry.won_coins.0 += amount.0,
                     Prize::Item(item) => entry.won_items.push(item),
+                    Prize::Asset { asset, amount } => {
+                        entry.won_assets.push(AssetAmount { asset, amount })
+                    }
                 }
             }
             Ok(entry)

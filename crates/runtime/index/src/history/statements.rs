@@ -35,15 +35,23 @@ impl BlockWriter {
     ) {
         let mut rows =
             (0..events.len()).filter_map(|index| build_row(transaction_index, &events[index..]));
-        let mut pending_fee = None;
+        // The payer, and the part of its fee that no stored row has yet.
+        let mut pending_fee: Option<(AccountId, Amount)> = None;
         while let Some((account, mut row)) = rows.next() {
+            if let Some((_, Amount(fee))) = pending_fee.filter(|&(payer, _)| payer == account) {
+                // A market operation can debit a further part of the fee.
+                let is_fee = |row: &StoredRow| row.cause == BalanceCause::Fee;
+                if !is_fee(&row) && rows.clone().any(|(_, later_row)| is_fee(&later_row)) {
+                    row.balance.0 += fee;
+                } else {
+                    (row.amount, row.fee.0) = (row.amount - i128::from(fee), row.fee.0 + fee);
+                    pending_fee = None;
+                }
+            }
             // A fee becomes part of the payer's next change in the transaction, if there is one.
             if row.cause == BalanceCause::Fee && rows.clone().any(|(other, _)| other == account) {
                 pending_fee = Some((account, row.fee));
                 continue;
-            }
-            if let Some((_, fee)) = pending_fee.take_if(|(payer, _)| *payer == account) {
-                (row.amount, row.fee) = (row.amount - i128::from(fee.0), fee);
             }
             self.insert_value(List::Statement(account), self.row_count, &row);
             self.row_count += 1;
@@ -57,9 +65,10 @@ fn build_row(
     events: &[TraceEvent],
 ) -> Option<(AccountId, StoredRow)> {
     let TraceEvent::Balance(change) = events[0] else { return None };
-    let BalanceChange { account, amount, balance, cause, counterparty, draw } = change;
+    let BalanceChange { account, amount, balance, cause, counterparty, draw, .. } = change;
     let fee = Amount(if cause == BalanceCause::Fee { amount.unsigned_abs() as u64 } else { 0 });
-    let is_sale = matches!(cause, BalanceCause::ItemSale | BalanceCause::Royalty);
+    let is_sale =
+        matches!(cause, BalanceCause::ItemSale | BalanceCause::Royalty | BalanceCause::Commission);
     let item = if is_sale { events.iter().find_map(get_bought_item) } else { None };
     let row =
         StoredRow { cause, amount, fee, balance, counterparty, item, draw, transaction_index };
@@ -68,7 +77,7 @@ fn build_row(
 
 fn get_bought_item(event: &TraceEvent) -> Option<ItemId> {
     match event {
-        TraceEvent::Operation { operation: Operation::BuyItem { item, .. }, .. } => Some(*item),
+        TraceEvent::Sale(sale) => Some(sale.item),
         _ => None,
     }
 }

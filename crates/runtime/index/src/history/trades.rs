@@ -16,6 +16,8 @@ pub(super) enum TradeCause {
     Sale { transaction_index: u32, price: Amount, royalty: Amount },
     Transfer { transaction_index: u32 },
     Prize(DrawId),
+    MarketSale { transaction_index: u32, payment: SalePayment },
+    PlayPrize,
 }
 
 impl BlockWriter {
@@ -33,11 +35,30 @@ impl BlockWriter {
                         TradeCause::Transfer { transaction_index },
                     );
                 }
-                TraceEvent::Sale(Sale { item, seller, buyer, price, royalty }) => {
-                    let cause = TradeCause::Sale { transaction_index, price, royalty };
+                TraceEvent::Sale(Sale { item, seller, buyer, payment, .. }) => {
+                    let cause = match payment {
+                        SalePayment {
+                            asset: AssetId::COIN,
+                            price,
+                            royalty,
+                            commission: Amount(0),
+                        } => TradeCause::Sale { transaction_index, price, royalty },
+                        _ => TradeCause::MarketSale { transaction_index, payment },
+                    };
                     self.add_trade(item, [seller, buyer], cause);
                 }
                 _ => {}
+            }
+        }
+    }
+
+    pub(super) fn add_play_prizes(&mut self, events: &[TraceEvent]) {
+        for event in events {
+            let TraceEvent::Play { creator, settled } = event else { continue };
+            for result in &settled.results {
+                if let Some(Prize::Item(item)) = result.prize {
+                    self.add_trade(item, [*creator, settled.play.recipient], TradeCause::PlayPrize);
+                }
             }
         }
     }
@@ -68,6 +89,10 @@ impl StateReader<'_> {
                         (TradeKind::Transfer, Some(transaction_index), None, None)
                     }
                     TradeCause::Prize(draw) => (TradeKind::Prize, None, None, Some(draw)),
+                    TradeCause::MarketSale { transaction_index, .. } => {
+                        (TradeKind::MarketSale, Some(transaction_index), None, None)
+                    }
+                    TradeCause::PlayPrize => (TradeKind::PlayPrize, None, None, None),
                 };
                 let transaction =
                     transaction_index.map(|index| self.load_transaction(height, index));
@@ -80,6 +105,10 @@ impl StateReader<'_> {
                     owner,
                     price,
                     royalty,
+                    payment: match cause {
+                        TradeCause::MarketSale { payment, .. } => Some(payment),
+                        _ => None,
+                    },
                     draw,
                     transaction_id: transaction.transpose()?.map(|transaction| transaction.id),
                 })

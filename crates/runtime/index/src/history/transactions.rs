@@ -41,12 +41,23 @@ impl BlockWriter {
     }
 }
 
-/// Returns the account whose coins, items or keys `event` changes without its signature. A new
+/// Returns the account whose balances, items or keys `event` changes without its signature. A new
 /// account is always credited, even with 0 coins.
 fn get_subject(event: &TraceEvent) -> Option<AccountId> {
     match event {
-        TraceEvent::Balance(BalanceChange { cause: BalanceCause::Royalty, amount: 0, .. }) => None,
-        TraceEvent::Balance(change) => Some(change.account),
+        TraceEvent::Balance(BalanceChange {
+            cause: BalanceCause::Royalty | BalanceCause::Commission,
+            amount: 0,
+            ..
+        }) => None,
+        TraceEvent::Balance(change) | TraceEvent::Holding(_, change) => Some(change.account),
+        TraceEvent::Sale(sale) => Some(sale.buyer),
+        TraceEvent::Operation { operation: Operation::Market(operation), .. } => {
+            match **operation {
+                MarketOperation::Play(request) => Some(request.recipient),
+                _ => None,
+            }
+        }
         TraceEvent::Operation {
             operation:
                 Operation::TransferItem { recipient: account, .. }

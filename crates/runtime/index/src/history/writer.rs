@@ -115,6 +115,8 @@ impl BlockWriter {
                 self.add_participants(index, &transactions[index as usize], events);
                 self.add_purchases(index, events);
                 self.add_trades(index, events);
+            } else {
+                self.add_play_prizes(events);
             }
         }
     }

@@ -59,8 +59,12 @@ impl TestChain {
         allocation.add_item(Item { price: Some(Amount(7)), ..build_item(1) });
         // Finished draws leave the state within a few blocks.
         let parameters = Parameters { recent_draw_bytes: 2_000, ..build_parameters() };
+        Self::from_fixture(seed, Fixture::from_builder(allocation, parameters))
+    }
+
+    pub fn from_fixture(seed: u64, genesis: Fixture) -> Arc<Self> {
         Arc::new(Self {
-            states: RwLock::new(vec![Fixture::from_builder(allocation, parameters)]),
+            states: RwLock::new(vec![genesis]),
             blocks: Mutex::default(),
             availability: Mutex::default(),
             retention_height: Mutex::default(),

@@ -5,6 +5,7 @@ mod damage;
 mod events;
 mod expectations;
 mod large_blocks;
+mod market;
 mod marketplace_workload;
 mod operations;
 mod queries;

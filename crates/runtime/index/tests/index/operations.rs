@@ -140,6 +140,9 @@ fn describe_tickets(mut entry: TicketEntry, draw: Option<&Draw>) -> TicketEntry 
             match prize {
                 Prize::Coins(amount) => entry.won_coins.0 += amount.0,
                 Prize::Item(item) => entry.won_items.push(item),
+                Prize::Asset { asset, amount } => {
+                    entry.won_assets.push(AssetAmount { asset, amount })
+                }
             }
         }
     }
@@ -163,6 +166,7 @@ impl Node {
                     (height.0 * ROUND_INTERVAL_MS, Default::default());
                 TradeEntry {
                     height,
+                    payment: None,
                     timestamp_ms,
                     kind,
                     previous_owner,
@@ -214,6 +218,7 @@ impl Node {
                             let (transaction_id, result) = (entry.id, TicketResult::Open);
                             let (prize_count, won_coins, won_items) = Default::default();
                             let entry = TicketEntry {
+                                won_assets: Vec::new(),
                                 draw,
                                 first_ticket,
                                 ticket_count,

@@ -135,11 +135,15 @@ impl PreviousState {
         Ok(Predecessor { chain_id, height: tip.height, state_root: tip.state_root, owners, beacon })
     }
 
-    /// Returns the beacon that settles the closed draws. If the data directory lacks it,
+    /// Returns the beacon that settles closed draws and plays. If the data directory lacks it,
     /// `stated_beacon` is required, because another node may have served it.
     fn select_beacon(&self, stated_beacon: Option<StatedBeacon>) -> Result<Option<BlsSignature>> {
         let height = self.state.tip.height.get_next();
-        let Some(draw) = self.state.ledger.iter_closed_draws().next() else { return Ok(None) };
+        let ledger = &self.state.ledger;
+        let draws = ledger.iter_closed_draws().map(|draw| format!("draw {draw}"));
+        let plays =
+            ledger.iter_pending_plays().map(|play| format!("a play of table {}", play.table));
+        let Some(subject) = draws.chain(plays).next() else { return Ok(None) };
         match (stated_beacon, self.stored_beacon) {
             (Some(StatedBeacon::Published(beacon)), _) | (None, Some(beacon)) => {
                 ensure!(
@@ -150,12 +154,12 @@ impl PreviousState {
             }
             (Some(StatedBeacon::Unpublished), None) => Ok(None),
             (Some(StatedBeacon::Unpublished), Some(beacon)) => bail!(
-                "the plan omits the beacon of height {height}, which decides draw {draw} and is in \
+                "the plan omits the beacon of height {height}, which decides {subject} and is in \
                  --previous-data-directory; repeat `genesis plan` with --previous-beacon {beacon}"
             ),
             (None, None) => bail!(
-                "--previous-data-directory lacks the beacon of height {height}, which decides draw \
-                 {draw}; pass the signature from any old node's /v1/beacons/{height} as \
+                "--previous-data-directory lacks the beacon of height {height}, which decides \
+                 {subject}; pass the signature from any old node's /v1/beacons/{height} as \
                  --previous-beacon, or `--previous-beacon none` if nobody has it"
             ),
         }

@@ -104,7 +104,7 @@ pub(crate) fn recompute_winners(
     if beacon.height != beacon_height {
         return Err(Error::HeightMismatch { expected: beacon_height, actual: beacon.height });
     }
-    let winners = select_winners(&beacon.randomness, draw_id, purchases, draw.count_prizes());
+    let winners = draw.select_winners(&beacon.randomness, draw_id, purchases);
     match &draw.status {
         DrawStatus::Settled { winners: settled, .. } if *settled != winners => {
             Err(Error::WinnersMismatch(draw_id))

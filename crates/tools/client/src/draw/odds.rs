@@ -1,7 +1,7 @@
 //! The odds of a purchase. The creator of a draw can choose its sales by buying tickets too.
 
 use dervanta_types::{
-    Amount, Draw, DrawRule, DrawStatus, MAX_SHARE_PPM, MAX_WINNER_COUNT, Prize, PrizeTier,
+    Amount, AssetId, Draw, DrawRule, DrawStatus, MAX_SHARE_PPM, MAX_WINNER_COUNT, PrizeTier,
 };
 use serde::Serialize;
 
@@ -11,11 +11,11 @@ const MAX_EXACT_COUNT: u32 = MAX_WINNER_COUNT as u32;
 /// The prospects of some tickets.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct Odds {
-    /// Probability that the tickets win at least one item or coin.
+    /// Probability that the tickets win at least one item, coin or unit of an asset.
     pub win_probability: f64,
     /// The coins of all prizes.
     pub total_prize_coins: Amount,
-    /// Mean of the coins that the tickets win. It omits item prizes.
+    /// Mean of the coins that the tickets win. It omits items and other assets.
     pub expected_coins: f64,
 }
 
@@ -33,7 +33,7 @@ pub struct LowestOdds {
 pub fn compute_odds_at_cap(draw: &Draw, ticket_count: u32) -> Odds {
     let draw = Draw { ticket_count: draw.terms.ticket_cap, ..draw.clone() };
     let ticket_count = ticket_count.min(draw.ticket_count);
-    let total_prize_coins = draw.sum_awarded_coins();
+    let total_prize_coins = draw.sum_awarded_amounts(AssetId::COIN);
     Odds {
         win_probability: compute_win_probability(&draw, ticket_count),
         total_prize_coins,
@@ -52,6 +52,7 @@ pub fn compute_lowest_odds(draw: &Draw, ticket_count: u32) -> Option<LowestOdds>
     let min_count =
         draw.rules.iter().fold(draw.ticket_count + ticket_count, |count, rule| match *rule {
             DrawRule::MinTicketCount(minimum) => count.max(minimum),
+            DrawRule::FixedOdds => draw.terms.ticket_cap,
             _ => count,
         });
     let possible_counts = min_count..=draw.terms.ticket_cap;
@@ -99,8 +100,8 @@ fn iter_tiers(draw: &Draw) -> impl Iterator<Item = (PrizeTier, u128)> {
 /// Returns the coins that `draw` awards with its current tickets. Above [`MAX_EXACT_COUNT`] it is a
 /// lower bound, in which each winner of a share that needs rounding loses a whole coin.
 fn compute_min_coins(draw: &Draw) -> Amount {
-    if draw.ticket_count <= MAX_EXACT_COUNT {
-        return draw.sum_awarded_coins();
+    if draw.ticket_count <= MAX_EXACT_COUNT || draw.get_asset() != AssetId::COIN {
+        return draw.sum_awarded_amounts(AssetId::COIN);
     }
     let scale = u128::from(MAX_SHARE_PPM);
     let listed_coins = draw.terms.sum_coin_prizes(&[]);
@@ -131,7 +132,9 @@ fn list_counts_before_wins(draw: &Draw) -> Vec<u32> {
 }
 
 fn compute_win_probability(draw: &Draw, ticket_count: u32) -> f64 {
-    let prizes = draw.iter_awarded_prizes().filter(|&prize| prize != Prize::Coins(Amount(0)));
+    let prizes = draw
+        .iter_awarded_prizes()
+        .filter(|prize| !matches!(prize.get_amount(), Some((_, Amount(0)))));
     // Each prize goes to one of the tickets that have not won yet. Logarithms keep tiny odds precise.
     let log_loss_probability =
         prizes.zip((1..=draw.ticket_count).rev()).fold(0.0, |sum, (_, remaining_count)| {

@@ -76,7 +76,7 @@ impl PlayerProof {
         let DrawStatus::Settled { winners, .. } = &draw.status else {
             return Err(Error::DrawNotClosed(draw_id, draw.status));
         };
-        let (ticket_count, prize_count) = (draw.ticket_count.into(), draw.count_prizes());
+        let (ticket_count, prize_count) = (draw.count_drawn_tickets().into(), draw.count_prizes());
         let expected_tickets =
             select_winning_tickets(&beacon.randomness, draw_id, ticket_count, prize_count);
         if !winners.iter().map(|winner| u64::from(winner.ticket)).eq(expected_tickets)

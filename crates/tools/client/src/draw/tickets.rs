@@ -96,10 +96,9 @@ impl VerifiedTickets {
     ) -> Result<Self, VerificationError> {
         let (mut result, mut prizes) = (TicketResult::Refunded, Vec::new());
         if let DrawStatus::Settled { winners, .. } = &draw.status {
-            let wins = winners
-                .iter()
-                .zip(draw.iter_awarded_prizes())
-                .filter(|(winner, _)| winner.account == account);
+            let wins = winners.iter().zip(draw.iter_awarded_prizes()).filter(|(winner, _)| {
+                winner.account == account && winner.ticket < draw.ticket_count
+            });
             prizes.extend(wins.map(|(winner, prize)| WonPrize { ticket: winner.ticket, prize }));
             result = if prizes.is_empty() { TicketResult::Lost } else { TicketResult::Won };
         }

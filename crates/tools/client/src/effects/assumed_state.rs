@@ -29,7 +29,7 @@ impl AssumedState {
             .chain(known.collections.keys().copied().map(RecordId::Collection))
             .chain(prizes.filter_map(|prize| match *prize {
                 Prize::Item(item) => Some(RecordId::Item(item)),
-                Prize::Coins(_) => None,
+                Prize::Coins(_) | Prize::Asset { .. } => None,
             }));
         let (mut totals, mut records) = (Totals::default(), Records::default());
         for id in ids {
@@ -38,6 +38,7 @@ impl AssumedState {
                     totals.account_count = totals.account_count.max(id.0.saturating_add(2));
                     records.accounts.insert(id, create_account(body));
                 }
+                RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => {}
                 RecordId::Item(id) => totals.item_count = totals.item_count.max(id.0 + 1),
                 RecordId::Draw(id) => totals.draw_count = totals.draw_count.max(id.0 + 1),
                 RecordId::Collection(id) => {
@@ -78,7 +79,10 @@ impl AssumedState {
         let (records, unknown_account) = (&mut self.records, self.unknown_account);
         for id in step.list_literal_ids() {
             match id {
-                RecordId::Account(_) => {}
+                RecordId::Account(_)
+                | RecordId::Asset(_)
+                | RecordId::Table(_)
+                | RecordId::Offer(_) => {}
                 RecordId::Item(id) => {
                     let item =
                         known.items.get(&id).filter(|item| item.owner != Owner::Burned).cloned();

@@ -76,8 +76,13 @@ impl<'a> Dependencies<'a> {
             CancelDraw { draw } => {
                 if !self.is_known(RecordId::Draw(draw)) {
                     self.add_omission(account, format!("the return of the prizes of draw {draw}"));
+                } else if (self.known.draws.get(&draw))
+                    .is_some_and(|draw| draw.terms.uses_market(&draw.rules))
+                {
+                    self.add_note(account, &format!("the return of any assets of draw {draw}"));
                 }
             }
+            Market(_) => self.add_cause(account, "records of the market".to_owned()),
             MintEditions { .. } => self
                 .add_note(account, "new editions, which use up supply of the account's collection"),
             Bond(_) => self.add_note(account, "the payment of the bond"),
@@ -153,6 +158,7 @@ impl<'a> Dependencies<'a> {
             RecordId::Item(id) => self.known.items.contains_key(&id),
             RecordId::Draw(id) => self.known.draws.contains_key(&id),
             RecordId::Collection(id) => self.known.collections.contains_key(&id),
+            RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => false,
         }
     }
 

@@ -86,8 +86,18 @@ struct Execution {
 /// Returns the effect of the well-formed `body` on each of its parties, ascending by account.
 ///
 /// `records` are those of [`Client::get_named_records`](crate::Client::get_named_records). Offline,
-/// pass none: an effect that depends on one is then unknown, or has an omission.
+/// pass none: an effect that depends on one is then unknown, or has an omission. A body that
+/// [uses the market](TransactionBody::uses_market) has one unknown effect, with all of its signers.
 pub fn compute_effects(body: &TransactionBody, records: &Records) -> Vec<AccountEffect> {
+    if body.uses_market() {
+        return vec![AccountEffect {
+            account: EffectRecord::Existing(body.sender.0.into()),
+            signers: body.iter_signers().collect(),
+            change: Err("uses the market, for which this release computes no effects".to_owned()),
+            omissions: Vec::new(),
+            is_exact: false,
+        }];
+    }
     let (execution, failure) = Execution::run_body(body, records);
     let dependencies = Dependencies::new(body, records, &execution);
     let mut signers_by_account = BTreeMap::<_, Vec<_>>::new();
@@ -140,7 +150,11 @@ impl Execution {
                         seller: seller.take(),
                     });
                 }
-                TraceEvent::Ownership(_) | TraceEvent::Receipt | TraceEvent::TransactionsStart => {}
+                TraceEvent::Holding(..)
+                | TraceEvent::Play { .. }
+                | TraceEvent::Ownership(_)
+                | TraceEvent::Receipt
+                | TraceEvent::TransactionsStart => {}
             }
         }
         (Self { before, after, steps, coins }, simulation.failure)

@@ -102,6 +102,7 @@ pub(super) fn explain_operation_failure(
             RecordId::Item(id) => explain_item(failure, requester, id, ledger),
             RecordId::Draw(id) => explain_draw(failure, operation, id, ledger),
             RecordId::Collection(id) => explain_collection(failure, id, ledger),
+            RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => None,
         }),
     }
 }
@@ -118,7 +119,13 @@ fn explain_item(
         // The draw that failed to open has taken its earlier prizes.
         (NotItemOwner, Owner::Draw(draw)) if draw.0 >= ledger.get_draw_count() => None,
         (NotItemOwner, _) => Some(format!("account {} does not own item {id}", requester?)),
-        (ItemNotListed, _) => Some(format!("item {id} has no price")),
+        (ItemNotListed, _) => Some(match item?.listing {
+            Some(listing) => format!(
+                "item {id} has a listing in asset {}, which needs the market's buy_item",
+                listing.asset
+            ),
+            None => format!("item {id} has no price"),
+        }),
         (PriceMismatch, _) => Some(format!("item {id} costs {}", item?.price?)),
         _ => None,
     }
@@ -151,6 +158,7 @@ fn explain_draw(
             let cost = draw?.terms.compute_ticket_cost(ticket_count);
             format!("the tickets of draw {id} cost {cost}; total is {total}")
         }
+        AssetMismatch => format!("draw {id} sells tickets for asset {}", draw?.get_asset()),
         AdmissionKeyRequired => format!("key {} is not a cosigner", draw?.get_admission_key()?),
         AccountLimitExceeded => {
             format!(

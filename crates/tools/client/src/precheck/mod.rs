@@ -5,7 +5,7 @@ mod explanation;
 mod records;
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_ledger::{BlockTimes, PartialLedger, Records, TraceEvent};
+use dervanta_ledger::{BlockTimes, PartialLedger, Records, Totals, TraceEvent};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tokio::time::{Instant, sleep};
@@ -18,7 +18,7 @@ impl Client {
     /// Reads the records that `body` names, and returns why the next block would fail it.
     ///
     /// A transaction that has executed can appear to fail, so this decides nothing about one that
-    /// may have been sent.
+    /// may have been sent. It predicts nothing for a body that [uses the market](TransactionBody::uses_market).
     pub async fn predict_failure(
         &self,
         body: &TransactionBody,
@@ -144,13 +144,17 @@ impl Client {
 
     /// Runs `body` on `records`, in the block after the highest verified state.
     fn find_failure(&self, body: &TransactionBody, records: &Records) -> Option<PredictedFailure> {
+        // Without the market's records, such a body would appear to fail.
+        if body.uses_market() {
+            return None;
+        }
         let state = self.highest_state.lock().expect("the reads have verified a state");
         let quote = self.create_quote(&state);
         let times = BlockTimes {
             timestamp_ms: quote.timestamp_ms,
             closing_time_ms: state.get_confirmed_time_ms(),
         };
-        let mut ledger = PartialLedger::new(&state.get_ledger().into(), records);
+        let mut ledger = PartialLedger::new(&Totals::new(state.get_ledger(), &[]), records);
         let simulation = ledger.simulate_body(&quote.parameters, times, body);
         let failure = simulation.failure?;
         let (mut message, mut operation_index) =
@@ -198,6 +202,7 @@ pub(crate) fn needs_simulation(body: &TransactionBody, ledger: &LedgerSummary) -
         RecordId::Item(id) => id.0 < ledger.item_count,
         RecordId::Draw(id) => id.0 < ledger.draw_count,
         RecordId::Collection(id) => id.0 < Collection::get_record_count(ledger),
+        RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => true,
     };
     !is_plain
         || body.get_group().is_some()

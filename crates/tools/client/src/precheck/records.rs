@@ -12,7 +12,8 @@ use crate::{Client, ClientError};
 const CONCURRENT_READ_COUNT: usize = 16;
 
 impl Client {
-    /// Returns the existing records on which the outcome and the effects of `body` depend.
+    /// Returns the existing records on which the outcome and the effects of `body` depend,
+    /// except for those of the market, which no route serves.
     pub async fn get_named_records(&self, body: &TransactionBody) -> Result<Records, ClientError> {
         body.check_form()?;
         let records = self.load_records(body.list_named_ids(), Records::default()).await?;
@@ -76,6 +77,7 @@ impl Client {
                 let draw = self.get_draw(id).await?.value;
                 records.lock().draws.insert(id, draw);
             }
+            RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => {}
             RecordId::Collection(id) => {
                 let collection = self.get_collection(id).await?.value;
                 records.lock().collections.insert(id, collection);

@@ -66,6 +66,7 @@ impl Case {
         let (ledger, mut records) = (&self.before, Records::default());
         for id in self.transaction.body.list_named_ids() {
             match id {
+                RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => {}
                 RecordId::Account(id) => {
                     records.accounts.extend(Some(id).zip(ledger.get_account(id)));
                     records.channels.extend(Some(id).zip(ledger.get_channels(id)));

@@ -95,6 +95,7 @@ impl Model {
     fn measure_purchases(&self, body: &TransactionBody) -> u64 {
         let default_bytes = body.iter_operations().fold(10, |bytes, operation| match operation {
             Operation::CreateDrawWithRules { rules, .. } => measure_purchase(rules).max(bytes),
+            Operation::Market(_) => unreachable!("check_support has passed"),
             Operation::CreateAccount { .. }
             | Operation::Transfer { .. }
             | Operation::MintItem { .. }

@@ -79,6 +79,7 @@ impl Model {
             require(new_bytes == 0 || has_space, Failure::StateFull)?;
             let next_account = AccountId(self.accounts.get_records().len() as u32);
             match operation {
+                Operation::Market(_) => unreachable!("check_support has passed"),
                 Operation::CreateAccount { public_key, .. } => {
                     _ = accounts_by_key.insert(public_key, next_account)
                 }
@@ -109,6 +110,7 @@ impl Model {
                 | Operation::BuyTicketsWithTotal { .. } => {}
             }
             let key_holder = match operation {
+                Operation::Market(_) => unreachable!("check_support has passed"),
                 Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. } => Some(signer),
                 Operation::RecoverAccount { account, .. } => Some(account),
                 Operation::CreateAccount { .. }
@@ -158,6 +160,7 @@ fn replace_references(operation: &mut Operation, mut reference_mask: u32, create
         }
     };
     match operation {
+        Market(_) => unreachable!("check_support has passed"),
         Transfer { recipient: account, .. } | RecoverAccount { account, .. } => {
             account.0 = resolve_id(account.0.into()) as u32;
         }

@@ -18,6 +18,6 @@ mod time;
 mod winners;
 
 pub use block_source::{BlockError, BlockSource, BlockVerifier};
-pub use model::{BlockInput, Model, ReplayedBlock};
+pub use model::{BlockInput, Model, ReplayedBlock, UnsupportedTransaction, check_support};
 pub use table::{MAX_UNDO_DEPTH, Table};
 pub use winners::compute_winners;

@@ -26,6 +26,18 @@ pub struct BlockInput {
     pub fee_recipient: AccountId,
 }
 
+/// A transaction that the model cannot execute.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the replay does not implement assets, prize tables, offers, listings with terms or fixed odds"
+)]
+pub struct UnsupportedTransaction;
+
+/// Fails unless the model implements every operation of `body`.
+pub fn check_support(body: &TransactionBody) -> Result<(), UnsupportedTransaction> {
+    if body.uses_market() { Err(UnsupportedTransaction) } else { Ok(()) }
+}
+
 /// The result of replaying one block.
 pub struct ReplayedBlock<'a> {
     /// Each transaction that was not a no-op, with its receipt, in execution order.
@@ -183,6 +195,10 @@ impl Model {
 
     /// Executes the next block, whose `transactions` come with their batches' check heights.
     /// `registry` decides who may bond, exit and withdraw.
+    ///
+    /// # Panics
+    ///
+    /// Panics if [`check_support`] fails for a transaction.
     pub fn apply_block<'a>(
         &mut self,
         input: &BlockInput,
@@ -208,6 +224,7 @@ impl Model {
         }
         let mut executions = Vec::new();
         for (check_height, body) in transactions {
+            check_support(body).unwrap_or_else(|error| panic!("block {height}: {error}"));
             let transaction_id = body.compute_id(&self.chain_id);
             if !self.receipts.contains_key(&transaction_id)
                 && self.has_current_signers(body, check_height)
@@ -306,6 +323,7 @@ impl Model {
             match *prize {
                 Prize::Coins(amount) => self.credit_account(recipient, amount.0),
                 Prize::Item(item) => self.move_item(item, creator, recipient),
+                Prize::Asset { .. } => unreachable!("check_support has passed"),
             }
         }
         let mut later_winners = winners.iter().skip(terms.prizes.len());
@@ -358,7 +376,7 @@ impl Model {
 pub(super) fn sum_coin_prizes(terms: &DrawTerms, rules: &[DrawRule]) -> u128 {
     let get_coins = |prize: &Prize| match prize {
         Prize::Coins(amount) => u128::from(amount.0),
-        Prize::Item(_) => 0,
+        Prize::Item(_) | Prize::Asset { .. } => 0,
     };
     let get_tier_coins = |rule: &DrawRule| match rule {
         DrawRule::PrizeTier(tier) => u128::from(tier.amount.0) * u128::from(tier.winner_count),

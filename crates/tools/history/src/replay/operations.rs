@@ -37,6 +37,7 @@ impl Model {
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<Created, Failure> {
         match *operation {
+            Operation::Market(_) => unreachable!("check_support has passed"),
             Operation::CreateAccount { public_key, amount } => {
                 require(!is_weak_key(&public_key), WeakPublicKey)?;
                 self.debit_account(sender, amount.0.into())?;

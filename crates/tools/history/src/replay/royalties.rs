@@ -30,6 +30,7 @@ impl Model {
             self.find_royalty_collection(item).and(item.edition).map(|edition| edition.collection)
         };
         match *operation {
+            Operation::Market(_) => unreachable!("check_support has passed"),
             Operation::Transfer { recipient, amount } if amount.0 > 0 => {
                 trades.extend([(recipient, Trade::Transfer), (recipient, Trade::Payment(None))]);
             }
@@ -59,7 +60,7 @@ impl Model {
             Operation::CreateDraw(ref terms) | Operation::CreateDrawWithRules { ref terms, .. } => {
                 trades.extend(terms.prizes.iter().filter_map(|prize| match *prize {
                     Prize::Item(item) => Some((signer, Trade::Prize(find_collection(item)?))),
-                    Prize::Coins(_) => None,
+                    Prize::Coins(_) | Prize::Asset { .. } => None,
                 }));
                 let rules = operation.get_draw_terms().map_or(&[][..], |(_, rules)| rules);
                 if sum_coin_prizes(terms, rules) > 0 || rules.iter().any(has_revenue_share) {

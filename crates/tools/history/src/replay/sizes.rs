@@ -36,6 +36,7 @@ pub(super) fn measure_purchase(rules: &[DrawRule]) -> u64 {
 /// Returns the bytes of state that `operation` pays for.
 pub(super) fn measure_operation(operation: &Operation) -> u64 {
     match operation {
+        Operation::Market(_) => unreachable!("check_support has passed"),
         Operation::CreateAccount { .. } => ACCOUNT_STATE_BYTES,
         Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. } => KEY_STATE_BYTES,
         Operation::MintItem { name } => measure_item(name),

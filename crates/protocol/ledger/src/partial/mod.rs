@@ -1,12 +1,16 @@
 //! A ledger of a few records, on which a client runs the rules of a block for one transaction.
 
+mod market;
+
 use std::collections::BTreeMap;
 
 use dervanta_crypto::Hash;
 use dervanta_types::*;
 
+pub use self::market::{MarketRecords, MarketTotals};
 use crate::admission::Offer;
 use crate::draws::Draws;
+use crate::market::Market;
 use crate::table::{Layout, Table};
 use crate::{BlockContext, Ledger, TraceEvent};
 
@@ -20,6 +24,19 @@ pub struct Records {
     pub collections: BTreeMap<CollectionId, Collection>,
     pub channels: BTreeMap<AccountId, AccountChannels>,
     pub key_histories: BTreeMap<AccountId, KeyHistory>,
+    pub market: MarketRecords,
+}
+
+impl Records {
+    /// Returns the most of `asset` that a transaction can take out of escrow.
+    fn sum_escrows(&self, asset: AssetId) -> u64 {
+        let prizes =
+            self.draws.values().flat_map(|draw| draw.terms.iter_escrowed_amounts(&draw.rules, 0));
+        let bids =
+            self.market.offers.values().map(|offer| (offer.terms.asset, offer.compute_escrow()));
+        let amounts = prizes.chain(bids).filter_map(|entry| (entry.0 == asset).then_some(entry.1));
+        amounts.fold(0, u128::saturating_add).try_into().unwrap_or(u64::MAX)
+    }
 }
 
 /// What execution reads of a state besides its records.
@@ -33,10 +50,12 @@ pub struct Totals {
     pub collection_count: u64,
     pub state_bytes: u64,
     pub prices: Prices,
+    pub market: MarketTotals,
 }
 
-impl From<&LedgerSummary> for Totals {
-    fn from(summary: &LedgerSummary) -> Self {
+impl Totals {
+    /// Reads the totals from a `summary` and its extension `roots`.
+    pub fn new(summary: &LedgerSummary, roots: &[ExtensionRoot]) -> Self {
         let LedgerSummary {
             height,
             account_count,
@@ -55,6 +74,7 @@ impl From<&LedgerSummary> for Totals {
             collection_count,
             state_bytes,
             prices,
+            market: MarketTotals::from_roots(roots),
         }
     }
 }
@@ -94,6 +114,7 @@ impl PartialLedger {
         ledger.items = create_table(totals.item_count, &records.items, |id| id.0);
         ledger.collections = create_table(totals.collection_count, &records.collections, |id| id.0);
         ledger.draws = Draws::new(create_table(totals.draw_count, &records.draws, |id| id.0));
+        ledger.market = Market::from_records(&totals.market, records);
         for (&account, channels) in &records.channels {
             ledger.channels.edit_record(account, |record| record.clone_from(channels));
         }
@@ -184,9 +205,7 @@ impl PartialLedger {
 /// Returns the accounts of `records`, with balances that leave room for any credit. Records of
 /// different heights can hold the same coins twice.
 fn limit_supply(records: &Records) -> BTreeMap<AccountId, Account> {
-    // A transaction cancels at most one draw.
-    let escrows = records.draws.values().map(|draw| draw.terms.sum_coin_prizes(&draw.rules));
-    let mut remaining_coins = u64::MAX - escrows.max().unwrap_or(0).try_into().unwrap_or(u64::MAX);
+    let mut remaining_coins = u64::MAX - records.sum_escrows(AssetId::COIN);
     let mut accounts = records.accounts.clone();
     for Account { balance, .. } in accounts.values_mut() {
         balance.0 = balance.0.min(remaining_coins);

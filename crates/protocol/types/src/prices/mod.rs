@@ -1,12 +1,16 @@
 //! What a transaction uses, and the fee for it.
 
+mod market;
+
 use dervanta_crypto::Ed25519Signature;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::market::*;
 use crate::{
     Amount, AtomicGroup, CollectionTerms, DrawId, DrawRule, DrawTerms, Height, MAX_EXPIRY_DISTANCE,
-    MAX_PURCHASE_COUNT, Operation, Parameters, Precondition, TransactionBody, find_account_limit,
+    MAX_PURCHASE_COUNT, Operation, Parameters, Precondition, Prize, TransactionBody,
+    find_account_limit,
 };
 
 /// Neither price exceeds this multiple of its base.
@@ -26,8 +30,8 @@ pub const KEY_STATE_BYTES: u64 = 128;
 /// Size of a channel, for which its number 0 pays.
 pub const CHANNEL_STATE_BYTES: u64 = 128;
 /// A buyer's ticket count in a draw that limits it.
-const HOLDING_STATE_BYTES: u64 = 24;
-const MAX_PURCHASE_STATE_BYTES: u64 = PURCHASE_STATE_BYTES + HOLDING_STATE_BYTES;
+const BUYER_STATE_BYTES: u64 = 24;
+const MAX_PURCHASE_STATE_BYTES: u64 = PURCHASE_STATE_BYTES + BUYER_STATE_BYTES;
 const COLLECTION_STATE_BYTES: u64 = 256;
 const DRAW_STATE_BYTES: u64 = 512;
 const RULE_STATE_BYTES: u64 = 64;
@@ -49,7 +53,8 @@ pub struct Prices {
 impl Prices {
     /// Returns the fee of a transaction that is applied.
     pub fn compute_fee(&self, usage: &Usage) -> Amount {
-        let state_fee = self.state_byte.0.saturating_mul(usage.state_bytes + usage.ticket_bytes);
+        let new_bytes = usage.state_bytes + usage.ticket_bytes + usage.metered_bytes;
+        let state_fee = self.state_byte.0.saturating_mul(new_bytes);
         Amount(self.compute_inclusion_fee(usage).0.saturating_add(state_fee))
     }
 
@@ -68,7 +73,7 @@ impl Prices {
 /// The resources for which a transaction pays.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Usage {
-    /// Size of the signed transaction, with a surcharge for the operations and cosigners of a group.
+    /// Size of the signed transaction, with a surcharge for a group and for later settlement.
     pub size_bytes: u64,
     /// Size of its entry in the replay set, or 0 if it expires within the free distance.
     pub replay_bytes: u64,
@@ -76,6 +81,9 @@ pub struct Usage {
     pub state_bytes: u64,
     /// Size of the entries that its purchases add to ticket lists.
     pub ticket_bytes: u64,
+    /// Upper bound on the size of its new holdings and listings, and of the items that its plays
+    /// reserve. The ledger charges for their actual size after the last operation.
+    pub metered_bytes: u64,
 }
 
 impl TransactionBody {
@@ -85,7 +93,7 @@ impl TransactionBody {
     }
 
     pub(crate) fn get_surcharge(&self) -> usize {
-        self.get_group().map_or(0, measure_group) as usize
+        (self.get_group().map_or(0, measure_group) + self.get_settlement_weight()) as usize
     }
 
     /// Returns what the transaction uses in the block at `height`. `ticket_bytes` is an upper bound,
@@ -102,6 +110,7 @@ impl TransactionBody {
             state_bytes: operation_bytes + CHANNEL_STATE_BYTES * new_channels.count() as u64,
             ticket_bytes: MAX_PURCHASE_STATE_BYTES
                 * self.iter_operations().filter_map(Operation::get_purchase).count() as u64,
+            metered_bytes: self.iter_operations().map(Operation::get_max_metered_bytes).sum(),
         }
     }
 
@@ -142,6 +151,7 @@ impl Operation {
             Self::CreateCollection(terms) => terms.get_record_bytes(),
             Self::CreateDraw(terms) => terms.get_record_bytes(&[]),
             Self::CreateDrawWithRules { terms, rules } => terms.get_record_bytes(rules),
+            Self::Market(operation) => operation.measure_records().0,
             Self::Transfer { .. }
             | Self::TransferItem { .. }
             | Self::ListItem { .. }
@@ -179,7 +189,10 @@ impl DrawTerms {
             DrawRule::Document(document) => RULE_STATE_BYTES + document.uri.len() as u64,
             _ => RULE_STATE_BYTES,
         });
-        let prize_bytes = PRIZE_STATE_BYTES * self.count_prizes(rules) as u64;
+        // The winner of such a prize may have no holding yet.
+        let asset_prizes = self.prizes.iter().filter(|prize| matches!(prize, Prize::Asset { .. }));
+        let prize_bytes = PRIZE_STATE_BYTES * self.count_prizes(rules) as u64
+            + HOLDING_STATE_BYTES * asset_prizes.count() as u64;
         DRAW_STATE_BYTES + self.name.len() as u64 + prize_bytes + rule_sizes.sum::<u64>()
     }
 

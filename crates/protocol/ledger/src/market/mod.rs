@@ -1,0 +1,141 @@
+//! The trees of the assets, holdings, prize tables, plays and offers.
+
+mod holdings;
+mod layouts;
+
+use dervanta_types::*;
+use imbl::{OrdMap, OrdSet};
+
+use self::layouts::HoldingLayout;
+use crate::shared_table::SharedTable;
+use crate::table::Table;
+
+/// The trees of the market, and what is derived from them.
+#[derive(Clone, Default)]
+pub(crate) struct Market {
+    pub assets: SharedTable<Asset>,
+    pub holdings: Table<HoldingLayout>,
+    pub tables: SharedTable<PrizeTable>,
+    pub pending_plays: SharedTable<PendingPlay>,
+    pub settled_plays: SharedTable<SettledPlay>,
+    pub offers: SharedTable<Offer>,
+    pub indices: Indices,
+}
+
+/// No hash covers these. A clone shares their memory, and serves as a savepoint.
+#[derive(Clone, Default)]
+pub(crate) struct Indices {
+    /// The index of each holding.
+    pub holdings: OrdMap<HoldingKey, u64>,
+    /// The editions and units that tables may still mint. No value is 0.
+    pub reservations: OrdMap<PrizeSource, u64>,
+    pub closing_tables: OrdSet<TableId>,
+    /// Each offer with its expiry time.
+    pub offer_expiries: OrdSet<(u64, OfferId)>,
+}
+
+impl Market {
+    pub fn list_roots(&self) -> impl Iterator<Item = ExtensionRoot> {
+        let roots = [
+            (RootKind::ASSETS, self.assets.get_root()),
+            (RootKind::HOLDINGS, self.holdings.get_root()),
+            (RootKind::TABLES, self.tables.get_root()),
+            (RootKind::PENDING_PLAYS, self.pending_plays.get_root()),
+            (RootKind::SETTLED_PLAYS, self.settled_plays.get_root()),
+            (RootKind::OFFERS, self.offers.get_root()),
+        ];
+        let roots = roots.into_iter().map(|(kind, root)| ExtensionRoot { kind, root });
+        roots.filter(|entry| entry.root.leaf_count > 0)
+    }
+
+    /// Plays stay for two blocks, and their weight bounds them, so they do not count.
+    pub fn get_state_bytes(&self) -> u64 {
+        self.assets.get_state_bytes()
+            + self.holdings.get_state_bytes()
+            + self.tables.get_state_bytes()
+            + self.offers.get_state_bytes()
+    }
+
+    /// Starts an inner write set, and returns the argument of [`Self::end_write_set`].
+    pub fn begin_write_set(&mut self) -> Indices {
+        self.assets.begin_write_set();
+        self.holdings.begin_write_set();
+        self.tables.begin_write_set();
+        self.pending_plays.begin_write_set();
+        self.offers.begin_write_set();
+        self.indices.clone()
+    }
+
+    pub fn end_write_set(&mut self, savepoint: Indices, is_kept: bool) {
+        self.assets.end_write_set(is_kept);
+        self.holdings.end_write_set(is_kept);
+        self.tables.end_write_set(is_kept);
+        self.pending_plays.end_write_set(is_kept);
+        self.offers.end_write_set(is_kept);
+        if !is_kept {
+            self.indices = savepoint;
+        }
+    }
+
+    pub fn commit_changes(&mut self) {
+        self.assets.commit_changes();
+        self.holdings.commit_changes();
+        self.tables.commit_changes();
+        self.pending_plays.commit_changes();
+        self.settled_plays.commit_changes();
+        self.offers.commit_changes();
+    }
+
+    /// Derives the indices from the trees, after a snapshot has supplied those.
+    pub fn build_indices(&mut self) {
+        let holdings = self.holdings.iter_rows().map(|(index, row)| (row.key, index));
+        let mut indices = Indices { holdings: holdings.collect(), ..Indices::default() };
+        for (index, table) in self.tables.iter_records() {
+            indices.add_table(TableId(index), &table);
+        }
+        for (index, offer) in self.offers.iter_records() {
+            indices.offer_expiries.insert((offer.terms.expiry_time_ms, OfferId(index)));
+        }
+        self.indices = indices;
+    }
+
+    /// Returns the market of a relaunched chain, whose pending plays `next_beacon` decides.
+    pub fn create_successor(&self, next_beacon: Option<&PreviousBeacon>) -> Self {
+        let mut market = Self { settled_plays: Table::default(), ..self.clone() };
+        for (index, table) in self.tables.iter_records() {
+            // A chain without a block still holds the beacon of the relaunch before it.
+            if table.pending_count > 0 && table.previous_beacon.is_none() {
+                let beacon = next_beacon.cloned().map(Box::new);
+                market.tables.edit_record(index, |table| table.previous_beacon = beacon);
+            }
+        }
+        market.commit_changes();
+        market
+    }
+}
+
+impl Indices {
+    pub fn add_table(&mut self, id: TableId, table: &PrizeTable) {
+        for (source, unit_count) in list_reservations(table) {
+            // Only a state that fails `check_invariants` can saturate.
+            let reserved_count = self.reservations.entry(source).or_default();
+            *reserved_count = reserved_count.saturating_add(unit_count);
+        }
+        self.closing_tables.extend((table.status == TableStatus::Closing).then_some(id));
+    }
+}
+
+/// Returns what `table` has reserved: a series its editions, and any other the largest outcomes of
+/// its pending plays.
+pub(crate) fn list_reservations(table: &PrizeTable) -> Vec<(PrizeSource, u64)> {
+    match table.terms.kind {
+        TableKind::Series => Vec::from_iter(table.iter_stock().filter_map(|(prize, count)| {
+            let TablePrize::Edition(collection) = prize else { return None };
+            Some((PrizeSource::Collection(collection), count.into()))
+        })),
+        TableKind::FixedOdds if table.pending_count == 0 => Vec::new(),
+        TableKind::FixedOdds => (table.terms.list_sources().into_iter())
+            .map(|(source, unit_count)| (source, unit_count.saturating_mul(table.pending_count)))
+            .collect(),
+    }
+}

@@ -1,0 +1,11 @@
+//! The rules of `docs/spec/market.md`.
+
+mod assets;
+mod invariants;
+mod metering;
+mod offers;
+mod operations;
+mod reads;
+mod sales;
+mod settlement;
+mod tables;

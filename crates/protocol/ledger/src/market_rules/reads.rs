@@ -1,0 +1,88 @@
+//! Reads and proofs of the market's records. Each proof verifies against [`Ledger::list_roots`].
+
+use std::sync::Arc;
+
+use dervanta_types::*;
+
+use crate::Ledger;
+
+impl Ledger {
+    /// Returns the asset `id`, if it exists and is not the coin.
+    pub fn get_asset(&self, id: AssetId) -> Option<Asset> {
+        self.load_asset(id).ok().map(Arc::unwrap_or_clone)
+    }
+
+    /// Returns the balance of the holding with `key`, if that exists.
+    pub fn get_holding(&self, key: HoldingKey) -> Option<Amount> {
+        Some(self.market.holdings.get_row(self.market.find_holding(key)?)?.balance)
+    }
+
+    /// Returns the holdings of `account` from `first_asset`, ascending by asset.
+    pub fn iter_holdings(
+        &self,
+        account: AccountId,
+        first_asset: AssetId,
+    ) -> impl Iterator<Item = Holding> {
+        let [start, end] =
+            [first_asset, AssetId(u32::MAX)].map(|asset| HoldingKey { account, asset });
+        let entries = self.market.indices.holdings.range(start..=end);
+        entries.filter_map(|(_, &index)| self.market.holdings.get_row(index))
+    }
+
+    /// Returns the editions or units of `source` that prize tables have reserved.
+    pub fn get_reserved_supply(&self, source: PrizeSource) -> u64 {
+        self.market.indices.reservations.get(&source).copied().unwrap_or(0)
+    }
+
+    /// Returns the prize table `id`, if it exists.
+    pub fn get_table(&self, id: TableId) -> Option<PrizeTable> {
+        self.market.tables.get_record(id.0).map(Arc::unwrap_or_clone)
+    }
+
+    /// Returns the offer `id`, unless it is unknown, filled or refunded.
+    pub fn get_offer(&self, id: OfferId) -> Option<Offer> {
+        self.market.offers.get_record(id.0).as_deref().copied()
+    }
+
+    /// Returns the plays that the last block sold and the next one settles, by their index.
+    pub fn iter_pending_plays(&self) -> impl Iterator<Item = PendingPlay> {
+        self.market.pending_plays.iter_records().map(|(_, play)| *play)
+    }
+
+    /// Returns the plays that the last block settled, by their index.
+    pub fn iter_settled_plays(&self) -> impl Iterator<Item = Arc<SettledPlay>> {
+        self.market.settled_plays.iter_records().map(|(_, play)| play)
+    }
+
+    /// Proves the asset `id`, if it has a record.
+    pub fn prove_asset(&self, id: AssetId) -> Option<RecordProof<Asset>> {
+        self.market.assets.prove_record(id.get_record_index()?)
+    }
+
+    /// Proves the holding with `key` or its absence, unless the state has no holding at all.
+    pub fn prove_holding(&self, key: HoldingKey) -> Option<RecordProof<Holding>> {
+        self.market.holdings.prove_record(self.market.find_nearest_holding(key)?)
+    }
+
+    /// Proves the prize table `id`, if it exists.
+    pub fn prove_table(&self, id: TableId) -> Option<RecordProof<PrizeTable>> {
+        self.market.tables.prove_record(id.0)
+    }
+
+    /// Proves the inputs of the purchase that the last block gave `play_index`.
+    pub fn prove_pending_play(&self, play_index: u32) -> Option<PlayProof> {
+        let play = self.market.pending_plays.prove_record(play_index)?;
+        Some(PlayProof { table: self.prove_table(play.leaf.first()?.table)?, play })
+    }
+
+    /// Proves the results of the purchase that the block before the last one gave `play_index`.
+    pub fn prove_settled_play(&self, play_index: u32) -> Option<RecordProof<SettledPlay>> {
+        self.market.settled_plays.prove_record(play_index)
+    }
+
+    /// Proves the leaf of the offer `id`, if it was ever created. The leaf is empty once the offer
+    /// has left the state.
+    pub fn prove_offer(&self, id: OfferId) -> Option<RecordProof<Offer>> {
+        self.market.offers.prove_record(id.0)
+    }
+}

@@ -1,0 +1,82 @@
+//! The sizes of the market's records, and the weights of its operations.
+
+use crate::*;
+
+/// Size of a [`Holding`] in the state.
+pub const HOLDING_STATE_BYTES: u64 = 64;
+/// Size that a [`Listing`] adds to its item.
+pub const LISTING_STATE_BYTES: u64 = 24;
+/// Size of an [`Offer`] in the state.
+pub const OFFER_STATE_BYTES: u64 = 192;
+const ASSET_STATE_BYTES: u64 = 256;
+const TABLE_STATE_BYTES: u64 = 512;
+const OUTCOME_STATE_BYTES: u64 = 64;
+
+impl AssetTerms {
+    /// Returns the size of the asset's record in the state.
+    pub fn get_record_bytes(&self) -> u64 {
+        ASSET_STATE_BYTES + self.name.len() as u64
+    }
+}
+
+impl TableTerms {
+    /// Returns the size of the table's record in the state.
+    pub fn get_record_bytes(&self) -> u64 {
+        let outcome_bytes = OUTCOME_STATE_BYTES * self.outcomes.len() as u64;
+        TABLE_STATE_BYTES + self.name.len() as u64 + outcome_bytes
+    }
+
+    /// Returns the size of the items that `play_count` plays can mint.
+    pub fn measure_editions(&self, play_count: u64) -> u64 {
+        if self.has_edition_prize() { ITEM_STATE_BYTES * play_count } else { 0 }
+    }
+}
+
+impl MarketOperation {
+    /// Returns the size of the records that the operation creates in every state, and an upper bound
+    /// on the size of those that depend on the state.
+    pub(crate) fn measure_records(&self) -> (u64, u64) {
+        match self {
+            Self::CreateAsset(terms) => (terms.get_record_bytes(), 0),
+            Self::MintAsset { .. } | Self::TransferAsset { .. } | Self::BuyTickets { .. } => {
+                (0, HOLDING_STATE_BYTES)
+            }
+            Self::ListItem { .. } => (0, LISTING_STATE_BYTES),
+            // The seller, the issuer and the recipient of the commission.
+            Self::BuyItem { .. } | Self::AcceptOffer { .. } => (0, 3 * HOLDING_STATE_BYTES),
+            Self::CreateTable(terms) => (terms.get_record_bytes(), HOLDING_STATE_BYTES),
+            Self::Play(request) => {
+                let holding_bytes = HOLDING_STATE_BYTES * MAX_PRIZE_SOURCE_COUNT as u64;
+                (0, holding_bytes + ITEM_STATE_BYTES * u64::from(request.count))
+            }
+            Self::CreateOffer(_) => (OFFER_STATE_BYTES, 0),
+            Self::BurnAsset { .. } | Self::CloseTable { .. } | Self::CancelOffer { .. } => (0, 0),
+        }
+    }
+}
+
+impl TransactionBody {
+    /// Returns the weight of the work that the transaction leaves to the next block.
+    #[inline]
+    pub(crate) fn get_settlement_weight(&self) -> u64 {
+        let operations = self.iter_operations().filter_map(Operation::get_market_operation);
+        let weights = operations.map(|operation| match operation {
+            MarketOperation::Play(request) => PLAY_WEIGHT * u64::from(request.count),
+            MarketOperation::CloseTable { .. } => MAX_SETTLEMENT_WEIGHT,
+            _ => 0,
+        });
+        weights.sum()
+    }
+}
+
+impl Operation {
+    /// Returns the operation's part of [`Usage::metered_bytes`].
+    #[inline]
+    pub(crate) fn get_max_metered_bytes(&self) -> u64 {
+        if let Some(operation) = self.get_market_operation() {
+            return operation.measure_records().1;
+        }
+        let asset = self.get_draw_terms().and_then(|(_, rules)| find_asset(rules));
+        asset.map_or(0, |_| HOLDING_STATE_BYTES)
+    }
+}
