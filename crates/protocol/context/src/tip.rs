@@ -70,9 +70,10 @@ impl TipBuilder {
     /// Returns the tip of `state`.
     pub fn build_tip(&mut self, state: &State) -> ChainTip {
         let State { tip, membership, .. } = state;
-        let members: Vec<_> = membership.iter_set_regions().collect();
-        if members != self.topology.get_members() {
-            self.topology = Arc::new(Topology::new(members));
+        let members: Vec<_> = membership.iter_routing_regions().collect();
+        let candidates = membership.get_role_candidates();
+        if members != self.topology.get_members() || candidates != *self.topology.get_candidates() {
+            self.topology = Arc::new(Topology::with_candidates(members, candidates));
         }
         let schedule = membership.get_lane_schedule().clone();
         let first_weighted_height = match ProtocolVersion::from_number(tip.version).has_weights() {

@@ -9,6 +9,10 @@ use super::clock::{choose_clock_advice, describe_clock_error};
 pub(super) const STUCK_SYNC_ADVICE: &str = "No block or snapshot has arrived recently. If this \
     lasts, read the log: a state older than the evidence period needs --checkpoint.";
 
+const UNDIALABLE_MESSAGE: &str = "No validator can dial this one, so it declines roles.";
+const UNDIALABLE_ADVICE: &str =
+    "Open the port of --listen, or correct the registered address with --advertise.";
+
 /// Returns the name that the unit variant `value` has in JSON, for logs and metrics.
 pub fn get_label(value: impl Serialize) -> String {
     let json = serde_json::to_value(value).unwrap_or_default();
@@ -17,13 +21,19 @@ pub fn get_label(value: impl Serialize) -> String {
 
 /// Sets `message` and `advice` from the other fields.
 pub fn add_explanation(diagnosis: DiagnosisResponse) -> DiagnosisResponse {
+    let is_undialable = diagnosis.dialable == Some(false);
     let sentences = [
         Some(describe_state(&diagnosis)),
         describe_participation(&diagnosis),
         diagnosis.clock_error_ms.map(describe_clock_error),
+        is_undialable.then(|| UNDIALABLE_MESSAGE.to_owned()),
     ];
     let message = sentences.into_iter().flatten().collect::<Vec<_>>().join(" ");
-    let advice = [choose_clock_advice(&diagnosis), choose_advice(&diagnosis)];
+    let advice = [
+        choose_clock_advice(&diagnosis),
+        choose_advice(&diagnosis),
+        is_undialable.then(|| UNDIALABLE_ADVICE.to_owned()),
+    ];
     let advice = advice.into_iter().flatten().reduce(|first, second| format!("{first} {second}"));
     DiagnosisResponse { message, advice, ..diagnosis }
 }

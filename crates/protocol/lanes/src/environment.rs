@@ -14,6 +14,8 @@ use crate::{Action, ChainTip, Content, Message, TermTip};
 
 /// The part of the uplink that the data path uses, which leaves room for packet headers and votes.
 const UPLOAD_FRACTION: f64 = 0.84;
+/// With fewer capable mesh peers in its region, a node takes the others as parents too.
+const MIN_PREFERRED_PARENT_COUNT: usize = 3;
 
 /// Standby terms continue for a round and this many network delays after the last request.
 const STANDBY_DELAY_COUNT: u32 = 20;
@@ -135,6 +137,18 @@ impl Environment {
         let topology = &self.tip.topology;
         let region = topology.get_region(self.tip.local_id);
         region.is_some() && region != topology.get_region(peer)
+    }
+
+    /// Returns whether `peer` should be the node's parent in a tree only while no other serves it:
+    /// `peer` is remote, or it is not capable and enough mesh peers of the region are.
+    pub fn is_fallback_parent(&self, peer: ValidatorId) -> bool {
+        let candidates = self.tip.topology.get_candidates();
+        let preferred_peers = self.mesh_peers.iter().filter(|&&id| {
+            candidates.is_capable(id) && self.is_reachable(id) && !self.is_remote(id)
+        });
+        self.is_remote(peer)
+            || (!candidates.is_capable(peer)
+                && preferred_peers.count() >= MIN_PREFERRED_PARENT_COUNT)
     }
 
     /// Returns the connected mesh peers and sources.

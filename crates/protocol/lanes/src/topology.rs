@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use dervanta_overlay::Grid;
-use dervanta_types::{LANE_COUNT, Region, ValidatorId};
+use dervanta_types::{LANE_COUNT, Region, RoleCandidates, ValidatorId};
 
 /// Number of validators through which a lane enters a region. Each gets one stripe of a batch.
 pub(crate) const GATEWAY_COUNT: usize = 10;
@@ -30,31 +30,51 @@ fn hash_position(position: usize, salt: u64) -> u64 {
 pub struct Topology {
     members: Vec<(ValidatorId, Region)>,
     positions: HashMap<ValidatorId, usize>,
+    candidates: RoleCandidates,
     gateways: [BTreeMap<Region, Vec<ValidatorId>>; LANE_COUNT],
 }
 
 impl Topology {
-    /// `members` are in position order.
+    /// `members` are in position order, and all are capable.
     pub fn new(members: Vec<(ValidatorId, Region)>) -> Self {
+        Self::with_candidates(members, RoleCandidates::default())
+    }
+
+    /// A region's gateways are capable if it has enough such `members`, and otherwise live.
+    pub fn with_candidates(
+        members: Vec<(ValidatorId, Region)>,
+        candidates: RoleCandidates,
+    ) -> Self {
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for (position, &(id, region)) in members.iter().enumerate() {
+            let class = (!candidates.is_capable(id), !candidates.is_live(id));
+            regions.entry(region).or_default().push((class, position));
+        }
         let gateways = std::array::from_fn(|lane| {
-            let mut positions: Vec<_> = (0..members.len()).collect();
-            positions.sort_by_cached_key(|&index| hash_position(index, RING_COUNT + lane as u64));
-            let mut gateways = BTreeMap::<_, Vec<_>>::new();
-            for (id, region) in positions.into_iter().map(|position| members[position]) {
-                let ids = gateways.entry(region).or_default();
-                if ids.len() < GATEWAY_COUNT {
-                    ids.push(id);
-                }
-            }
-            gateways
+            let get_key =
+                |&(class, position): &_| (class, hash_position(position, RING_COUNT + lane as u64));
+            BTreeMap::from_iter(regions.iter_mut().map(|(&region, entries)| {
+                let count = entries.len().min(GATEWAY_COUNT);
+                entries.select_nth_unstable_by_key(count - 1, get_key);
+                entries[..count].sort_unstable_by_key(get_key);
+                (
+                    region,
+                    entries[..count].iter().map(|&(_, position)| members[position].0).collect(),
+                )
+            }))
         });
         let positions = members.iter().map(|&(id, _)| id).zip(0..).collect();
-        Self { members, positions, gateways }
+        Self { members, positions, candidates, gateways }
     }
 
     /// Returns the argument of [`Self::new`].
     pub fn get_members(&self) -> &[(ValidatorId, Region)] {
         &self.members
+    }
+
+    /// Returns the candidates for gateways and for the inner nodes of trees.
+    pub fn get_candidates(&self) -> &RoleCandidates {
+        &self.candidates
     }
 
     /// Returns the region of `id`, or `None` if it is not in the set.
@@ -127,6 +147,18 @@ mod tests {
     fn create_topology(validator_count: u32) -> Topology {
         let members = (0..validator_count).map(|id| (ValidatorId(id), Region((id % 8) as u8)));
         Topology::new(members.collect())
+    }
+
+    #[test]
+    fn gateways_are_capable_and_otherwise_live() {
+        // Each region has 6 absent, 6 incapable and 6 capable validators.
+        let [absent_ids, incapable_ids] = [0..48, 48..96].map(|ids| ids.map(ValidatorId).collect());
+        let candidates = RoleCandidates::new(absent_ids, incapable_ids);
+        let topology = Topology::with_candidates(create_topology(144).members, candidates);
+        for gateways in topology.gateways.iter().flat_map(BTreeMap::values) {
+            let classes = Vec::from_iter(gateways.iter().map(|id| id.0 / 48));
+            assert_eq!(classes, [2, 2, 2, 2, 2, 2, 1, 1, 1, 1]);
+        }
     }
 
     #[test]

@@ -7,9 +7,9 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{Complaint, Dealing};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    AccountId, BondRequest, ChainId, Entry, Evidence, Failure, GroupId, Height, Operation,
-    REGION_COUNT, ValidatorId, ValidatorOperation, ValidatorPriority, ValidatorTransactionBody,
-    is_within_validity_window,
+    AccountId, BondRequest, Capacity, ChainId, Entry, Evidence, Failure, GroupId, Height,
+    Operation, REGION_COUNT, Region, ValidatorId, ValidatorOperation, ValidatorPriority,
+    ValidatorTransactionBody, is_within_validity_window,
 };
 
 use crate::dkg_tally::find_offender;
@@ -198,6 +198,8 @@ impl State {
             }
             ValidatorOperation::SetAddress { .. }
             | ValidatorOperation::SetRegion(_)
+            | ValidatorOperation::StartRegion
+            | ValidatorOperation::SetCapacity(_)
             | ValidatorOperation::CertifyParticipation(_)
             | ValidatorOperation::SignalReadiness { .. }
             | ValidatorOperation::SubmitEvidence(_) => None,
@@ -239,6 +241,18 @@ impl State {
             ValidatorOperation::CertifyParticipation(certificate) => {
                 let sample = self.extension.participation.sample.as_ref();
                 sample.is_some_and(|sample| sample.accepts_certificate(sender, certificate))
+            }
+            ValidatorOperation::StartRegion => {
+                self.has_extension()
+                    && is_change_permitted(lifecycle.region_change_height)
+                    && lifecycle.region == Region::UNDECLARED
+            }
+            ValidatorOperation::SetCapacity(capacity) => {
+                let record = self.get_declaration_record(sender);
+                self.has_extension()
+                    && is_change_permitted(record.capacity_change_height)
+                    && *capacity <= Capacity::FULL
+                    && *capacity != record.capacity
             }
             ValidatorOperation::SetRegion(region) => {
                 is_change_permitted(lifecycle.region_change_height)

@@ -8,6 +8,7 @@ mod admission;
 mod arithmetic;
 mod candidates;
 pub mod ceremony;
+mod declarations;
 mod dkg_tally;
 mod error;
 mod event;

@@ -8,13 +8,15 @@ use dervanta_crypto::bls::{VerifyingKey, VoteScheme};
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::{Versioned, get_encoded_size, hash_value};
 use dervanta_types::{
-    Amount, CertifiedState, ChainId, ChainParticipation, Entry, ExitWaitReason, GroupId, GroupKey,
-    Height, LaneSchedule, OpenSample, Parameters, Region, RoleCandidates, ValidatorId,
-    ValidatorParticipation, ValidatorPriority, ValidatorTransaction, ValidatorTransactionBody,
+    Amount, CertifiedState, ChainId, ChainParticipation, Declaration, Entry, ExitWaitReason,
+    GroupId, GroupKey, Height, LaneSchedule, OpenSample, Parameters, Region, RoleCandidates,
+    ValidatorId, ValidatorParticipation, ValidatorPriority, ValidatorTransaction,
+    ValidatorTransactionBody,
 };
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::declarations::{DeclarationRecord, is_mostly_undeclared};
 use crate::state::State;
 use crate::{
     BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry, GroupTerm,
@@ -226,6 +228,23 @@ impl Membership {
     /// declared before the beacon that assigned its position.
     pub fn iter_set_regions(&self) -> impl Iterator<Item = (ValidatorId, Region)> {
         self.state.validator_sets[1].iter().copied().zip(self.state.set_regions[1].iter().copied())
+    }
+
+    /// Returns [`Self::iter_set_regions`], but with the newest declarations while most of that set
+    /// has no region, as after genesis.
+    pub fn iter_routing_regions(&self) -> impl Iterator<Item = (ValidatorId, Region)> {
+        let is_provisional = is_mostly_undeclared(&self.state.set_regions[1]);
+        self.iter_set_regions().map(move |(id, region)| {
+            (id, if is_provisional { self.state.registry.get_lifecycle(id).region } else { region })
+        })
+    }
+
+    /// Returns the newest declarations of `validator`, if it is registered.
+    pub fn get_declaration(&self, validator: ValidatorId) -> Option<Declaration> {
+        let region = self.state.registry.find_lifecycle(validator)?.region;
+        let DeclarationRecord { capacity, has_started_region, .. } =
+            self.state.get_declaration_record(validator);
+        Some(Declaration { region, has_started_region, capacity })
     }
 
     /// Returns the highest `signed_height` among the executed heartbeats of `validator`.

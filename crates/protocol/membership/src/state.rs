@@ -11,6 +11,7 @@ use dervanta_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::declarations::DeclarationRecord;
 use crate::error::StateError;
 use crate::groups::Groups;
 use crate::hashed::Hashed;
@@ -18,6 +19,7 @@ use crate::pacing::Pace;
 use crate::participation::Participation;
 use crate::registry::Registry;
 use crate::status::BondLock;
+use crate::table::Table;
 use crate::{Group, GroupEntry, KeySetup, Upgrade, Validator, validate_parameters};
 
 /// Everything that is serialized and committed to.
@@ -54,13 +56,18 @@ pub(crate) struct State {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateExtension {
     pub participation: Participation,
+    /// It has the rows of the registry. A row beyond the end has the default value.
+    pub declarations: Table<DeclarationRecord>,
 }
 
 impl StateExtension {
     /// Returns the commitment to the whole state, whose other fields have `base_hash`.
     fn extend_hash(&self, base_hash: Hash) -> Hash {
-        let Self { participation } = self;
-        hash_value("dervanta/membership-extension", &(base_hash, participation.compute_hash()))
+        let Self { participation, declarations } = self;
+        hash_value(
+            "dervanta/membership-extension",
+            &(base_hash, participation.compute_hash(), declarations.get_root()),
+        )
     }
 }
 
@@ -150,6 +157,14 @@ impl State {
     /// Returns the candidates for the roles of the height after `self.height`.
     pub fn get_role_candidates(&self) -> RoleCandidates {
         self.extension.participation.role_candidates[1].clone()
+    }
+
+    pub fn get_declaration_record(&self, id: ValidatorId) -> DeclarationRecord {
+        self.extension.declarations.get_or_default(self.registry.get_row_index(id))
+    }
+
+    pub fn edit_declaration_record(&mut self, id: ValidatorId) -> &mut DeclarationRecord {
+        self.extension.declarations.edit_or_default(self.registry.get_row_index(id))
     }
 
     pub fn has_extension(&self) -> bool {

@@ -5,6 +5,7 @@ mod ban;
 mod clock;
 mod grid;
 mod guests;
+mod region_finder;
 mod regions;
 mod request_budget;
 mod token_bucket;
@@ -13,7 +14,8 @@ pub use ban::{BAN_DURATION, BanCause, BanFields};
 pub use clock::{Clock, Now, Retry};
 pub use grid::{Grid, SECTOR_COUNT, list_line_peers};
 pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
-pub use regions::sort_rows_by_region;
+pub use region_finder::{RegionChoice, RegionContext, RegionFinder};
+pub use regions::{RegionSizes, sort_rows_by_region};
 pub use request_budget::RequestBudget;
 pub use token_bucket::TokenBucket;
 

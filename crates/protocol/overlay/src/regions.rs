@@ -1,9 +1,38 @@
-//! Arranges a validator set so that the hop along a row stays within one region.
+//! Numbers new regions, and arranges a validator set so that the hop along a row stays within one region.
 
 use dervanta_crypto::Sampler;
-use dervanta_types::{Region, ValidatorId};
+use dervanta_types::{REGION_COUNT, Region, ValidatorId};
 
 use crate::Grid;
+
+/// The number of validators that have declared each region.
+#[derive(Debug, Default)]
+pub struct RegionSizes([usize; REGION_COUNT]);
+
+impl FromIterator<Region> for RegionSizes {
+    fn from_iter<T: IntoIterator<Item = Region>>(regions: T) -> Self {
+        let mut sizes = Self::default();
+        regions.into_iter().for_each(|region| sizes.0[usize::from(region.0)] += 1);
+        sizes
+    }
+}
+
+impl RegionSizes {
+    /// Returns the number of a new region, and counts its first validator.
+    ///
+    /// That is the lowest unused number, or else a random one of at most the mean size. Faulty
+    /// validators can occupy every number, and could make any small region the smallest.
+    pub fn assign_number(&mut self, sampler: &mut Sampler) -> Region {
+        let (numbers, validator_count) = (1..REGION_COUNT, self.0.iter().sum::<usize>());
+        let number = numbers.clone().find(|&number| self.0[number] == 0).unwrap_or_else(|| {
+            let is_small = |&number: &usize| self.0[number] * numbers.len() <= validator_count;
+            let numbers = Vec::from_iter(numbers.clone().filter(is_small));
+            numbers[sampler.sample_below(numbers.len() as u64) as usize]
+        });
+        self.0[number] += 1;
+        Region(number as u8)
+    }
+}
 
 /// Permutes `ids`, which are in position order, so that regions ascend along the rows.
 ///

@@ -139,6 +139,23 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required = true)]
     pub protocol: ProtocolStatus,
+    /// The node's location and its connection to the network.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub access: AccessStatus,
+}
+
+/// What a node has measured of its connection to the network, and what it has declared.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccessStatus {
+    /// The validator's declared region, or 0 if it has none. It is `None` on an observer.
+    pub region: Option<crate::Region>,
+    /// The validator's declared capacity. Below 50 it declines roles.
+    pub capacity: Option<crate::Capacity>,
+    /// The estimated rate of the uplink; `None` until the node has executed a block.
+    pub uplink_mbit_per_second: Option<u32>,
+    /// Whether validators can dial the registered address; `None` until that is tested.
+    pub dialable: Option<bool>,
 }
 
 /// The protocol versions of the chain and the node, and the progress of an upgrade.

@@ -40,6 +40,8 @@ pub struct DiagnosisResponse {
     pub neighbour_count: u32,
     /// Those of them that are connected.
     pub connected_neighbour_count: u32,
+    /// Whether validators can dial the registered address; `None` until that is tested.
+    pub dialable: Option<bool>,
     /// Set in the state `syncing`.
     pub sync: Option<SyncProgress>,
     /// Set if the node is not synced because of its clock: roughly how far that is ahead of the

@@ -17,25 +17,6 @@ pub const LANE_BATCH_OVERHEAD_BYTES: u32 = 160;
 const BACKLOG_FLAG: u32 = 1 << 31;
 /// Ed25519 namespace of lane batches. The signed payload is [`LaneBatchId::compute_payload`].
 pub const LANE_BATCH_NAMESPACE: &[u8] = b"dervanta/lane-batch";
-/// Number of regions that a validator can declare.
-pub const REGION_COUNT: usize = 16;
-
-/// A declared location, below [`REGION_COUNT`]. It affects only the routing of messages.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    ToSchema,
-)]
-pub struct Region(pub u8);
 
 define_byte_array!(
     /// Hash of a [`LaneBatchHeader`].

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
 use crate::{
-    ChainId, Evidence, GroupId, Height, ParticipationCertificate, Region, TransactionId,
+    Capacity, ChainId, Evidence, GroupId, Height, ParticipationCertificate, Region, TransactionId,
     ValidatorId,
 };
 
@@ -71,6 +71,10 @@ pub enum ValidatorOperation {
     },
     /// Adds signers to the open sample. Only one of its certifiers may, and only once.
     CertifyParticipation(Box<ParticipationCertificate>),
+    /// Declares a new region, whose number the chain assigns. The validator must have none.
+    StartRegion,
+    /// Declares the validator's capacity, at most once in `epoch_length` heights.
+    SetCapacity(Capacity),
 }
 
 /// The kinds of validator transactions. Each has its own share of a lane and of a block's checks.
@@ -96,6 +100,8 @@ pub enum ValidatorOperationKind {
     Readiness,
     /// Participation certificates.
     Participation,
+    /// Changes of the capacity.
+    Capacity,
 }
 
 /// The order in which producers and blocks serve validator transactions, the least first.
@@ -120,7 +126,8 @@ impl ValidatorOperation {
             Self::SetAddress { .. } => ValidatorOperationKind::Address,
             Self::SignalReadiness { .. } => ValidatorOperationKind::Readiness,
             Self::CertifyParticipation(_) => ValidatorOperationKind::Participation,
-            Self::SetRegion(_) => ValidatorOperationKind::Region,
+            Self::SetRegion(_) | Self::StartRegion => ValidatorOperationKind::Region,
+            Self::SetCapacity(_) => ValidatorOperationKind::Capacity,
             Self::SubmitEvidence(_) => ValidatorOperationKind::Evidence,
             Self::Deal { .. } => ValidatorOperationKind::Deal,
             Self::Complaint { .. } => ValidatorOperationKind::Complaint,
@@ -145,6 +152,8 @@ impl ValidatorOperation {
             | Self::SetAddress { .. }
             | Self::SubmitEvidence(_)
             | Self::SetRegion(_)
+            | Self::StartRegion
+            | Self::SetCapacity(_)
             | Self::CertifyParticipation(_)
             | Self::SignalReadiness { .. } => None,
         }

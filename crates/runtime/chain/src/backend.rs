@@ -26,7 +26,8 @@ impl Chain {
 
 impl StatusSource for Chain {
     fn get_status(&self) -> StatusResponse {
-        self.head.get_status(self.stored.get_oldest_height())
+        let status = self.head.get_status(self.stored.get_oldest_height());
+        StatusResponse { access: self.diagnosis.get_access_status(), ..status }
     }
 
     fn get_diagnosis(&self) -> DiagnosisResponse {

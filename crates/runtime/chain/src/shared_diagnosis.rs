@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use dervanta_types::api::{DiagnosisResponse, NodeState, PauseReason, SnapshotProgress};
+use dervanta_types::api::{
+    AccessStatus, DiagnosisResponse, NodeState, PauseReason, SnapshotProgress,
+};
 use parking_lot::Mutex;
 
 use dervanta_diagnosis::{Demand, add_explanation};
@@ -15,6 +17,7 @@ struct Content {
     diagnosis: DiagnosisResponse,
     publication_time: Option<Instant>,
     needs_query: bool,
+    access: AccessStatus,
     demand: Option<Demand>,
     snapshot: Option<SnapshotProgress>,
 }
@@ -28,6 +31,7 @@ impl SharedDiagnosis {
     pub fn read_diagnosis(&self, demand: Demand) -> DiagnosisResponse {
         let mut content = self.0.lock();
         let mut diagnosis = content.diagnosis.clone();
+        diagnosis.dialable = content.access.dialable;
         let age = content.publication_time.map(|time| time.elapsed()).unwrap_or_default();
         diagnosis.block_age_ms += age.as_millis() as u64;
         if age > PUBLICATION_TIMEOUT {
@@ -39,6 +43,16 @@ impl SharedDiagnosis {
         }
         drop(content);
         add_explanation(diagnosis)
+    }
+
+    /// Records what the node has measured and declared.
+    pub fn set_access_status(&self, access: AccessStatus) {
+        self.0.lock().access = access;
+    }
+
+    /// Returns the argument of the last [`Self::set_access_status`].
+    pub fn get_access_status(&self) -> AccessStatus {
+        self.0.lock().access
     }
 
     /// Records the start of a snapshot download, or its end.

@@ -213,6 +213,11 @@ impl Network {
         self.shared.uplink.lock().get_bytes_per_second()
     }
 
+    /// Returns whether that rate is a measurement or the configured limit, and not the default.
+    pub fn is_uplink_measured(&self) -> bool {
+        self.shared.uplink.lock().is_measured()
+    }
+
     /// Returns whether peers can dial the registered address, once [`Self::monitor_access`] knows.
     pub fn is_dialable(&self) -> Option<bool> {
         *self.shared.is_dialable.lock()

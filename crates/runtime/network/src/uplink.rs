@@ -116,6 +116,10 @@ impl UplinkEstimator {
         self.bytes_per_second.max(MIN_BYTES_PER_SECOND).min(self.max_bytes_per_second)
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.is_fast || self.get_bytes_per_second() != DEFAULT_UPLINK_BYTES_PER_SECOND
+    }
+
     pub fn add_sample(&mut self, now: Instant, sample: LinkSample) {
         let duration = now.saturating_duration_since(self.window_start);
         if duration >= WINDOW_DURATION {

@@ -14,6 +14,7 @@ use dervanta_types::encoding::hash_value;
 use parking_lot::Mutex;
 
 use crate::consensus::ConsensusDriver;
+use crate::declarations::Declarer;
 use crate::duties::{DutyOptions, ValidatorDuties};
 use crate::executor::Executor;
 use crate::interface::Host;
@@ -96,6 +97,7 @@ impl NodeCore {
         );
         let mut registry = RegistryFollower::default();
         registry.follow_state(&state, &*inputs, &*host);
+        let declarer = Declarer::new(identity.clone(), duties.region);
         let duties =
             ValidatorDuties::new(state.chain_id, identity.clone(), duties, derive_seed("duties"));
         duties.check_signal(&chain);
@@ -106,6 +108,7 @@ impl NodeCore {
             inputs,
             registry,
             duties,
+            declarer,
             pinned_block,
         };
         let executor = Arc::new(Mutex::new(executor));

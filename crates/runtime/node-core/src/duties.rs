@@ -79,9 +79,14 @@ impl ValidatorDuties {
         }
     }
 
-    /// Makes the data path hold the address, region, readiness signal and evidence that the
+    /// Makes the data path hold the address, `declarations`, readiness signal and evidence that the
     /// state calls for, and withdraws those that it has no use for any more.
-    pub fn submit_transactions(&mut self, membership: &Membership, host: &dyn Host) {
+    pub fn submit_transactions(
+        &mut self,
+        membership: &Membership,
+        declarations: [Option<ValidatorOperation>; 2],
+        host: &dyn Host,
+    ) {
         let evidence = self.select_evidence(membership);
         let compute_id = |held: &ValidatorTransaction| held.body.compute_id(&self.chain_id);
         for transaction in self.submissions.extract_if(.., |held| !membership.is_useful(held)) {
@@ -93,12 +98,11 @@ impl ValidatorDuties {
                 .advertised_address
                 .clone()
                 .map(|address| ValidatorOperation::SetAddress { address }),
-            self.options.region.map(ValidatorOperation::SetRegion),
             (Some(version) <= self.options.signal_version)
                 .then_some(ValidatorOperation::SignalReadiness { version }),
             evidence,
         ];
-        for operation in operations.into_iter().flatten() {
+        for operation in operations.into_iter().chain(declarations).flatten() {
             if self
                 .submissions
                 .iter()

@@ -9,6 +9,7 @@ use dervanta_sync::PinnedBlock;
 use dervanta_types::{FinalBlock, TransactionId};
 use tracing::info;
 
+use crate::declarations::Declarer;
 use crate::duties::ValidatorDuties;
 use crate::interface::{ExecutorInput, Host, KeySetupInput, Output};
 use crate::registry::RegistryFollower;
@@ -26,6 +27,7 @@ pub struct Executor {
     pub(crate) host: Arc<dyn Host>,
     pub(crate) registry: RegistryFollower,
     pub(crate) duties: ValidatorDuties,
+    pub(crate) declarer: Declarer,
     pub(crate) pinned_block: Option<PinnedBlock>,
 }
 
@@ -36,6 +38,10 @@ impl Executor {
             ExecutorInput::Prepare(block) => self.writer.prepare_block(block),
             ExecutorInput::Execute(block) => self.execute_block(&block)?,
             ExecutorInput::Evidence(evidence) => self.duties.hold_evidence(evidence),
+            ExecutorInput::RoundTrip(peer, round_trip) => {
+                self.declarer.handle_round_trip(peer, round_trip);
+                self.declarer.poll_finder(&self.chain, &*self.host);
+            }
         }
         Ok(())
     }
@@ -107,7 +113,13 @@ impl Executor {
         if self.duties.needs_heartbeat(&state.membership) {
             host.post_replica_input(Input::HeartbeatRequested);
         }
-        self.duties.submit_transactions(&state.membership, host);
+        self.declarer.poll_finder(&self.chain, host);
+        self.declarer.publish_status(&self.chain, host);
+        self.duties.submit_transactions(
+            &state.membership,
+            self.declarer.list_operations(host),
+            host,
+        );
         host.post_output(Output::KeySetup(KeySetupInput::State(state.membership.clone().into())));
         self.inputs.prepare_next_epoch(&state);
         Ok(())

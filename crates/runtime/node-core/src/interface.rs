@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_consensus::SigningGroup;
 use dervanta_crypto::dkg::Dealing;
@@ -31,6 +32,9 @@ pub trait Host: Send + Sync {
 
     /// Returns the estimated rate of the uplink.
     fn get_uplink_bytes_per_second(&self) -> u64;
+
+    /// Returns whether that rate is a measurement or a configured limit, and not the default.
+    fn is_uplink_measured(&self) -> bool;
 
     /// Returns whether peers can dial the registered address, if the transport has tested that.
     fn is_dialable(&self) -> Option<bool>;
@@ -66,6 +70,8 @@ pub enum Output {
     SetLinks(LinkOwner, Vec<ValidatorId>),
     /// Connects to peers that this height will need.
     PrepareLinks(Vec<ValidatorId>),
+    /// Pings a validator, which [`ExecutorInput::RoundTrip`] answers.
+    MeasureRoundTrip(ValidatorId),
     /// Cuts off a peer that sent what no correct node sends.
     BanPeer(ValidatorId, BanCause),
     /// Replaces the transport's address book.
@@ -119,6 +125,8 @@ pub enum ExecutorInput {
     Execute(FinalBlock),
     /// Holds verified evidence until the chain has no use for it.
     Evidence(Box<Evidence>),
+    /// Takes the round trip to a validator, or `None` if it did not answer.
+    RoundTrip(ValidatorId, Option<Duration>),
 }
 
 /// An event for key setup. A host may drop all but the newest `State` and `CollectedGroup`.

@@ -7,6 +7,7 @@
 
 mod assembly;
 mod consensus;
+mod declarations;
 mod duties;
 mod executor;
 mod extension;

@@ -5,6 +5,7 @@ use std::sync::mpsc::Sender;
 
 use dervanta_chain::Chain;
 use dervanta_consensus::{Input, Message};
+use dervanta_network::PeerId;
 use dervanta_node_core::{
     ConsensusInput, ExecutorInput, Extension, Host, Job, JobResult, Output, PeerMessage,
     Publication, SafetyLogCommand,
@@ -29,6 +30,7 @@ pub(crate) struct JobPools {
 pub(crate) struct ThreadHost {
     pub chain: Arc<Chain>,
     pub peers: Peers,
+    pub peer_runtime: tokio::runtime::Handle,
     pub mailbox: Arc<Mailbox>,
     pub lanes: Arc<LaneMailbox>,
     /// Receives the frames that concern synchronization.
@@ -49,6 +51,13 @@ impl Host for ThreadHost {
             Output::Send { recipients, message } => self.peers.send_message(&recipients, &message),
             Output::SetLinks(owner, peers) => self.peers.set_persistent_peers(owner, &peers),
             Output::PrepareLinks(peers) => self.peers.prepare_links(&peers),
+            Output::MeasureRoundTrip(peer) => {
+                let (network, executor) = (self.peers.network.clone(), self.executor.clone());
+                self.peer_runtime.spawn(async move {
+                    let round_trip = network.measure_round_trip(PeerId(peer.0)).await;
+                    _ = executor.send(ExecutorInput::RoundTrip(peer, round_trip));
+                });
+            }
             Output::BanPeer(peer, cause) => self.peers.ban_peer(peer, cause),
             Output::SetAddressBook(peers) => self.peers.network.set_peers(peers),
             Output::SetValidators(validators) => self.peers.set_validators(&validators),
@@ -81,6 +90,10 @@ impl Host for ThreadHost {
 
     fn get_uplink_bytes_per_second(&self) -> u64 {
         self.peers.network.get_uplink_bytes_per_second()
+    }
+
+    fn is_uplink_measured(&self) -> bool {
+        self.peers.network.is_uplink_measured()
     }
 
     fn is_dialable(&self) -> Option<bool> {

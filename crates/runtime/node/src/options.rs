@@ -36,7 +36,7 @@ pub struct NodeOptions {
     /// Address at which peers reach the node. A validator submits it if the chain holds another.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
-    /// Number of the validator's region, shared by validators within about 40 ms. It affects routing.
+    /// Number of the validator's region, shared by validators within about 40 ms; by default measured.
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(..REGION_COUNT as i64))]
     pub region: Option<u8>,
     /// Highest uplink rate that the node assumes, in Mbit/s; by default only its own measurement.

@@ -137,6 +137,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let host = Arc::new(ThreadHost {
         chain: chain.clone(),
         peers,
+        peer_runtime: peer_runtime.handle().clone(),
         mailbox,
         lanes,
         sync_inbox: Mailbox::new(),

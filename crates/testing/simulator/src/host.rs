@@ -34,6 +34,10 @@ impl Host for SimulatedHost {
         dervanta_overlay::DEFAULT_UPLINK_BYTES_PER_SECOND
     }
 
+    fn is_uplink_measured(&self) -> bool {
+        false
+    }
+
     fn is_dialable(&self) -> Option<bool> {
         None
     }

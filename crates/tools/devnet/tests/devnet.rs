@@ -53,6 +53,7 @@ async fn serve_mock_statuses(manifest: &DevnetManifest, voting_count: usize) {
             oldest_height: Height(1),
             indexed: false,
             indexed_height: None,
+            access: Default::default(),
             protocol: Default::default(),
             clock_ms: 0,
             executed_tip: dervanta_types::StateStatement {

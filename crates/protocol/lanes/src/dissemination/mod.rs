@@ -208,8 +208,9 @@ impl Dissemination {
                 self.send_message(env, &[peer], Content::BatchRequest(tip.term, sequence));
             }
         }
-        // The batch is probably on its way into this region too.
-        let extra_delay = if env.is_remote(peer) { env.limits.delay / 3 } else { Duration::ZERO };
+        // The batch is probably on its way to a preferred peer too.
+        let extra_delay =
+            if env.is_fallback_parent(peer) { env.limits.delay / 3 } else { Duration::ZERO };
         self.add_holder(env, peer, tip.term, last_sequence, extra_delay);
     }
 

@@ -14,8 +14,8 @@ const _: () = assert!(LANE_COUNT <= u8::BITS as usize);
 
 /// A feed that misses this many consecutive batches is replaced. One miss is usually a lost packet.
 const MAX_MISS_COUNT: u32 = 2;
-/// A parent in another region serves for this many network delays, and then a local one is tried.
-const REMOTE_PARENT_DELAY_COUNT: u32 = 20;
+/// A fallback parent serves for this many network delays, and then a preferred one is tried.
+const FALLBACK_PARENT_DELAY_COUNT: u32 = 20;
 
 /// Where the node gets one lane from.
 #[derive(Clone, Copy)]
@@ -70,7 +70,9 @@ impl Trees {
         let age = env.get_time() - feed.start_time;
         if feed.parent != Some(peer) {
             self.send_subscription(env, peer);
-        } else if age > REMOTE_PARENT_DELAY_COUNT * env.limits.delay && env.is_remote(peer) {
+        } else if age > FALLBACK_PARENT_DELAY_COUNT * env.limits.delay
+            && env.is_fallback_parent(peer)
+        {
             self.set_feed(env, lane, Feed::DETACHED);
         } else if is_first {
             feed.miss_count = 0;

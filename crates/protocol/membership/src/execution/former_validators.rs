@@ -43,5 +43,6 @@ impl BlockExecution<'_> {
         ids.retain(|id| referenced_ids.binary_search(&id).is_err());
         let row_indices = registry.remove_validators(&ids);
         self.state.extension.participation.remove_rows(&row_indices);
+        self.state.extension.declarations.remove_records(&row_indices);
     }
 }

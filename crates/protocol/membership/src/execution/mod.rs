@@ -14,6 +14,7 @@ mod upgrades;
 use std::cell::LazyCell;
 
 use dervanta_crypto::{Hash, Sampler};
+use dervanta_overlay::RegionSizes;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     Bitmap, Block, ChainId, Height, ProtocolVersion, ValidatorId, ValidatorTransaction,
@@ -81,6 +82,8 @@ pub struct BlockExecution<'a> {
     randomness: Hash,
     events: Vec<Event>,
     quotas: Quotas,
+    /// It is counted at the first new region of the block.
+    region_sizes: Option<RegionSizes>,
     /// Whether the groups' counts of departed and exiting members may be out of date.
     is_recount_due: bool,
 }
@@ -106,6 +109,7 @@ impl<'a> BlockExecution<'a> {
             confirmed_time_ms,
             randomness,
             events: Vec::new(),
+            region_sizes: None,
             is_recount_due: false,
         };
         if height == execution.state.version_2_height {
@@ -224,6 +228,7 @@ impl<'a> BlockExecution<'a> {
             self.state.extension.participation.commit_changes();
         }
         self.state.registry.commit_changes();
+        self.state.extension.declarations.commit_changes();
         self.state.groups.terms.commit_changes();
         self.events
     }

@@ -4,11 +4,12 @@ use dervanta_crypto::Sampler;
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Bitmap, CERTIFIER_COUNT, Certifier, CountedSample, Height, OpenSample,
+    Bitmap, CERTIFIER_COUNT, Capacity, Certifier, CountedSample, Height, OpenSample,
     ParticipationCertificate, RoleCandidates, ValidatorId, compute_quorum,
 };
 
 use super::BlockExecution;
+use crate::declarations::select_incapable_validators;
 use crate::participation::Sample;
 use crate::state::State;
 
@@ -138,8 +139,29 @@ impl BlockExecution<'_> {
 impl State {
     /// Fixes the candidates of the next height, after every other step of a block.
     pub(super) fn freeze_role_candidates(&mut self) {
-        let candidates = RoleCandidates::new(self.list_absent_validators(), Vec::new());
+        let absent_ids = self.list_absent_validators();
+        let incapable_ids = self.list_incapable_validators(&absent_ids);
+        let candidates = RoleCandidates::new(absent_ids, incapable_ids);
         self.extension.participation.role_candidates = [self.get_role_candidates(), candidates];
+    }
+
+    /// Returns the live validators of the next height whose capacity excludes them from roles.
+    fn list_incapable_validators(&self, absent_ids: &[ValidatorId]) -> Vec<ValidatorId> {
+        let (live_set, height) =
+            (RoleCandidates::new(absent_ids.to_vec(), Vec::new()), self.height.get_next());
+        let rows = self.extension.declarations.iter().zip(self.registry.iter_lifecycles());
+        let capacities = rows.filter_map(|(record, (id, lifecycle))| {
+            (record.capacity < Capacity::FULL
+                && lifecycle.is_in_set(height)
+                && live_set.is_live(id))
+            .then_some((record.capacity, id))
+        });
+        let validator_count = self.get_validator_set(height).len();
+        select_incapable_validators(
+            capacities.collect(),
+            validator_count - absent_ids.len(),
+            validator_count,
+        )
     }
 
     /// Returns the validators of the next height without a vote since the second-last sample. If

@@ -1,7 +1,9 @@
 //! The transactions that validators sign.
 
+use dervanta_crypto::Sampler;
+use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Evidence, Height, ValidatorId, ValidatorOperation, ValidatorTransaction,
+    Evidence, Height, Region, ValidatorId, ValidatorOperation, ValidatorTransaction,
     ValidatorTransactionBody,
 };
 
@@ -37,9 +39,11 @@ impl BlockExecution<'_> {
                 registry.edit_record(validator).address.clone_from(address);
                 registry.edit_lifecycle(validator).address_change_height = Some(self.height);
             }
-            ValidatorOperation::SetRegion(region) => {
-                let lifecycle = registry.edit_lifecycle(validator);
-                (lifecycle.region, lifecycle.region_change_height) = (*region, Some(self.height));
+            ValidatorOperation::SetRegion(region) => self.set_region(validator, *region, false),
+            ValidatorOperation::StartRegion => self.start_region(validator),
+            ValidatorOperation::SetCapacity(capacity) => {
+                let record = self.state.edit_declaration_record(validator);
+                (record.capacity, record.capacity_change_height) = (*capacity, Some(self.height));
             }
             ValidatorOperation::SignalReadiness { .. } => {
                 self.state.upgrade.record_signal(validator)
@@ -63,6 +67,25 @@ impl BlockExecution<'_> {
                 self.execute_late_complaint(validator, *group_id, dealing, complaint);
             }
         }
+    }
+
+    fn set_region(&mut self, sender: ValidatorId, region: Region, has_started_region: bool) {
+        let lifecycle = self.state.registry.edit_lifecycle(sender);
+        (lifecycle.region, lifecycle.region_change_height) = (region, Some(self.height));
+        if self.state.get_declaration_record(sender).has_started_region != has_started_region {
+            self.state.edit_declaration_record(sender).has_started_region = has_started_region;
+        }
+    }
+
+    fn start_region(&mut self, sender: ValidatorId) {
+        let sizes = self.region_sizes.get_or_insert_with(|| {
+            let ids = self.state.get_validator_set(self.height).iter();
+            ids.map(|&id| self.state.registry.get_lifecycle(id).region).collect()
+        });
+        // The sender could choose among beacons, but not among IDs.
+        let seed = hash_value("dervanta/region-number", &(self.chain_id, sender));
+        let region = sizes.assign_number(&mut Sampler::new(seed));
+        self.set_region(sender, region, true);
     }
 
     fn execute_heartbeat(&mut self, sender: ValidatorId, signed_height: Height) {

@@ -257,6 +257,7 @@ impl TipTracker {
             oldest_height,
             indexed: false,
             indexed_height: None,
+            access: Default::default(),
             protocol,
         }
     }

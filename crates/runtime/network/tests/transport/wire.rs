@@ -78,7 +78,7 @@ async fn closes_connection_on_invalid_frames() {
     let first_half = encode_fragment(0, 4, 0, &[0; 2]);
     let invalid_sequences = [
         vec![Vec::new()],
-        vec![encode_fragment(5, 0, 0, &[])],
+        vec![encode_fragment(6, 0, 0, &[])],
         vec![encode_fragment(0, (64 << 10) + 1, 0, &[0])],
         vec![encode_fragment(1, (512 << 10) + 1, 0, &[0])],
         vec![encode_fragment(2, (8 << 20) + 1, 0, &[0])],

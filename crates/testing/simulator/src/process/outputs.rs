@@ -80,6 +80,7 @@ impl Simulation {
             Output::SetLinks(owner, peers) => self.set_persistent_peers(index, owner, peers),
             // Sends dial on demand. Only a faulty peer is banned, and it does more harm connected.
             Output::PrepareLinks(_)
+            | Output::MeasureRoundTrip(_)
             | Output::SetAddressBook(_)
             | Output::SetValidators(_)
             | Output::BanPeer(..) => {}

@@ -78,6 +78,7 @@ impl TestHistory {
             oldest_height: Height(0),
             indexed: false,
             indexed_height: None,
+            access: Default::default(),
             protocol: Default::default(),
             clock_ms: 0,
             executed_tip: StateStatement {
