@@ -31,9 +31,15 @@ Ticket and balance proofs shared one thread, which also did their disk reads. Th
 
 On a devnet, `strace` delayed each system call on one segment by 3 s. Four reads of it took 15 s, while the status, a proven account, another block and an account's history each took under 10 ms (dev profile, busy machine).
 
+## Blocked or busy
+
+With those rules, 26 stalled reads still delayed everybody, and one bad file could cause them all. The limit was low because elapsed time does not distinguish a read that waits from one that decodes. The kernel does: a thread that is not runnable and has used no CPU time for 40 ms now takes one of 512 permits. Any number could be exhausted by retries, so the 33rd read of one file is refused at once.
+
+Three kinds of turns spanned a disk read. Large results are now checksummed before their turn, and a ticket proof loads its draw before its turn, so both then read from a cache. A balance proof takes its table out of the shared slot, and leaves its pool if it is blocked.
+
 ## Limits
 
-Eighteen stalled reads of one address delay its next disk read, and 26 in all delay everybody's. Four stalled ticket lists delay the next ticket proof. Proofs of past balances take turns, as do reads of results above 4 MiB, to bound their memory.
+Sixteen stalled files, or 512 stalled index queries, exhaust the permits; that is a failed disk. Eight stalled balance proofs delay the next, since each can hold 32 MB. A record that leaves the page cache between its two reads is read during its turn. Without `/proc`, the limit stays 26.
 
 ## Retention
 

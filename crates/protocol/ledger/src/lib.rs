@@ -59,7 +59,7 @@ pub use partial::{
     BlockTimes, MarketRecords, MarketTotals, PartialLedger, Records, Simulation, Totals,
 };
 pub use results_size::{compute_max_entry_results_bytes, compute_max_results_bytes};
-pub use results_verification::decode_proven_results;
+pub use results_verification::{decode_proven_results, is_ticket_list_of};
 pub use retired_tree::RetiredTree;
 pub use snapshot::{LedgerSnapshotError, SNAPSHOT_VERSION};
 pub use trace::{BalanceChange, OwnershipChange, Sale, TraceEvent};

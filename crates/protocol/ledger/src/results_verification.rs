@@ -40,7 +40,8 @@ pub fn decode_proven_results(bytes: &[u8], record: &HistoryRecord) -> Option<Blo
     Some(results)
 }
 
-fn is_ticket_list_of(list: &SettledDraw, DrawRecord { draw_id, draw }: &DrawRecord) -> bool {
+/// Returns whether `list` is the one that the draw's record commits to.
+pub fn is_ticket_list_of(list: &SettledDraw, DrawRecord { draw_id, draw }: &DrawRecord) -> bool {
     list.draw == *draw_id
         && list.purchases.len() == draw.purchase_count as usize
         && list.purchases.iter().map(|purchase| u64::from(purchase.ticket_count)).sum::<u64>()

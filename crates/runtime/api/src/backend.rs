@@ -31,12 +31,18 @@ pub enum Access {
     MemoryOnly,
     /// The read may use the disk.
     Disk,
+    /// The read may also use the history stores.
+    Remote,
 }
 
 impl Access {
     /// Fails unless the read may use the disk.
     pub fn require_disk(self) -> ReadResult<()> {
-        if self == Self::Disk { Ok(()) } else { Err(ReadError::RequiresDisk) }
+        if matches!(self, Self::Disk | Self::Remote) {
+            Ok(())
+        } else {
+            Err(ReadError::RequiresDisk)
+        }
     }
 }
 
@@ -47,6 +53,8 @@ pub enum ReadError {
     WouldBlock,
     /// The read must be repeated with [`Access::Disk`].
     RequiresDisk,
+    /// The read fails with this error, unless it is repeated with [`Access::Remote`].
+    RequiresRemote(ApiError),
     /// The error to send to the client.
     Api(ApiError),
 }

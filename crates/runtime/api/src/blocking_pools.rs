@@ -4,7 +4,7 @@
 //! call has a thread, so no pool waits for another. A call that waits for a slow disk uses no CPU,
 //! and therefore exchanges its permits for one of the stalled calls.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use tokio::task::JoinError;
 
 use crate::queue_delays::QueueDelays;
 use crate::quota::{Connection, Pool, THREAD_POOL_COUNT, acquire_permit};
+use crate::thread_activity::ThreadActivity;
 
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
@@ -21,18 +22,48 @@ const ADMISSION_THREAD_COUNT: usize = 2;
 /// They load their ticket lists concurrently, and the backend builds one tree at a time.
 const TICKET_PROOF_THREAD_COUNT: usize = 4;
 const BALANCE_PROOF_THREAD_COUNT: usize = 1;
-/// Duration after which a disk read counts as stalled. Decoding a block of 15,000 receipts is faster.
-const STALL_TIMEOUT: Duration = Duration::from_millis(200);
-/// Each stalled read holds a thread and the memory of one record.
-const MAX_STALLED_READ_COUNT: usize = 24;
-/// The last stalled reads keep their client's turn, so that one client's retries cannot fill the pool.
-const RESERVED_STALLED_READ_COUNT: usize = 8;
+const REMOTE_READ_THREAD_COUNT: usize = 16;
+/// Duration after which a disk read counts as slow. Decoding a block of 15,000 receipts is faster.
+const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(200);
+/// Slow reads may be computing, and each holds the memory of one record.
+const MAX_SLOW_READ_COUNT: usize = 24;
+/// A call that uses no CPU time for this long counts as stalled. It spans several clock ticks.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// Each holds a thread. The backend lets 32 of them wait for one file.
+const MAX_STALLED_READ_COUNT: usize = 512;
+/// Each holds up to one account table.
+const MAX_STALLED_BALANCE_PROOF_COUNT: usize = 7;
 
 /// What a running call holds.
 #[derive(Default)]
 struct CallPermits {
     client_turns: Vec<OwnedSemaphorePermit>,
     threads: Vec<OwnedSemaphorePermit>,
+    activity: Option<ThreadActivity>,
+}
+
+/// The permits of calls that have left their pool.
+#[derive(Clone)]
+struct Overflow {
+    permits: Arc<Semaphore>,
+    /// The last calls keep their client's turn, so that one client's retries cannot take all permits.
+    reserved_count: usize,
+}
+
+impl Overflow {
+    fn new(capacity: usize) -> Self {
+        Self { permits: Arc::new(Semaphore::new(capacity)), reserved_count: capacity / 3 }
+    }
+
+    /// Returns `false` if no permit is available.
+    fn exchange_permits(&self, call: &mut CallPermits) -> bool {
+        let Ok(permit) = self.permits.clone().try_acquire_owned() else { return false };
+        call.threads = vec![permit];
+        if self.permits.available_permits() >= self.reserved_count {
+            call.client_turns.clear();
+        }
+        true
+    }
 }
 
 pub(crate) struct BlockingPools {
@@ -40,8 +71,10 @@ pub(crate) struct BlockingPools {
     runtime: Option<Runtime>,
     /// The calls that may run at once, indexed by [`Pool`].
     pools: [Arc<Semaphore>; THREAD_POOL_COUNT],
-    stalled_reads: Arc<Semaphore>,
     delays: QueueDelays,
+    slow_reads: Overflow,
+    stalled_reads: Overflow,
+    stalled_balance_proofs: Overflow,
 }
 
 impl BlockingPools {
@@ -53,17 +86,22 @@ impl BlockingPools {
             ADMISSION_THREAD_COUNT,
             TICKET_PROOF_THREAD_COUNT,
             BALANCE_PROOF_THREAD_COUNT,
+            REMOTE_READ_THREAD_COUNT,
             max_replay_read_count,
         ];
+        let overflow_count =
+            MAX_SLOW_READ_COUNT + MAX_STALLED_READ_COUNT + MAX_STALLED_BALANCE_PROOF_COUNT;
         let runtime = Builder::new_current_thread()
-            .max_blocking_threads(pool_sizes.iter().sum::<usize>() + MAX_STALLED_READ_COUNT)
+            .max_blocking_threads(pool_sizes.iter().sum::<usize>() + overflow_count)
             .thread_name("clients")
             .build()?;
         Ok(Self {
             runtime: Some(runtime),
             pools: pool_sizes.map(|size| Arc::new(Semaphore::new(size))),
-            stalled_reads: Arc::new(Semaphore::new(MAX_STALLED_READ_COUNT)),
             delays: QueueDelays::default(),
+            slow_reads: Overflow::new(MAX_SLOW_READ_COUNT),
+            stalled_reads: Overflow::new(MAX_STALLED_READ_COUNT),
+            stalled_balance_proofs: Overflow::new(MAX_STALLED_BALANCE_PROOF_COUNT),
         })
     }
 
@@ -88,33 +126,44 @@ impl BlockingPools {
         }
         // The call owns the permits, because it keeps running if the client disconnects.
         let permits = Arc::new(Mutex::new(permits));
-        if pools.contains(&Pool::DiskRead) {
-            self.schedule_exchange(&permits);
+        let overflows = match pools.last() {
+            Some(Pool::DiskRead) => Some((&self.stalled_reads, Some(&self.slow_reads))),
+            Some(Pool::BalanceProof) => Some((&self.stalled_balance_proofs, None)),
+            _ => None,
+        };
+        let is_monitored = overflows.is_some();
+        if let Some((stalled, slow)) = overflows {
+            tokio::spawn(monitor_call(Arc::downgrade(&permits), stalled.clone(), slow.cloned()));
         }
         let runtime = self.runtime.as_ref().expect("only drop takes the runtime");
         let task = runtime.spawn_blocking(move || {
+            let activity = is_monitored.then(ThreadActivity::observe_current_thread).flatten();
+            permits.lock().activity = activity;
             let _permits = permits;
             call()
         });
         task.await
     }
+}
 
-    /// Replaces `permits` with one of `stalled_reads`, if their call outlasts [`STALL_TIMEOUT`].
-    fn schedule_exchange(&self, permits: &Arc<Mutex<CallPermits>>) {
-        let (permits, stalled_reads) = (Arc::downgrade(permits), self.stalled_reads.clone());
-        tokio::spawn(async move {
-            loop {
-                tokio::time::sleep(STALL_TIMEOUT).await;
-                let Some(permits) = permits.upgrade() else { return };
-                if let Ok(permit) = stalled_reads.clone().try_acquire_owned() {
-                    let mut permits = permits.lock();
-                    permits.threads = vec![permit];
-                    if stalled_reads.available_permits() >= RESERVED_STALLED_READ_COUNT {
-                        permits.client_turns.clear();
-                    }
-                    return;
-                }
-            }
+/// Moves the call that holds `permits` to `stalled` once it is blocked, and before that to `slow` once
+/// it has outlasted [`SLOW_READ_TIMEOUT`].
+async fn monitor_call(
+    permits: Weak<Mutex<CallPermits>>,
+    stalled: Overflow,
+    mut slow: Option<Overflow>,
+) {
+    for sample_count in 1.. {
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let Some(permits) = permits.upgrade() else { return };
+        let call = &mut *permits.lock();
+        if call.activity.as_mut().is_some_and(ThreadActivity::check_is_blocked)
+            && stalled.exchange_permits(call)
+        {
+            return;
+        }
+        slow.take_if(|slow| {
+            SAMPLE_INTERVAL * sample_count >= SLOW_READ_TIMEOUT && slow.exchange_permits(call)
         });
     }
 }
@@ -125,5 +174,28 @@ impl Drop for BlockingPools {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn blocked_call_releases_its_pool_without_an_overflow_for_slow_calls() {
+        let pool = Arc::new(Semaphore::new(1));
+        let threads = vec![acquire_permit(&pool).await];
+        let permits = Arc::new(Mutex::new(CallPermits { threads, ..CallPermits::default() }));
+        let monitor = monitor_call(Arc::downgrade(&permits), Overflow::new(1), None);
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        std::thread::spawn(move || {
+            let mut activity = ThreadActivity::observe_current_thread().unwrap();
+            if !(0..100).any(|_| activity.check_is_blocked()) {
+                permits.lock().activity = Some(activity);
+            }
+            _ = receiver.recv();
+        });
+        tokio::time::timeout(Duration::from_secs(60), monitor).await.unwrap();
+        assert_eq!(pool.available_permits(), 1);
     }
 }

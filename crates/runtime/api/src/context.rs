@@ -21,7 +21,8 @@ const MAX_ERROR_MESSAGE_BYTES: usize = 512;
 enum DiskQueue {
     /// A read beyond its limit is refused.
     Requests,
-    /// It has no limit besides the number of event streams.
+    /// It has no limit besides the number of event streams. They read no history store, whose
+    /// draw events no hash covers.
     Streams,
 }
 
@@ -81,7 +82,7 @@ impl Context {
         permit.map_err(|error| self.report_overload(&error))
     }
 
-    /// Runs `read` against memory, and again with the disk if it requires that.
+    /// Runs `read` against memory, and again with the disk and the history stores if it requires them.
     pub async fn run_read<T: Send + 'static>(
         &self,
         read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
@@ -106,7 +107,9 @@ impl Context {
         match read(&self.backend, Access::NonBlocking) {
             Ok(value) => Ok(value),
             Err(ReadError::Api(error)) => Err(HttpError(error)),
-            Err(ReadError::WouldBlock | ReadError::RequiresDisk) => self.run_read(read).await,
+            Err(ReadError::WouldBlock | ReadError::RequiresDisk | ReadError::RequiresRemote(_)) => {
+                self.run_read(read).await
+            }
         }
     }
 
@@ -123,7 +126,7 @@ impl Context {
     fn convert_error(&self, error: ReadError) -> HttpError {
         match error {
             // Some reads use the executed tip, whose height may never get a proof.
-            ReadError::Api(error) => HttpError(ApiError {
+            ReadError::Api(error) | ReadError::RequiresRemote(error) => HttpError(ApiError {
                 height: error.height.min(self.get_progress().height),
                 ..error
             }),
@@ -152,8 +155,14 @@ impl Context {
                 DiskQueue::Requests => (Some(self.enter_disk_queue()?), &[Pool::DiskRead][..]),
                 DiskQueue::Streams => (None, &[Pool::Replay, Pool::DiskRead][..]),
             };
+            let read = read.clone();
             let disk_read = move |backend: &Backend| read(backend, Access::Disk);
             result = self.run_blocking(pools, disk_read).await?;
+        }
+        if let (Err(ReadError::RequiresRemote(_)), DiskQueue::Requests) = (&result, disk_queue) {
+            let _permit = self.reserve_quota(Resource::QueuedRemoteReads, 1)?;
+            let remote_read = move |backend: &Backend| read(backend, Access::Remote);
+            result = self.run_blocking(&[Pool::RemoteRead], remote_read).await?;
         }
         result.map_err(|error| self.convert_error(error))
     }

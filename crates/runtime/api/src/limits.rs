@@ -31,6 +31,8 @@ pub struct ApiLimits {
     pub max_queued_transaction_count: usize,
     /// Requests that await or perform a disk read.
     pub max_queued_disk_read_count: usize,
+    /// Requests that await or perform a read from a history store.
+    pub max_queued_remote_read_count: usize,
     /// Open event streams.
     pub max_event_stream_count: usize,
     /// Concurrent disk reads for the replay of events. Further streams wait for their turn.
@@ -68,6 +70,7 @@ impl Default for ApiLimits {
             max_receipt_query_count: 500_000,
             max_queued_transaction_count: 16_384,
             max_queued_disk_read_count: 256,
+            max_queued_remote_read_count: 256,
             max_event_stream_count: 2048,
             max_replay_read_count: 1,
             max_body_bytes: 2 << 20,
@@ -99,6 +102,7 @@ impl ApiLimits {
             (Resource::EventStreams, self.max_event_stream_count),
             (Resource::QueuedTransactions, self.max_queued_transaction_count),
             (Resource::QueuedDiskReads, self.max_queued_disk_read_count),
+            (Resource::QueuedRemoteReads, self.max_queued_remote_read_count),
             (Resource::BodyBytes, self.max_buffered_body_bytes),
             (Resource::ResponseBytes, self.max_unsent_response_bytes),
             (Resource::BlockBytes, self.max_unsent_block_bytes),

@@ -29,6 +29,7 @@ pub(crate) enum Resource {
     EventStreams,
     QueuedTransactions,
     QueuedDiskReads,
+    QueuedRemoteReads,
     BodyBytes,
     ResponseBytes,
     BlockBytes,
@@ -44,6 +45,7 @@ impl Resource {
             Self::EventStreams => "event streams",
             Self::QueuedTransactions => "transactions awaiting verification",
             Self::QueuedDiskReads => "queued disk reads",
+            Self::QueuedRemoteReads => "queued reads from history stores",
             Self::BodyBytes => "buffered request bytes",
             Self::ResponseBytes => "unsent response bytes",
             Self::BlockBytes => "unsent bytes of block bodies",
@@ -61,6 +63,8 @@ pub(crate) enum Pool {
     TicketProof,
     /// Proofs whose cost grows with the account table.
     BalanceProof,
+    /// Reads from history stores.
+    RemoteRead,
     Replay,
     /// This and the next wait for the uplink, and have no threads.
     UrgentResponse,

@@ -86,7 +86,9 @@ impl Context {
         let deadline = Instant::now() + self.limits.read_wait_timeout;
         check_staleness()?;
         self.wait_for_height(options.min_height, deadline).await?;
-        let is_ready = |progress: &Progress| progress.has_certificate || !options.proof;
+        let is_ready = |progress: &Progress| {
+            progress.has_state && (progress.has_certificate || !options.proof)
+        };
         self.wait_for_progress(deadline, is_ready).await?;
         check_staleness()?;
         run_read().await

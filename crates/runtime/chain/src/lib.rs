@@ -53,7 +53,9 @@ pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
 pub use self::store::{BlockArchive, Manifest, ManifestFile};
-pub use self::stored_chain::{HistoryReader, SnapshotLeases, StoredChain, VerifiedSnapshot};
+pub use self::stored_chain::{
+    HistoryReader, PublishedArchive, SnapshotLeases, StoredChain, VerifiedSnapshot,
+};
 pub use self::upgrade::{
     PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, has_node_data, needs_upgrade,
     prepare_upgrade,

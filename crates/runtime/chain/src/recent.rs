@@ -46,7 +46,7 @@ pub(super) struct IndexedResults {
     receipt_tree: OnceLock<MerkleTree>,
     retired_tree: OnceLock<RetiredTree>,
     /// The heap size, once both trees are built.
-    size_bytes: usize,
+    pub size_bytes: usize,
     /// If this is set, `results.retired_ids` is empty and the IDs are read from the disk.
     stored_ids: Option<StoredIds>,
 }
@@ -341,7 +341,7 @@ mod tests {
         store.write_results(&results).unwrap();
         assert!(store.logs.read_results_bytes(Height(300)) == Some(encode_versioned(&results)));
 
-        let loaded = store.read_indexed_results(Height(300)).unwrap();
+        let loaded = store.read_indexed_results(Height(300)).unwrap().unwrap();
         assert_eq!(loaded.results.retired_ids.count_ids(), 0);
         assert!(*loaded.results == expected_results, "a field other than retired_ids differs");
         let whole_tree = results.build_retired_tree();
@@ -360,7 +360,7 @@ mod tests {
         let mut entries = std::fs::read_dir(directory.path().join("results")).unwrap();
         let segment_path = entries.next().unwrap().unwrap().path();
         let mut bytes = std::fs::read(&segment_path).unwrap();
-        let reloaded = store.read_indexed_results(Height(300)).unwrap();
+        let reloaded = store.read_indexed_results(Height(300)).unwrap().unwrap();
         std::fs::write(&segment_path, []).unwrap();
         assert_eq!(reloaded.prove_neighbors(0), None);
         std::fs::write(&segment_path, &bytes).unwrap();
@@ -369,7 +369,7 @@ mod tests {
         // The checksum still covers the retired IDs.
         bytes[20 << 20] ^= 1;
         std::fs::write(&segment_path, bytes).unwrap();
-        assert!(store.read_indexed_results(Height(300)).is_none());
+        assert!(store.read_indexed_results(Height(300)).unwrap().is_none());
     }
 
     #[test]

@@ -167,7 +167,7 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
         store.logs.blocks.get_range().map_or(state.tip.height.0, |range| *range.end());
     let first_height = last_height.saturating_sub(RECENT_BLOCK_COUNT as u64) + 1;
     let heights = (first_height..=state.tip.height.0).map(Height);
-    for results in heights.filter_map(|height| store.read_indexed_results(height)) {
+    for results in heights.filter_map(|height| store.decode_indexed_results(height)) {
         Arc::make_mut(&mut state.recent).insert_results(results);
     }
 }

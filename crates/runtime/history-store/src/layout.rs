@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use dervanta_types::{ChainId, Height};
+use dervanta_types::{ChainId, DrawId, Height};
 use serde::{Deserialize, Serialize};
 
 /// Number of heights in a segment. The first segment starts at height 1.
 pub const SEGMENT_HEIGHT_COUNT: u64 = 64;
 const SEGMENTS_PER_DIRECTORY: u64 = 1000;
+const DRAWS_PER_DIRECTORY: u64 = 1000;
 
 /// The records that a segment holds for each height, in this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,6 +70,14 @@ impl Segment {
 
 pub(crate) fn format_snapshot_name(chain_id: &ChainId, height: Height) -> String {
     format!("{chain_id}/snapshots/{:012}.snapshot", height.0)
+}
+
+pub(crate) fn format_draw_name(chain_id: &ChainId, id: DrawId) -> String {
+    format!("{chain_id}/draws/{:09}/{:012}.json", get_draw_directory_index(id), id.0)
+}
+
+pub(crate) fn get_draw_directory_index(id: DrawId) -> u64 {
+    id.0 / DRAWS_PER_DIRECTORY
 }
 
 pub(crate) fn format_manifest_name(chain_id: &ChainId) -> String {

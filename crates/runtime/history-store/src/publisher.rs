@@ -9,10 +9,12 @@ use std::ops::RangeInclusive;
 use dervanta_storage::{
     MAX_HEIGHT_RECORD_BYTES, StagedFile, StoragePath, create_directory, write_file_atomically,
 };
-use dervanta_types::{ChainId, Height};
+use dervanta_types::{ChainId, DrawId, Height};
 
 use crate::error::{HistoryStoreError, Result};
-use crate::layout::{Segment, format_manifest_name, format_snapshot_name};
+use crate::layout::{
+    Segment, format_draw_name, format_manifest_name, format_snapshot_name, get_draw_directory_index,
+};
 use crate::record_file::{read_record, write_records};
 use crate::{HistoryStore, RecordKind, StoreManifest};
 
@@ -27,6 +29,9 @@ pub trait PublishedChain {
 
     /// Returns the encoded record, unless the node lacks it.
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>>;
+
+    /// Returns the ascending IDs of the draws whose record is in the results of `height`.
+    fn list_finished_draws(&self, height: Height) -> Vec<DrawId>;
 
     /// Returns whether two different encodings of a record are both correct, such as one block with
     /// two commit certificates.
@@ -95,6 +100,8 @@ impl Publisher {
             return Ok(Some(Publication::Gap(next_height..=last_skipped_height)));
         }
         let is_complete = self.publish_segment(chain, segment)?;
+        (segment.get_first_height().0..=segment.get_last_height().0)
+            .try_for_each(|height| self.publish_draws(chain, Height(height)))?;
         self.update_manifest(segment.get_last_height())?;
         self.store_position(segment.get_last_height().get_next())?;
         let heights = segment.get_first_height()..=segment.get_last_height();
@@ -114,6 +121,33 @@ impl Publisher {
     fn store_position(&mut self, height: Height) -> Result<()> {
         write_file_atomically(&self.position_path, height.0.to_string().as_bytes(), FILE_MODE)?;
         self.next_height = Some(height);
+        Ok(())
+    }
+
+    /// Publishes `height` as the finishing height of its draws. Those of one directory share a file.
+    fn publish_draws(&self, chain: &impl PublishedChain, height: Height) -> Result<()> {
+        let ids = chain.list_finished_draws(height);
+        for ids in ids.chunk_by(|&id, &next_id| {
+            get_draw_directory_index(id) == get_draw_directory_index(next_id)
+        }) {
+            let staged = self.create_staged_file()?;
+            staged.file.write_at(0, height.0.to_string().as_bytes())?;
+            staged.file.sync_data()?;
+            let directory =
+                self.directory.join(format_draw_name(&self.chain_id, ids[0])).get_parent();
+            create_directory(&directory)?;
+            for &id in ids {
+                let name = format_draw_name(&self.chain_id, id);
+                link_if_absent(&staged, &self.directory.join(&name))?;
+                if self.open_store().read_draw_height(id)? != Some(height) {
+                    return Err(HistoryStoreError::reject_object(
+                        &name,
+                        format!("expected height {height}"),
+                    ));
+                }
+            }
+            directory.sync_directory()?;
+        }
         Ok(())
     }
 
@@ -273,9 +307,16 @@ impl Publisher {
         let path = self.directory.join(name);
         staged.file.sync_data()?;
         create_directory(path.get_parent())?;
-        match staged.file.get_storage_path().link_to(&path) {
-            Err(error) if !path.exists() => Err(error.into()),
-            result => Ok(path.get_parent().sync_directory().map(|()| result.is_ok())?),
-        }
+        let is_new = link_if_absent(staged, &path)?;
+        path.get_parent().sync_directory()?;
+        Ok(is_new)
+    }
+}
+
+/// Returns `false` if `path` already exists.
+fn link_if_absent(staged: &StagedFile, path: &StoragePath) -> Result<bool> {
+    match staged.file.get_storage_path().link_to(path) {
+        Err(error) if !path.exists() => Err(error.into()),
+        result => Ok(result.is_ok()),
     }
 }

@@ -4,17 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dervanta_storage::StoragePath;
-use dervanta_types::{ChainId, Height, SNAPSHOT_CHUNK_BYTES};
+use dervanta_types::{ChainId, DrawId, Height, SNAPSHOT_CHUNK_BYTES};
 use reqwest::Url;
 use tokio::runtime::Handle;
 
 use crate::error::{HistoryStoreError, Result};
-use crate::layout::{Segment, format_manifest_name, format_snapshot_name};
+use crate::layout::{Segment, format_draw_name, format_manifest_name, format_snapshot_name};
 use crate::record_file::{read_record, read_record_indices};
 use crate::{HttpSource, ObjectSource, RecordKind, StoreManifest};
 
 /// A manifest of this size lists over a million snapshots.
 const MAX_MANIFEST_BYTES: usize = 16 << 20;
+const MAX_DRAW_BYTES: usize = 32;
 const MAX_DESCRIPTOR_BYTES: usize = 16 << 20;
 
 /// One chain's objects in a store. Every read blocks.
@@ -47,6 +48,14 @@ impl HistoryStore {
             return Ok(StoreManifest::default());
         };
         serde_json::from_slice(&bytes)
+            .map_err(|error| HistoryStoreError::reject_object(&name, error))
+    }
+
+    /// Returns the height at which the draw `id` finished, or `None` if that is not published.
+    pub fn read_draw_height(&self, id: DrawId) -> Result<Option<Height>> {
+        let name = format_draw_name(&self.chain_id, id);
+        let bytes = self.source.read_range(&name, 0, MAX_DRAW_BYTES)?;
+        (bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose())
             .map_err(|error| HistoryStoreError::reject_object(&name, error))
     }
 

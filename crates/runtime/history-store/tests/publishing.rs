@@ -6,12 +6,15 @@ use axum::serve::ListenerExt;
 use dervanta_history_store::*;
 use dervanta_memory_storage::MemoryFileSystem;
 use dervanta_storage::{DataFile, StoragePath};
-use dervanta_types::{ChainId, Height};
+use dervanta_types::{ChainId, DrawId, Height};
 use tower_http::services::ServeDir;
 
 const CHAIN_ID: ChainId = ChainId([9; 32]);
 const KINDS: [RecordKind; 3] = [RecordKind::Block, RecordKind::Results, RecordKind::HistoryRecord];
 const MAX_BYTES: usize = 1000;
+
+const DRAW_IDS: [DrawId; 3] = [DrawId(998), DrawId(999), DrawId(1000)];
+const DRAW_HEIGHT: Height = Height(70);
 
 #[derive(Clone)]
 struct TestChain {
@@ -41,6 +44,10 @@ impl PublishedChain for TestChain {
             .then(|| format!("{} {kind:?} {height} {}", self.content, self.certificate).into())
     }
 
+    fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
+        Vec::from_iter(DRAW_IDS.into_iter().filter(|_| height == DRAW_HEIGHT))
+    }
+
     fn are_records_equivalent(&self, _: RecordKind, local: &[u8], published: &[u8]) -> bool {
         local[..local.len() - 1] == published[..published.len() - 1]
     }
@@ -68,6 +75,9 @@ fn publish_chain(
 }
 
 fn check_records(store: &HistoryStore, last_height: u64) {
+    for id in DRAW_IDS.into_iter().filter(|_| DRAW_HEIGHT.0 <= last_height) {
+        assert_eq!(store.read_draw_height(id).unwrap(), Some(DRAW_HEIGHT));
+    }
     for (height, kind) in
         (1..=last_height).flat_map(|height| KINDS.map(|kind| (Height(height), kind)))
     {

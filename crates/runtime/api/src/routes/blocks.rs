@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use dervanta_types::Height;
-use dervanta_types::api::{BeaconResponse, BlockResponse, ErrorCode};
+use dervanta_types::api::{ApiError, BeaconResponse, BlockResponse, ErrorCode};
 use utoipa_axum::routes;
 
 use super::openapi::errors::HeightErrors;
@@ -53,9 +53,20 @@ async fn get_block(
     let read_block = move |backend: &Backend, access: Access| {
         match (backend.history.read_block(height, access), &index) {
             // The header proves a state whose balances the index serves.
-            (Err(ReadError::Api(error)), Some(index)) if error.code == ErrorCode::Pruned => {
+            (
+                Err(
+                    error @ (ReadError::Api(ApiError { code: ErrorCode::Pruned, .. })
+                    | ReadError::RequiresRemote(ApiError {
+                        code: ErrorCode::Pruned, ..
+                    })),
+                ),
+                Some(index),
+            ) => {
                 access.require_disk()?;
-                Ok(index.find_block(height)?.ok_or(error)?)
+                match (index.find_block(height), error) {
+                    (Err(_), error @ ReadError::RequiresRemote(_)) => Err(error),
+                    (block, error) => block?.ok_or(error),
+                }
             }
             (result, _) => result,
         }

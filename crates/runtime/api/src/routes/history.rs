@@ -88,6 +88,12 @@ async fn get_ticket_proof(
     QueryValue(RootOption { root_height }): QueryValue<RootOption>,
 ) -> JsonResult<HistoryResponse<TicketProof>> {
     check_count(&context, "limit", query.get_limit(), MAX_TICKET_LEAF_COUNT)?;
+    // This caches the draw's results, so that a slow source holds no thread of the ticket proofs.
+    context
+        .run_read(move |backend, access| {
+            backend.history.read_finished_draw(id, root_height, access)
+        })
+        .await?;
     let read = move |backend: &Backend| backend.history.read_ticket_proof(id, root_height, query);
     context.run_long_proof(Pool::TicketProof, read).await.map(Json)
 }

@@ -8,6 +8,7 @@ use dervanta_types::*;
 use super::ProofService;
 use crate::HistoryReader;
 use crate::head::check_finality;
+use crate::store::encode_block;
 
 impl HistorySource for ProofService {
     fn read_history_entry(
@@ -48,7 +49,11 @@ impl HistorySource for ProofService {
 
     fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
         check_finality(height, self.head.get_visible_height())?;
-        self.stored.load_block_record(height, access, || self.stored.read_final_block(height))
+        let record =
+            self.stored.load_block_record(height, access, || self.stored.read_final_block(height));
+        self.stored.complete_read(record, access, |published| {
+            Some(encode_block(&published.read_final_block(height)?))
+        })
     }
 
     fn read_draw_events(
@@ -82,10 +87,14 @@ impl ProofService {
         if let Some((response, _)) = self.head.read_state().recent.get_description(height) {
             return Ok(response.clone());
         }
-        let block = self.load_block(height, access)?.block;
+        let block = self.load_block(height, access)?;
         let mut response = self.head.read_state().describe_block(&block);
         if response.fee_recipient.is_none() {
-            response.fee_recipient = Some(self.find_fee_recipient(&block.header, access)?);
+            response.fee_recipient = match self.find_fee_recipient(&block.header, access) {
+                // The proposer's bond can be in any block of a history store.
+                Err(_) if access == Access::Remote => None,
+                owner => Some(owner?),
+            };
         }
         Ok(response)
     }
@@ -153,8 +162,11 @@ impl ProofService {
         Ok(HistoryResponse { height: self.head.get_visible_height(), state, root, proof })
     }
 
-    fn load_block(&self, height: Height, access: Access) -> ReadResult<FinalBlock> {
-        self.stored.load_block_record(height, access, || self.stored.load_final_block(height))
+    fn load_block(&self, height: Height, access: Access) -> ReadResult<Block> {
+        let block = self.stored.load_block_record(height, access, || {
+            Some(self.stored.load_final_block(height)?.block)
+        });
+        self.stored.complete_read(block, access, |published| published.read_block(height))
     }
 
     /// Returns the beacon of `height`, and the group that it selects if the history records that.
@@ -169,6 +181,6 @@ impl ProofService {
         {
             return Ok((block.beacon, Some(block.group)));
         }
-        Ok((self.load_block(height, access)?.block.header.beacon, None))
+        Ok((self.load_block(height, access)?.header.beacon, None))
     }
 }

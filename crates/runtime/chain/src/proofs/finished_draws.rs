@@ -79,10 +79,12 @@ impl ProofService {
         read: impl FnOnce(&[DrawRecord], usize) -> Option<T>,
     ) -> ReadResult<T> {
         let height = self.find_finish_height(state, id, access)?;
-        let value = self.stored.load_results(&state.recent, height, access)?.and_then(|entry| {
-            let records = &entry.results.finished_draws;
-            read(records, records.iter().position(|record| record.draw_id == id)?)
-        });
+        let entry = self.stored.require_results(&state.recent, "draw record", height, access)?;
+        let records = &entry.results.finished_draws;
+        let value = records
+            .iter()
+            .position(|record| record.draw_id == id)
+            .and_then(|index| read(records, index));
         value.ok_or_else(|| self.stored.create_results_error("draw record", height).into())
     }
 
@@ -107,8 +109,7 @@ impl ProofService {
             )),
             None if state.summary.is_some_and(|summary| id.0 < summary.ledger.draw_count) => {
                 access.require_disk()?;
-                let height = self.stored.read_draw_height(id);
-                height.ok_or_else(|| {
+                let height = self.stored.read_draw_height(id).ok_or_else(|| {
                     // An archive restores the entry from the results, or the results from its peers.
                     if self.stored.is_archive() {
                         reject(
@@ -118,7 +119,9 @@ impl ProofService {
                     } else {
                         reject(ErrorCode::Pruned, "has left the state; use an archive node")
                     }
-                })
+                });
+                self.stored
+                    .complete_read(height, access, |published| published.find_draw_height(id))
             }
             None => Err(reject(ErrorCode::NotFound, "does not exist")),
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_api::{Access, ReadError, ReadResult, TransactionService};
 use dervanta_types::api::*;
@@ -12,10 +13,14 @@ use quick_cache::sync::Cache;
 use super::ProofService;
 use crate::head::check_finality;
 use crate::recent::{IndexedResults, RECENT_BLOCK_COUNT, RecentBlocks, RetiredNeighbors};
-use crate::stored_chain::{RecordCondition, StoredChain};
+use crate::stored_chain::{PublishedReader, RecordCondition, StoredChain};
 
 /// Maximum number of reads of expiry blocks, and of blocks that are known to hold a receipt.
 const MAX_DISK_READ_COUNT: usize = 64;
+/// The same for reads from history stores, each of which takes several round trips.
+const MAX_REMOTE_READ_COUNT: usize = 8;
+/// A search stops asking the history stores once their failures have taken this long.
+const MAX_FAILURE_DURATION: Duration = Duration::from_secs(5);
 const MAX_SCAN_CURSOR_COUNT: usize = 1 << 16;
 
 /// For each ID and expiry, the highest height that the scan of its validity window has yet to read.
@@ -131,7 +136,7 @@ impl TransactionService for ProofService {
             false => finding.get_status(),
         };
         let results = self.mempool.admit_transactions(transactions, access, |queries| {
-            Ok(self.find_outcomes(queries, access)?.iter().map(get_status).collect())
+            Ok(self.find_outcomes(queries, access, None)?.iter().map(get_status).collect())
         })?;
         Ok(SubmitResponse { height, results })
     }
@@ -145,7 +150,7 @@ impl ProofService {
         root_height: Height,
         access: Access,
     ) -> ReadResult<Vec<ReceiptResult>> {
-        let findings = self.find_outcomes(queries, access)?;
+        let findings = self.find_outcomes(queries, access, self.stored.open_published())?;
         let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
         let (reader, mut proofs) = (self.stored.open_history(access), BTreeMap::new());
         for &height in heights.range(..=root_height) {
@@ -165,7 +170,12 @@ impl ProofService {
     }
 
     /// Searches the blocks up to the executed tip, and returns one finding for each query.
-    fn find_outcomes(&self, queries: &[ReceiptQuery], access: Access) -> ReadResult<Vec<Finding>> {
+    fn find_outcomes(
+        &self,
+        queries: &[ReceiptQuery],
+        access: Access,
+        published: Option<PublishedReader>,
+    ) -> ReadResult<Vec<Finding>> {
         let (state, pending) = self.mempool.lock_pending();
         let tip_height = state.tip.height;
         let findings = queries.iter().map(|ReceiptQuery { id, expiry }| match *expiry {
@@ -187,6 +197,9 @@ impl ProofService {
 
         let mut search = Search {
             stored: &self.stored,
+            published,
+            failure_duration: Duration::ZERO,
+            fetched_heights: BTreeSet::new(),
             cursors: &self.scan_cursors,
             recent,
             tip_height,
@@ -249,6 +262,11 @@ fn build_result(
 /// A search of the blocks up to `tip_height`. It holds no lock.
 struct Search<'a> {
     stored: &'a StoredChain,
+    published: Option<PublishedReader<'a>>,
+    /// The time that reads of `published` have taken without a result.
+    failure_duration: Duration,
+    /// The heights whose results `published` has supplied.
+    fetched_heights: BTreeSet<u64>,
     cursors: &'a ScanCursors,
     recent: Arc<RecentBlocks>,
     tip_height: Height,
@@ -267,11 +285,17 @@ struct ReadCounts {
     limit: usize,
     intact: usize,
     damaged: usize,
+    remaining_remote: usize,
 }
 
 impl Default for ReadCounts {
     fn default() -> Self {
-        Self { limit: MAX_DISK_READ_COUNT, intact: 0, damaged: 0 }
+        Self {
+            limit: MAX_DISK_READ_COUNT,
+            intact: 0,
+            damaged: 0,
+            remaining_remote: MAX_REMOTE_READ_COUNT,
+        }
     }
 }
 
@@ -345,6 +369,7 @@ impl Search<'_> {
         }
         // The limit exceeds the candidates of one query, so that each repetition makes progress.
         read_counts.limit = self.scan_distance as usize + 4;
+        read_counts.remaining_remote = read_counts.limit;
         for is_included in [true, false] {
             let indices_by_height = self.group_unresolved_queries(|index| {
                 let is_selected = has_expiry_block[index] == is_included
@@ -364,9 +389,12 @@ impl Search<'_> {
                 (&self.findings[index], expiry)
                 && self.causes[index] != Some(UnknownCause::ReadLimit)
             {
-                let first_height = *self.get_candidate_range(index).start();
+                let heights = self.get_candidate_range(index);
+                let first_height = *heights.start();
+                let has_stores = self.fetched_heights.range(heights).next().is_some()
+                    && !self.have_stores_failed();
                 if first_height <= self.get_first_valid_height(expiry)
-                    || self.stored.are_results_pruned(Height(first_height))
+                    || (self.stored.are_results_pruned(Height(first_height)) && !has_stores)
                 {
                     self.cursors.0.remove(&(id, expiry));
                 } else {
@@ -460,7 +488,12 @@ impl Search<'_> {
             if indices.is_empty() {
                 continue;
             }
-            let results = self.load_results(height, read_counts)?;
+            let results = match self.load_results(height, read_counts)? {
+                Err(cause) if cause != UnknownCause::ReadLimit => {
+                    self.fetch_results(height, cause, read_counts)?
+                }
+                results => results,
+            };
             for index in indices {
                 match &results {
                     Ok(results) => {
@@ -497,8 +530,44 @@ impl Search<'_> {
             }
             *read_count += 1;
         }
-        let results = self.stored.load_results(&self.recent, height, self.access)?;
+        let results = match self.stored.load_results(&self.recent, height, self.access) {
+            Err(ReadError::Api(_)) => None,
+            results => results?,
+        };
         Ok(results.ok_or_else(|| self.explain_absence(height)))
+    }
+
+    /// Performs [`Self::load_results`] on the history stores, for results that are missing by `cause`.
+    fn fetch_results(
+        &mut self,
+        height: Height,
+        cause: UnknownCause,
+        read_counts: &mut ReadCounts,
+    ) -> ReadResult<Result<Arc<IndexedResults>, UnknownCause>> {
+        let Some(published) = self.published.as_ref().filter(|_| !self.have_stores_failed()) else {
+            return Ok(Err(cause));
+        };
+        if self.access != Access::Remote {
+            return Err(ReadError::RequiresRemote(
+                self.stored.create_results_error("receipt", height),
+            ));
+        }
+        if read_counts.remaining_remote == 0 {
+            return Ok(Err(UnknownCause::ReadLimit));
+        }
+        let clock = self.stored.head.get_clock();
+        let start_time = clock.get_monotonic_time();
+        let results = published.read_results(height);
+        match results {
+            Some(_) => read_counts.remaining_remote -= 1,
+            None => self.failure_duration += clock.get_monotonic_time() - start_time,
+        }
+        self.fetched_heights.extend(results.is_some().then_some(height.0));
+        Ok(results.ok_or(cause))
+    }
+
+    fn have_stores_failed(&self) -> bool {
+        self.failure_duration >= MAX_FAILURE_DURATION
     }
 
     fn explain_absence(&self, height: Height) -> UnknownCause {

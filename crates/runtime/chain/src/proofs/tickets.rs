@@ -2,7 +2,7 @@
 
 use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
-use dervanta_types::{DrawId, Height, Purchase, TicketListFormat, prove_tickets};
+use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat, prove_tickets};
 
 use super::ProofService;
 
@@ -32,12 +32,15 @@ impl ProofService {
         };
         let recent = state.recent.clone();
         drop(state);
-        let results = self.stored.load_results(&recent, settlement_height, access)?;
-        let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
-        let settled_draw = settled_draws
-            .find(|settled| settled.draw == id)
-            .ok_or_else(|| self.stored.create_results_error("ticket list", settlement_height))?;
-        Ok(build_page(&settled_draw.purchases))
+        let entry =
+            self.stored.require_results(&recent, "ticket list", settlement_height, access)?;
+        if let Some(list) = entry.results.settled_draws.iter().find(|list| list.draw == id) {
+            return Ok(build_page(&list.purchases));
+        }
+        let error = self.stored.create_results_error("ticket list", settlement_height);
+        self.stored.complete_read(Err(error.into()), access, |published| {
+            Some(build_page(&published.read_ticket_list(&DrawRecord { draw_id: id, draw })?))
+        })
     }
 
     pub(crate) fn prove_account_tickets(
@@ -47,7 +50,7 @@ impl ProofService {
         query: TicketProofQuery,
     ) -> ReadResult<HistoryResponse<TicketProof>> {
         let HistoryResponse { height, state, root, proof: draw } =
-            self.prove_finished_draw(id, root_height, Access::Disk)?;
+            self.prove_finished_draw(id, root_height, Access::Remote)?;
         let (record, recent) = (&draw.record.leaf.draw, self.head.read_state().recent.clone());
         if record.ticket_list_format == TicketListFormat::Chain {
             let message = format!(
@@ -55,10 +58,12 @@ impl ProofService {
             );
             return Err(self.head.create_error(ErrorCode::NotFound, message).into());
         }
-        let entry = self
-            .stored
-            .load_results(&recent, record.status_height, Access::Disk)?
-            .ok_or_else(|| self.stored.create_results_error("ticket list", record.status_height))?;
+        let entry = self.stored.require_results(
+            &recent,
+            "ticket list",
+            record.status_height,
+            Access::Remote,
+        )?;
         let _guard = self.ticket_tree_lock.lock();
         let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
             .flat_map(|settled| prove_tickets(&settled.purchases, query.account))

@@ -8,6 +8,7 @@ mod links;
 mod manifest;
 mod marker;
 mod results_digests;
+mod segment_readers;
 
 use dervanta_ledger::compute_max_results_bytes;
 use dervanta_membership::MAX_BLOCK_BYTES;
@@ -32,6 +33,8 @@ pub use self::manifest::{Manifest, ManifestFile};
 pub(crate) use self::marker::{DIRECTORY_VERSION, read_directory_version, write_marker};
 pub(crate) use self::results_digests::DigestFile;
 use self::results_digests::has_digest_from;
+use self::segment_readers::SegmentReaders;
+pub(crate) use self::segment_readers::StalledSegment;
 use crate::recent::IndexedResults;
 use crate::stored_ids::{ResultsRecord, decode_without_ids};
 use crate::{AppliedBlock, ChainError};
@@ -50,6 +53,7 @@ const _: () = assert!(compute_max_results_bytes(MAX_BLOCK_BYTES) <= MAX_HEIGHT_R
 
 pub(crate) struct Store {
     large_decode_lock: Mutex<()>,
+    pub segment_readers: SegmentReaders,
     pub directory: StoragePath,
     pub logs: BlockLogs,
     pub leaves: LeafStore,
@@ -118,6 +122,7 @@ impl Store {
         read_directory_version(&directory, chain_id)?;
         Ok(Self {
             large_decode_lock: Mutex::default(),
+            segment_readers: SegmentReaders::default(),
             logs: BlockLogs::open(&directory, open_log)?,
             leaves: LeafStore::open(&directory, open_log)?,
             snapshots: open_snapshots(directory.join("snapshots"))?,
@@ -157,13 +162,27 @@ impl Store {
     }
 
     /// Reads the results of `height` for a client. The retired IDs of a large record stay on the disk.
-    pub fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
-        let reader = self.logs.results.open_record(height.0).ok().flatten();
-        let is_large = reader
-            .as_ref()
-            .is_some_and(|reader| reader.get_payload_bytes() > MAX_CONCURRENT_DECODE_BYTES);
+    pub fn read_indexed_results(
+        &self,
+        height: Height,
+    ) -> Result<Option<IndexedResults>, StalledSegment> {
+        let log = self.find_imported_log(height).filter(|_| !self.logs.results.is_intact(height.0));
+        let (log_name, log) =
+            log.map_or(("results", &self.logs.results), |log| ("imported-results", log));
+        // The checksum brings the record into the page cache, so that no turn waits for the disk.
+        let size_bytes = self.segment_readers.run_read((log_name, log), height, || {
+            let reader = log.open_record(height.0).ok()??;
+            _ = reader.verify_checksum();
+            Some(reader.get_payload_bytes())
+        })?;
+        let is_large = size_bytes > Some(MAX_CONCURRENT_DECODE_BYTES);
         let _guard = is_large.then(|| self.large_decode_lock.lock());
-        if let Some(reader) = reader
+        Ok(self.decode_indexed_results(height))
+    }
+
+    /// Like [`Self::read_indexed_results`], without the limits on clients.
+    pub fn decode_indexed_results(&self, height: Height) -> Option<IndexedResults> {
+        if let Ok(Some(reader)) = self.logs.results.open_record(height.0)
             && reader.get_payload_bytes() > MAX_FULL_DECODE_BYTES
             && let Some((results, ids)) = decode_without_ids(reader)
         {
@@ -307,6 +326,6 @@ impl Store {
 }
 
 /// Omits the signatures of the lane batches, which no block ID covers.
-fn encode_block(block: &FinalBlock) -> Vec<u8> {
+pub(crate) fn encode_block(block: &FinalBlock) -> Vec<u8> {
     erase_lane_signatures(encode_versioned(block))
 }

@@ -40,6 +40,15 @@ impl HistoryReader<'_> {
 
     /// Returns the record of `height`.
     pub fn load_record(&self, height: Height) -> ReadResult<Arc<HistoryRecord>> {
+        let record = self.load_local_record(height);
+        if self.awaits_migration() {
+            return record;
+        }
+        self.chain
+            .complete_read(record, self.access, |published| published.read_history_record(height))
+    }
+
+    fn load_local_record(&self, height: Height) -> ReadResult<Arc<HistoryRecord>> {
         let chain = self.chain;
         if let Some(record) = self.history.get_record(height) {
             return Ok(record.clone());
@@ -63,10 +72,10 @@ impl HistoryReader<'_> {
             return Err(chain.create_pruned_error("history entry", height).into());
         }
         self.access.require_disk()?;
-        let record = chain.read_history_record(height);
-        record.ok_or_else(|| {
-            chain.create_absence_error(&chain.store.logs.history, "history entry", height).into()
-        })
+        let (log, read_record) = (&chain.store.logs.history, || chain.read_history_record(height));
+        (chain.store.segment_readers.run_read(("history", log), height, read_record))
+            .map_err(|error| chain.create_stall_error(error, height))?
+            .ok_or_else(|| chain.create_absence_error(log, "history entry", height).into())
     }
 
     /// Returns the history root of the state at `root_height`.
@@ -93,13 +102,20 @@ impl HistoryReader<'_> {
     }
 
     fn load_leaf(&self, height: Height) -> ReadResult<HistoryLeaf> {
-        match self.load_record(height) {
+        let leaf = match self.load_local_record(height) {
             Err(ReadError::Api(error))
                 if matches!(error.code, ErrorCode::Pruned | ErrorCode::Unavailable) =>
             {
-                Ok(self.chain.read_leaf_run(height).ok_or(error)?.compute_last_leaf())
+                self.access.require_disk()?;
+                self.chain
+                    .read_leaf_run(height)
+                    .map(|run| run.compute_last_leaf())
+                    .ok_or(error.into())
             }
             record => Ok(HistoryLeaf::from(&*record?)),
-        }
+        };
+        self.chain.complete_read(leaf, self.access, |published| {
+            Some(HistoryLeaf::from(&*published.read_history_record(height)?))
+        })
     }
 }

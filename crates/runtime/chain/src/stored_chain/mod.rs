@@ -6,14 +6,15 @@ mod history_proofs;
 mod history_repair;
 mod leases;
 mod pruning;
+mod published;
 mod results_import;
 mod results_repair;
 mod results_replay;
 mod retention;
 mod transfer;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_storage::HeightLog;
@@ -24,12 +25,15 @@ use parking_lot::Mutex;
 pub use self::history_proofs::HistoryReader;
 pub use self::leases::SnapshotLeases;
 use self::pruning::RetentionHolds;
+pub use self::published::PublishedArchive;
+use self::published::PublishedHistory;
+pub(crate) use self::published::PublishedReader;
 pub use self::transfer::VerifiedSnapshot;
 use crate::ChainOptions;
 use crate::genesis::Genesis;
 use crate::head::{ChainHead, check_finality};
 use crate::recent::{IndexedResults, RecentBlocks};
-use crate::store::{BlockArchive, ManifestFile, Store, get_recorded_id};
+use crate::store::{BlockArchive, ManifestFile, StalledSegment, Store, get_recorded_id};
 
 /// The only access to stored blocks: their reads, repair and retention.
 pub struct StoredChain {
@@ -37,6 +41,7 @@ pub struct StoredChain {
     pub(crate) options: ChainOptions,
     pub(crate) head: Arc<ChainHead>,
     pub(crate) store: Store,
+    published: OnceLock<PublishedHistory>,
     pub(crate) snapshot_count: AtomicU64,
     pub(crate) holds: Mutex<RetentionHolds>,
     /// The highest missing block that no peer has supplied for a long time, or 0.
@@ -63,6 +68,7 @@ impl StoredChain {
             start_height: head.get_height(),
             snapshot_count: AtomicU64::new(0),
             holds: Mutex::default(),
+            published: OnceLock::new(),
             unavailable_height: AtomicU64::new(0),
             genesis,
             options,
@@ -136,6 +142,19 @@ impl StoredChain {
         self.store.read_draw_height(id)
     }
 
+    /// Returns the ascending IDs of the draws whose record is in the stored results of `height`.
+    pub fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
+        if self
+            .read_history_record(height)
+            .is_some_and(|record| record.entry.draw_root.leaf_count == 0)
+        {
+            return Vec::new();
+        }
+        let results = self.store.logs.read_results(height);
+        let records = results.into_iter().flat_map(|results| results.finished_draws);
+        records.map(|record| record.draw_id).collect()
+    }
+
     pub(crate) fn get_results_condition(&self, height: Height) -> RecordCondition {
         let log = &self.store.logs.results;
         if self.store.find_imported_log(height).is_some() {
@@ -171,14 +190,21 @@ impl StoredChain {
         }
         check_finality(height, self.head.get_height())?;
         access.require_disk()?;
-        read().ok_or_else(|| {
-            self.create_absence_error(&self.store.logs.blocks, "block", height).into()
-        })
+        let log = &self.store.logs.blocks;
+        (self.store.segment_readers.run_read(("blocks", log), height, read))
+            .map_err(|error| self.create_stall_error(error, height))?
+            .ok_or_else(|| self.create_absence_error(log, "block", height).into())
+    }
+
+    fn create_stall_error(&self, _: StalledSegment, height: Height) -> ApiError {
+        let message =
+            format!("earlier reads of the file with height {height} are stalled; use another node");
+        self.head.create_error(ErrorCode::Unavailable, message)
     }
 
     /// Reads the results of `height` from the disk.
     pub(crate) fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
-        self.store.read_indexed_results(height)
+        self.store.read_indexed_results(height).ok()?
     }
 
     /// Returns the results of a final `height`, or `None` if they are pruned or damaged.
@@ -198,8 +224,24 @@ impl StoredChain {
             return Ok(Some(results));
         }
         access.require_disk()?;
-        let results = self.store.read_indexed_results(height).map(Arc::new);
+        let results = self.store.read_indexed_results(height);
+        let results =
+            results.map_err(|error| self.create_stall_error(error, height))?.map(Arc::new);
         Ok(results.inspect(|results| recent.retain_loaded_results(results)))
+    }
+
+    /// Returns the results of a final `height`, which hold `record_name`, from any source.
+    pub(crate) fn require_results(
+        &self,
+        recent: &RecentBlocks,
+        record_name: &str,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<Arc<IndexedResults>> {
+        let results = (self.load_results(recent, height, access)).and_then(|results| {
+            results.ok_or_else(|| self.create_results_error(record_name, height).into())
+        });
+        self.complete_read(results, access, |published| published.read_results(height))
     }
 
     /// Returns whether the record of a final `height` is older than all that the node retains.

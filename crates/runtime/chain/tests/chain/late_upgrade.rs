@@ -6,6 +6,7 @@ use tempfile::TempDir;
 
 use crate::history_leaves::PeerArchive;
 use crate::marketplace::{start_index, wait_for_history};
+use crate::published::TestStore;
 use crate::stored_chains::{copy_blocks, unpack_devnet};
 use crate::support::*;
 use crate::transfer::install_snapshot;
@@ -99,16 +100,18 @@ async fn gap_without_history_records_breaks_no_earlier_proof() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: earlier releases indexed no header")]
-async fn known_issue_upgraded_index_describes_no_block_that_was_pruned() {
+async fn upgraded_index_describes_a_pruned_block_from_a_history_store() {
+    let (archive_fixture, _archive_directory) = unpack_devnet(2);
+    let archive = archive_fixture.start_node().await;
     let (mut fixture, _directory) = unpack_devnet(2);
     fixture.options.is_archive = false;
     _ = std::fs::remove_file(fixture.get_data_path("results-digests"));
     HeightLog::open(fixture.get_data_path("blocks")).unwrap().prune_before(33).unwrap();
     let node = fixture.start_node().await;
+    node.chain.stored.set_published_archives(vec![Box::new(TestStore::new(&archive))]);
     let (indexer, api) = start_index(&fixture, &node).await;
     wait_for_history(&indexer, node.chain.head.get_height().0).await;
     api.get_json::<serde_json::Value>("/v1/blocks/5/transactions").await;
     let status = api.build_get("/v1/blocks/5").send().await.unwrap().status();
-    assert_eq!(status, 200, "known issue: earlier releases indexed no header");
+    assert_eq!(status, 200);
 }

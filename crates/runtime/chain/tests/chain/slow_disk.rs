@@ -109,3 +109,24 @@ async fn stalled_ticket_proof_delays_no_proof_of_another_draw() {
     assert_eq!(fetch_status(build_request(1)).await, 200);
     assert!(!stalled_request.is_finished());
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn many_clients_of_stalled_segments_delay_no_read_of_another() {
+    let mut fixture = Fixture::new();
+    fixture.limits.trusted_proxies = vec!["127.0.0.1".parse().unwrap()];
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(70);
+    for (log_name, path) in [("blocks", "/v1/blocks/1/body"), ("history", "/v1/history/blocks/1")] {
+        stall_first_segment(&fixture, log_name);
+        let mut requests = JoinSet::new();
+        for index in 0..33 {
+            let address = format!("192.0.2.{index}");
+            requests.spawn(node.api.build_get(path).header("x-forwarded-for", address).send());
+        }
+        // The refusal shows that the other 32 reads are stalled.
+        let response = requests.join_next().await.unwrap().unwrap().unwrap();
+        assert!(response.text().await.unwrap().contains("are stalled"));
+        assert_eq!(fetch_status(node.api.build_get("/v1/blocks/40/body")).await, 200);
+    }
+}

@@ -64,9 +64,9 @@ impl Index {
                 let message = format!("account {id} does not exist at height {height}");
                 return Err(self.create_error(ErrorCode::NotFound, message));
             }
-            let mut cache = self.past_accounts.lock();
-            // The table of another height is freed first, so that only one is ever in memory.
-            let table = match cache.take().filter(|table| table.height == height) {
+            // The table of another height is freed first. No lock is held during a disk read.
+            let cached_table = self.past_accounts.lock().take();
+            let mut table = match cached_table.filter(|table| table.height == height) {
                 Some(table) => table,
                 None => self.check_result(PastAccounts::load(reader, &summary.ledger))?,
             };
@@ -74,8 +74,8 @@ impl Index {
                 tracing::warn!(%height, "the rebuilt account table has a wrong root");
                 return Err(self.create_unavailable_error());
             }
-            let table = cache.insert(table);
             let proofs = accounts.iter().map(|&id| table.prove_account(reader, id)).collect();
+            *self.past_accounts.lock() = Some(table);
             Ok(BalancesResponse { height, summary, proofs: self.check_result(proofs)? })
         })
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_chain::{BlockArchive, Chain, ChainError, VerifiedSnapshot};
+use dervanta_chain::{BlockArchive, Chain, ChainError, PublishedArchive, VerifiedSnapshot};
 use dervanta_history_store::HistoryStore;
 use dervanta_sync::{FinalityVerifier, PinnedBlock, TrustRoot};
 use dervanta_transfer::FinalityVerdict;
@@ -68,7 +68,7 @@ pub struct HistoryDownloader {
 }
 
 impl HistoryDownloader {
-    /// The chain must contain `pinned_block`.
+    /// Also lets the clients of `chain` read `stores`. The chain must contain `pinned_block`.
     pub fn new(
         chain: Arc<Chain>,
         stores: Vec<HistoryStore>,
@@ -76,8 +76,13 @@ impl HistoryDownloader {
     ) -> Self {
         let sources = stores
             .into_iter()
-            .zip(1..)
-            .map(|(store, position)| HistorySource::new(store, position));
+            .enumerate()
+            .map(|(index, store)| HistorySource::new(store, index + 1));
+        if sources.len() > 0 {
+            chain.stored.set_published_archives(
+                sources.clone().map(|source| Box::new(source) as _).collect(),
+            );
+        }
         Self {
             sources: sources.collect(),
             verifier: TrustRoot::new(chain.clone(), chain.head.get_genesis().header.clone()),

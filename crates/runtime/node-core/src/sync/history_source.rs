@@ -1,17 +1,17 @@
 //! One of `history_urls`, as an untrusted archive.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
 
-use dervanta_chain::BlockArchive;
+use dervanta_chain::{BlockArchive, PublishedArchive};
 use dervanta_history_store::{HistoryStore, RecordKind, StoreManifest};
 use dervanta_membership::MAX_BLOCK_BYTES;
 use dervanta_storage::MAX_HEIGHT_RECORD_BYTES;
 use dervanta_sync::{HistoryLeaf, SnapshotOffer, prove_record};
 use dervanta_types::encoding::{Versioned, decode_versioned};
 use dervanta_types::*;
+use parking_lot::Mutex;
 
 const MAX_HISTORY_RECORD_BYTES: usize = 1 << 20;
 /// Headers and certificates add less than this to a block's body.
@@ -27,12 +27,12 @@ pub(super) struct HistorySource {
     /// The estimated duration of a step with this source.
     pub cost: Duration,
     /// The leaves of the last valid path, most of which the path of the next height shares.
-    path_leaves: RefCell<BTreeMap<Height, HistoryLeaf>>,
+    path_leaves: Mutex<BTreeMap<Height, HistoryLeaf>>,
 }
 
 impl HistorySource {
     pub fn new(store: HistoryStore, position: usize) -> Self {
-        Self { store, position, cost: Duration::ZERO, path_leaves: RefCell::default() }
+        Self { store, position, cost: Duration::ZERO, path_leaves: Mutex::default() }
     }
 
     pub fn report_failure(&self, error: impl Display) {
@@ -46,11 +46,6 @@ impl HistorySource {
     /// Returns `None` after a failed read.
     pub fn list_block_heights(&self, height: Height) -> Option<Vec<Height>> {
         self.check_result(self.store.list_block_heights(height))
-    }
-
-    /// Returns the unverified results of `height`, unless they exceed `max_bytes`.
-    pub fn read_results_bytes(&self, height: Height, max_bytes: usize) -> Option<Vec<u8>> {
-        self.check_result(self.store.read_record(height, RecordKind::Results, max_bytes))?
     }
 
     pub fn read_offer(&self, height: Height) -> Option<SnapshotOffer> {
@@ -70,7 +65,8 @@ impl HistorySource {
         checkpoint: &Checkpoint,
         chain_id: &ChainId,
     ) -> Option<BlockId> {
-        let (previous_leaves, mut leaves) = (self.path_leaves.take(), BTreeMap::new());
+        let (previous_leaves, mut leaves) =
+            (std::mem::take(&mut *self.path_leaves.lock()), BTreeMap::new());
         let mut load_leaf = |height| {
             let leaf = (previous_leaves.get(&height).cloned())
                 .or_else(|| Some(HistoryLeaf::from(&self.read_history_record(height)?)))?;
@@ -84,7 +80,7 @@ impl HistorySource {
             ));
             return None;
         }
-        self.path_leaves.replace(leaves);
+        *self.path_leaves.lock() = leaves;
         let HistoryBlock::Recorded(block) = proof.leaf.block else { return None };
         Some(block.block_id)
     }
@@ -122,5 +118,21 @@ impl BlockArchive for HistorySource {
     fn read_history_record(&self, height: Height) -> Option<HistoryRecord> {
         self.read_record(height, RecordKind::HistoryRecord, MAX_HISTORY_RECORD_BYTES)
             .filter(|record: &HistoryRecord| record.get_height() == height)
+    }
+}
+
+impl PublishedArchive for HistorySource {
+    fn read_results_bytes(&self, height: Height, max_bytes: usize) -> Option<Vec<u8>> {
+        self.check_result(self.store.read_record(height, RecordKind::Results, max_bytes))?
+    }
+
+    fn read_draw_height(&self, id: DrawId) -> Option<Height> {
+        self.check_result(self.store.read_draw_height(id))?
+    }
+
+    fn report_false_record(&self, record_name: &str, height: Height) {
+        self.report_failure(format!(
+            "its {record_name} of height {height} does not match the chain"
+        ));
     }
 }

@@ -10,7 +10,7 @@ use dervanta_history_store::{
 use dervanta_storage::{HeightSet, StoragePath};
 use dervanta_sync::{list_offered_heights, read_offer};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
-use dervanta_types::{FinalBlock, Height};
+use dervanta_types::{DrawId, FinalBlock, Height};
 use tracing::{info, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -128,6 +128,10 @@ impl PublishedChain for PublishedRange<'_> {
                 Some(encode_versioned(&*stored.read_history_record(height)?))
             }
         }
+    }
+
+    fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
+        self.chain.stored.list_finished_draws(height)
     }
 
     fn are_records_equivalent(&self, kind: RecordKind, local: &[u8], published: &[u8]) -> bool {

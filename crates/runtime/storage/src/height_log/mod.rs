@@ -112,6 +112,11 @@ impl HeightLog {
         result.map(Some)
     }
 
+    /// Returns the first height of the segment that covers `height`, without a disk read.
+    pub fn find_segment(&self, height: u64) -> Option<u64> {
+        self.index.read().find_segment(height)
+    }
+
     /// Opens the record of `height` for partial reads, or returns `None` if `height` is outside the range.
     pub fn open_record(&self, height: u64) -> Result<Option<RecordReader>> {
         self.read_from_segments(height, Segment::open_record).transpose()

@@ -77,6 +77,7 @@ fn describe_api(limits: &ApiLimits) -> String {
         max_receipt_query_count,
         max_queued_transaction_count,
         max_queued_disk_read_count,
+        max_queued_remote_read_count,
         max_event_stream_count,
         max_replay_read_count,
         max_body_bytes,
@@ -106,6 +107,7 @@ fn describe_api(limits: &ApiLimits) -> String {
          | Transactions awaiting verification | {max_queued_transaction_count} | 429 |\n\
          | Wait of earlier submissions for their checks | {max_queue_delay:?} | 429 |\n\
          | Requests awaiting a disk read | {max_queued_disk_read_count} | 429 |\n\
+         | Requests awaiting a history store | {max_queued_remote_read_count} | 429 |\n\
          | Event streams | {max_event_stream_count} | 429 |\n\
          | Concurrent disk reads for event streams | {max_replay_read_count} | waits |\n\
          | Bytes of a request body | {max_body_bytes} | 413 |\n\
