@@ -46,8 +46,10 @@ class TimeRules:
             if duration_ms > shortfall_ms and height < jump_height + self._hold_length:
                 jumps.append((jump_height, duration_ms - shortfall_ms))
             shortfall_ms = max(0, shortfall_ms - duration_ms)
-        if parent.version < 4 or timestamp_ms > parent.confirmed_time_ms + self._max_key_age_ms:
-            jumps = []
+        if timestamp_ms > parent.confirmed_time_ms + self._max_key_age_ms:
+            unconfirmed_ms = excess_ms + parent.timestamp_ms - parent.confirmed_time_ms
+            held_ms = min(unconfirmed_ms, self._max_key_age_ms // 2)
+            jumps = [(height, held_ms)] if height > 1 and held_ms > self._threshold_ms else []
         is_gap = not -self._threshold_ms <= excess_ms <= self.close_tolerance_ms
         grace_end_ms = timestamp_ms + 10_000 if is_gap else parent.grace_end_ms
         closing_time_ms = timestamp_ms - sum(duration_ms for _, duration_ms in jumps)

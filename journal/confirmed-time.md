@@ -28,7 +28,7 @@ No protocol can also cover an error that outlasts the hold. Its blocks equal tho
 
 ## What changed from the first design
 
-- **A held jump can expire the chain's own keys.** Keys age from the confirmed time. After a pause beyond the evidence period, or with a testnet's fixed genesis date, every new state would have been expired for an hour. So the first block, and the block after an expired tip, confirm their timestamps at once. Both need operators to act anyway. So does the first block of version 4; an upgraded devnet would otherwise close its draws late for an hour. A second time for keys was rejected, because a wrong step of years would then lock bonds for years. A devnet confirms its own expired tip, so there a shared error of over seven days is irreversible.
+- **A held jump can expire the chain's own keys.** Keys age from the confirmed time. After a pause beyond the evidence period, or with a testnet's fixed genesis date, every new state would have been expired for an hour. So the first block, and the block after an expired tip, confirm their timestamps at once. Both need operators to act anyway. So does the first block of version 4; an upgraded devnet would otherwise close its draws late for an hour. A second time for keys was rejected, because a wrong step of years would then lock bonds for years. Most of these exceptions were [removed later](time-at-restarts.md).
 - **Duties end at the confirmed time.** The plan was to record the timestamp, and to lower every validator's record after a fall. A client only needs bonds to stay locked for an evidence period after a state's confirmed time, and that never falls. No record is ever lowered.
 - **The threshold must exceed the round.** With rounds of 60 s, a timestamp 31 s before the round's end is current by every clock. A faulty proposer could then cause falls, each of which advances the confirmed time by a whole round. The threshold is therefore at least a round plus 30 network delays.
 - **Checking the lower bound at every validator slowed a restart.** In the simulator, three of seven validators that returned to a stall had prepared its old block at once. Now they refused it and waited for their own view timers, so the chain resumed after 13 s, against the test's limit of 10 s. A validator now skips a view whose notarized blocks are all too old.

@@ -60,10 +60,15 @@ impl Runner {
         let parameters = &self.genesis.header.parameters;
         let first_height = start_height.0.saturating_sub(parameters.count_rounds(CLOSING_GRACE_MS));
         let mut time = ChainTime::default();
-        for height in (first_height.max(1)..=height.0).map(Height) {
+        // The first block counts as height 1, which confirms its timestamp.
+        for (height, position) in (first_height.max(1)..=height.0).map(Height).zip(1..) {
             let timestamp_ms = self.cluster.get_client(0).get_block(height).await?.timestamp_ms;
-            time =
-                time.compute_next_time(parameters, ProtocolVersion::LATEST, height, timestamp_ms);
+            time = time.compute_next_time(
+                parameters,
+                ProtocolVersion::LATEST,
+                Height(position),
+                timestamp_ms,
+            );
         }
         Ok(time.get_closing_time_ms())
     }

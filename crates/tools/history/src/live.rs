@@ -206,7 +206,7 @@ impl History {
         let bodies =
             transactions.iter().map(|transaction| (transaction.check_height, &transaction.body));
         let confirmed_time_ms =
-            self.read_model().compute_next_confirmed_time_ms(header.timestamp_ms);
+            self.read_model().compute_next_confirmed_time_ms(header.version, header.timestamp_ms);
         let mut membership = self.membership.lock();
         // The parent's group signs the beacon.
         let signer = membership.get_tip_group().cloned();

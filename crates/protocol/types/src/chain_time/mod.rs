@@ -158,11 +158,19 @@ impl ChainTime {
         let mut deferrals = self.deferrals.clone().unwrap_or_default();
         deferrals.cancel_jumps(shortfall_ms);
         deferrals.held_jumps.retain(|jump| jump.release_height > height);
-        if self.requires_operators(parameters, timestamp_ms) {
+        let mut duration_ms = excess_ms;
+        let max_key_age_ms = parameters.get_max_key_age_ms();
+        let age_ms = timestamp_ms.saturating_sub(self.get_confirmed_time_ms());
+        if age_ms > max_key_age_ms {
+            // Keys age from the confirmed time, so holding the whole jump would expire the new ones.
+            // A testnet's genesis has a fixed date, and its draws must close on time from the start.
             deferrals.held_jumps.clear();
-        } else if excess_ms > threshold_ms {
+            let max_duration_ms = if height == Height(1) { 0 } else { max_key_age_ms / 2 };
+            duration_ms = age_ms.saturating_sub(parameters.round_interval_ms).min(max_duration_ms);
+        }
+        if duration_ms > threshold_ms {
             let release_height = Height(height.0 + parameters.get_jump_hold_length());
-            deferrals.held_jumps.push(HeldJump { release_height, duration_ms: excess_ms });
+            deferrals.held_jumps.push(HeldJump { release_height, duration_ms });
         }
 
         let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > threshold_ms;
@@ -181,14 +189,6 @@ impl ChainTime {
                 Some(GracePeriod { end_time_ms, closing_time_ms });
         }
         next
-    }
-
-    /// Returns whether a next block with `timestamp_ms` exists only after operators have acted: they
-    /// launch the chain, upgrade it to version 4, or confirm an expired tip. That block holds no
-    /// jump, since its keys could otherwise be expired from the start.
-    fn requires_operators(&self, parameters: &Parameters, timestamp_ms: u64) -> bool {
-        let age_ms = timestamp_ms.saturating_sub(self.get_confirmed_time_ms());
-        self.deferrals.is_none() || age_ms > parameters.get_max_key_age_ms()
     }
 }
 

@@ -75,12 +75,39 @@ fn fall_cancels_the_newest_jump_first() {
 }
 
 #[test]
-fn confirms_the_first_block_and_the_block_after_an_expired_tip() {
-    let mut chain = TestChain { time: ChainTime::new(START_MS), ..TestChain::new() };
-    assert_eq!(chain.append_block(HOUR_MS)[1], HOUR_MS);
-    let max_age_ms = chain.parameters.get_max_key_age_ms();
+fn error_at_a_launch_or_an_upgrade_is_reversible() {
+    for height in [Height(0), Height(500)] {
+        let mut chain = TestChain { height, time: ChainTime::new(START_MS), ..TestChain::new() };
+        assert_eq!(chain.append_block(3 * HOUR_MS)[1], ROUND_MS);
+        assert_eq!(chain.append_block(HOUR_MS)[..2], [HOUR_MS, 2 * ROUND_MS]);
+        chain.append_block(HOUR_MS + ROUND_MS);
+        assert_eq!(chain.append_block(HOUR_MS + 2 * ROUND_MS), [HOUR_MS + 2 * ROUND_MS; 3]);
+    }
+}
+
+#[test]
+fn error_after_an_expired_tip_is_reversible_up_to_half_the_age_of_keys() {
+    let max_age_ms = Parameters::default().get_max_key_age_ms();
     assert_eq!(TestChain::new().append_block(max_age_ms)[1], ROUND_MS);
-    assert_eq!(TestChain::new().append_block(max_age_ms + 1)[1], max_age_ms + 1);
+    let true_time_ms = max_age_ms + 1;
+    for error_ms in [0, HOUR_MS, max_age_ms / 2] {
+        let mut chain = TestChain::new();
+        let [timestamp_ms, confirmed_time_ms, _] = chain.append_block(true_time_ms + error_ms);
+        assert_eq!(timestamp_ms - confirmed_time_ms, max_age_ms / 2);
+        for clock_ms in (1..=HOLD_LENGTH).map(|index| true_time_ms + index * ROUND_MS) {
+            assert_eq!(chain.append_block(clock_ms)[0], clock_ms, "error_ms={error_ms}");
+        }
+        let expected_time_ms = START_MS + true_time_ms + HOLD_LENGTH * ROUND_MS;
+        assert_eq!(chain.time.get_confirmed_time_ms(), expected_time_ms);
+    }
+}
+
+#[test]
+fn confirms_the_first_block_of_an_expired_genesis() {
+    let (height, time) = (Height(0), ChainTime::new(START_MS));
+    let mut chain = TestChain { height, time, ..TestChain::new() };
+    let clock_ms = chain.parameters.get_max_key_age_ms() + 1;
+    assert_eq!(chain.append_block(clock_ms)[1], clock_ms);
 }
 
 #[test]

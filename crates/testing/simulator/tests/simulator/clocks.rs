@@ -102,6 +102,22 @@ fn quorum_that_starts_with_clocks_ahead_finalizes_a_future_timestamp() -> TestRe
 }
 
 #[test]
+fn clocks_that_are_ahead_at_the_launch_halt_nothing() -> TestResult {
+    let mut simulation = Simulation::new(&SimulationConfig::new(7, 4));
+    set_clock_offsets(&mut simulation, 0..4, 2 * HOUR_MS);
+    run_blocks(&mut simulation, 1)?;
+    assert!(simulation.get_state().tip.timestamp_ms > GENESIS_TIMESTAMP_MS + HOUR_MS as u64);
+    simulation.run_until_recovered(TIMEOUT)?;
+    assert_chain_offset(&mut simulation, 2 * HOUR_MS)?;
+
+    set_clock_offsets(&mut simulation, 0..4, 0);
+    assert_chain_offset(&mut simulation, 0)?;
+    let close_time_ms = create_draw(&mut simulation, 60_000)?;
+    assert!(measure_closing_delay_ms(&mut simulation, close_time_ms)? < 10_000);
+    Ok(())
+}
+
+#[test]
 fn long_pause_of_all_machines_leaves_the_chain_current() -> TestResult {
     let mut simulation = start_chain(1, 4)?;
     create_draw(&mut simulation, 600_000)?;

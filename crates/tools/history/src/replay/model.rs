@@ -159,9 +159,9 @@ impl Model {
         Some(self.timeline.get_times(height)?.confirmed_time_ms)
     }
 
-    /// Returns the confirmed time of a next block with `timestamp_ms`.
-    pub fn compute_next_confirmed_time_ms(&self, timestamp_ms: u64) -> u64 {
-        let jumps_ms = self.timeline.compute_jumps(&self.parameters, timestamp_ms);
+    /// Returns the confirmed time of a next block with `version` and `timestamp_ms`.
+    pub fn compute_next_confirmed_time_ms(&self, version: u32, timestamp_ms: u64) -> u64 {
+        let jumps_ms = self.timeline.compute_jumps(&self.parameters, version, timestamp_ms);
         timestamp_ms - jumps_ms.values().sum::<u64>()
     }
 

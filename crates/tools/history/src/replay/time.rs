@@ -6,7 +6,6 @@ use dervanta_types::{Height, Parameters};
 
 #[derive(Clone, Copy)]
 pub(super) struct BlockTimes {
-    pub version: u32,
     pub timestamp_ms: u64,
     pub confirmed_time_ms: u64,
     pub closing_time_ms: u64,
@@ -23,7 +22,7 @@ pub(super) struct Timeline {
 impl Timeline {
     pub fn new(timestamp_ms: u64) -> Self {
         let (confirmed_time_ms, closing_time_ms) = (timestamp_ms, timestamp_ms);
-        let genesis = BlockTimes { version: 0, timestamp_ms, confirmed_time_ms, closing_time_ms };
+        let genesis = BlockTimes { timestamp_ms, confirmed_time_ms, closing_time_ms };
         Self { blocks: vec![genesis], jumps_ms: BTreeMap::new(), grace_end_ms: 0 }
     }
 
@@ -35,13 +34,24 @@ impl Timeline {
         self.blocks.get(height.to_index()).copied()
     }
 
-    /// Returns the jumps that are held after a next block with `timestamp_ms`.
-    pub fn compute_jumps(&self, parameters: &Parameters, timestamp_ms: u64) -> BTreeMap<u64, u64> {
+    /// Returns the jumps that are held after a next block with `version` and `timestamp_ms`.
+    pub fn compute_jumps(
+        &self,
+        parameters: &Parameters,
+        version: u32,
+        timestamp_ms: u64,
+    ) -> BTreeMap<u64, u64> {
+        if version < 4 {
+            return BTreeMap::new();
+        }
         let (height, parent) = (self.blocks.len() as u64, self.blocks[self.blocks.len() - 1]);
         let period_ms = parameters.evidence_period * parameters.round_interval_ms;
-        let expiry_ms = parent.confirmed_time_ms + period_ms - period_ms / 32;
-        if parent.version < 4 || timestamp_ms > expiry_ms {
-            return BTreeMap::new();
+        let max_age_ms = period_ms - period_ms / 32;
+        if timestamp_ms > parent.confirmed_time_ms + max_age_ms {
+            let min_time_ms = parent.confirmed_time_ms + parameters.round_interval_ms;
+            let jump_ms = timestamp_ms.saturating_sub(min_time_ms).min(max_age_ms / 2);
+            let is_held = height > 1 && jump_ms > compute_threshold_ms(parameters);
+            return BTreeMap::from_iter(is_held.then_some((height, jump_ms)));
         }
         let mut jumps_ms = self.jumps_ms.clone();
         let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
@@ -62,7 +72,7 @@ impl Timeline {
 
     pub fn append_block(&mut self, parameters: &Parameters, version: u32, timestamp_ms: u64) {
         let parent = self.blocks[self.blocks.len() - 1];
-        self.jumps_ms = self.compute_jumps(parameters, timestamp_ms);
+        self.jumps_ms = self.compute_jumps(parameters, version, timestamp_ms);
         let confirmed_time_ms = timestamp_ms - self.jumps_ms.values().sum::<u64>();
         let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
         let tolerance_ms = compute_tolerance_ms(parameters);
@@ -76,7 +86,7 @@ impl Timeline {
             let sale_end_ms = (timestamp_ms + tolerance_ms).saturating_sub(60_001);
             closing_time_ms = parent.closing_time_ms.max(confirmed_time_ms.min(sale_end_ms));
         }
-        self.blocks.push(BlockTimes { version, timestamp_ms, confirmed_time_ms, closing_time_ms });
+        self.blocks.push(BlockTimes { timestamp_ms, confirmed_time_ms, closing_time_ms });
     }
 }
 
