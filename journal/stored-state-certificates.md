@@ -25,6 +25,8 @@ headers are already durable in the block log, so the sync thread copies them lat
 | Write without an fsync | A power loss would make a proven receipt `pending` again. |
 | Write a new file and rename it | Two fsyncs for each height instead of one. |
 
+A start writes the newer slot again, and also the stored beacons. In a simulated schedule, a node stopped at a failed `fdatasync`, read that certificate from the page cache after its restart, served it, and lost it in a later power loss. An fsync alone at the start did not help, because Linux marks the pages of a failed one as clean.
+
 ## Cost
 
 One write of 4 KiB and one `fdatasync` for each height, on the replica's thread, before that height's receipts are served. Its effect on latency was not measured.

@@ -19,7 +19,16 @@ pub(super) struct BeaconFile(DataFile);
 impl BeaconFile {
     /// Opens or creates the file in `directory`.
     pub fn open(directory: &StoragePath) -> Result<Self> {
-        DataFile::open_or_create(&directory.join(FILE_NAME)).map(Self)
+        let file = DataFile::open_or_create(&directory.join(FILE_NAME))?;
+        let size_bytes = file.read_size_bytes()?.min(SLOT_COUNT * SLOT_BYTES as u64) as usize;
+        // The last fsync may have failed or never run. Only a new write then makes the slots durable.
+        if size_bytes > 0
+            && let Ok(slots) = file.read_at(0, size_bytes)
+        {
+            file.write_at(0, &slots)?;
+            file.sync_data()?;
+        }
+        Ok(Self(file))
     }
 
     /// Makes the `beacon` of `height` durable.

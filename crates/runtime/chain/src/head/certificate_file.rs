@@ -30,6 +30,10 @@ impl CertificateFile {
         let file = DataFile::open_or_create(&directory.join(FILE_NAME))?;
         let slots = [0, 1].map(|index| read_slot(&file, &chain_id, index).unwrap_or_default());
         let newer_index = usize::from(get_heights(&slots[1]) >= get_heights(&slots[0]));
+        if slots[newer_index].newest.is_some() {
+            // The slot's fsync may have failed or never run. Only a new write then makes it durable.
+            write_slot(&file, &chain_id, newer_index, &slots[newer_index])?;
+        }
         Ok(Self { file, chain_id, states: slots[newer_index], next_slot_index: 1 - newer_index })
     }
 
@@ -42,15 +46,24 @@ impl CertificateFile {
         if get_heights(&states) <= get_heights(&self.states) {
             return Ok(());
         }
-        let record = encode_versioned(&states);
-        let checksum = compute_checksum(&self.chain_id, &record);
-        let mut slot = [&checksum.0[..], &(record.len() as u16).to_le_bytes(), &record].concat();
-        slot.resize(SLOT_BYTES, 0);
-        self.file.write_at((self.next_slot_index * SLOT_BYTES) as u64, &slot)?;
-        self.file.sync_data()?;
+        write_slot(&self.file, &self.chain_id, self.next_slot_index, &states)?;
         (self.states, self.next_slot_index) = (states, 1 - self.next_slot_index);
         Ok(())
     }
+}
+
+fn write_slot(
+    file: &DataFile,
+    chain_id: &ChainId,
+    index: usize,
+    states: &CertifiedStates,
+) -> Result<()> {
+    let record = encode_versioned(states);
+    let checksum = compute_checksum(chain_id, &record);
+    let mut slot = [&checksum.0[..], &(record.len() as u16).to_le_bytes(), &record].concat();
+    slot.resize(SLOT_BYTES, 0);
+    file.write_at((index * SLOT_BYTES) as u64, &slot)?;
+    file.sync_data()
 }
 
 fn read_slot(file: &DataFile, chain_id: &ChainId, index: usize) -> Option<CertifiedStates> {
