@@ -53,10 +53,30 @@ impl<const FIELD_COUNT: usize> HeaderFormat<FIELD_COUNT> {
             });
         }
         let body = file.read_at(PREAMBLE_BYTES as u64, Self::BODY_BYTES)?;
-        let (fields, _) = strip_checksum(&body)
-            .ok_or_else(|| StorageError::new_corrupt(path, "header checksum mismatch"))?
-            .as_chunks();
-        Ok(std::array::from_fn(|index| u64::from_le_bytes(fields[index])))
+        (strip_checksum(&body).map(decode_fields))
+            .ok_or_else(|| StorageError::new_corrupt(path, "header checksum mismatch"))
+    }
+
+    /// Returns the fields of a header that may be damaged.
+    pub fn read_unverified_fields(&self, file: &DataFile) -> Result<[u64; FIELD_COUNT]> {
+        let body = file.read_at(PREAMBLE_BYTES as u64, Self::BODY_BYTES)?;
+        Ok(decode_fields(&body))
+    }
+
+    /// Returns whether the header is what an update to `new_fields` leaves if it stores only a prefix,
+    /// in a header that had one of `old_candidates`.
+    pub fn is_partial_update(
+        &self,
+        file: &DataFile,
+        mut old_candidates: impl Iterator<Item = [u64; FIELD_COUNT]>,
+        new_fields: [u64; FIELD_COUNT],
+    ) -> Result<bool> {
+        let new_header = self.encode_header(new_fields);
+        let header = file.read_at(0, new_header.len())?;
+        let prefix_bytes =
+            header.iter().zip(&new_header).take_while(|(byte, new_byte)| byte == new_byte).count();
+        Ok(old_candidates
+            .any(|fields| self.encode_header(fields).ends_with(&header[prefix_bytes..])))
     }
 
     fn encode_header(&self, fields: [u64; FIELD_COUNT]) -> Vec<u8> {
@@ -65,6 +85,10 @@ impl<const FIELD_COUNT: usize> HeaderFormat<FIELD_COUNT> {
         let body = fields.map(u64::to_le_bytes).concat();
         [append_checksum(preamble), append_checksum(body)].concat()
     }
+}
+
+fn decode_fields<const FIELD_COUNT: usize>(body: &[u8]) -> [u64; FIELD_COUNT] {
+    std::array::from_fn(|index| u64::from_le_bytes(body.as_chunks().0[index]))
 }
 
 pub(crate) fn append_checksum(mut content: Vec<u8>) -> Vec<u8> {

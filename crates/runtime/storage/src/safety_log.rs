@@ -189,11 +189,19 @@ impl LogFile {
     }
 
     fn recover(file: DataFile) -> Result<(Self, Vec<Vec<u8>>)> {
-        let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
+        let (synced_bytes, header_error) = match HEADER_FORMAT.read_header(&file) {
+            Ok([synced_bytes]) => (synced_bytes, None),
+            // A failed update follows the fdatasync of the whole file.
+            Err(error) if error.is_corruption() && file.read_size_bytes()? > DATA_OFFSET => {
+                (file.read_size_bytes()?, Some(error))
+            }
+            Err(error) => return Err(error),
+        };
         let binding = Binding::read_stored(&file)?;
         let mut log_file = Self::new_empty(file, binding);
-        let mut records = Vec::new();
+        let (mut records, mut boundaries) = (Vec::new(), Vec::new());
         loop {
+            boundaries.push([log_file.size_bytes]);
             match log_file.read_next_record() {
                 Ok(payload) => records.push(payload),
                 Err(error) if error.is_corruption() && log_file.size_bytes >= synced_bytes => break,
@@ -201,7 +209,19 @@ impl LogFile {
             }
         }
         let path = log_file.file.get_storage_path();
-        if log_file.file.read_size_bytes()? != synced_bytes {
+        let needs_header = match header_error {
+            Some(error)
+                if !HEADER_FORMAT.is_partial_update(
+                    &log_file.file,
+                    boundaries.into_iter(),
+                    [synced_bytes],
+                )? =>
+            {
+                return Err(error);
+            }
+            error => error.is_some(),
+        };
+        if needs_header || log_file.file.read_size_bytes()? != synced_bytes {
             // An fsync is not sufficient for the tail: if the previous process stopped on a failed
             // fsync, the page cache can hold records that are marked clean but are not on disk.
             return Ok((Self::create(path, &records, binding)?, records));

@@ -63,6 +63,9 @@ impl Segment {
             fields.into_iter().flatten().take_while(|&offset| offset != 0).collect();
         let mut segment = Self { file, first_height, synced_count: end_offsets.len(), end_offsets };
         segment.scan_unlisted_records()?;
+        if fields.is_none() {
+            segment.scan_past_damage()?;
+        }
         if segment.end_offsets.is_empty() {
             // A segment is created with its first record, so that record was synced and is lost.
             segment.end_offsets.push(DATA_OFFSET);
@@ -82,6 +85,24 @@ impl Segment {
                     self.end_offsets.push(record.end_offset);
                 }
                 _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Continues the scan at each offset of a damaged header at which the expected record is intact.
+    fn scan_past_damage(&mut self) -> Result<()> {
+        let fields = discard_corruption(HEADER_FORMAT.read_unverified_fields(&self.file))?;
+        for (offset, index) in fields.into_iter().flatten().zip(1..) {
+            if index > self.end_offsets.len()
+                && offset > self.get_size_bytes()
+                && offset < self.file.read_size_bytes()?
+                && let Some(record) =
+                    discard_corruption(read_record(&self.file, offset, MAX_HEIGHT_RECORD_BYTES))?
+                && self.get_record_index(record.sequence) == Some(index)
+            {
+                self.end_offsets.resize(index, offset);
+                self.scan_unlisted_records()?;
             }
         }
         Ok(())

@@ -210,7 +210,7 @@ async fn client_lists_a_block_and_finds_its_transactions_by_id() {
 }
 
 /// Runs the space-separated `arguments` against all nodes, two of which have no index.
-async fn run_command(cluster: &Cluster, arguments: &str) -> Value {
+pub async fn run_command(cluster: &Cluster, arguments: &str) -> Value {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments.split(' ')).args(["--json", "--devnet"]);
     command.arg(cluster.devnet.get_manifest_path()).current_dir(&cluster.directory);

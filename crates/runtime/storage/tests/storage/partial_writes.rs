@@ -1,0 +1,48 @@
+//! Writes that fail after they have stored a prefix of their bytes.
+
+use dervanta_memory_storage::MemoryFileSystem;
+use dervanta_storage::{DataFile, HeightLog, OpenedSafetyLog, SafetyLog};
+
+const SEED_COUNT: u64 = 200;
+/// The header update follows the two writes of a record and the fdatasync.
+const HEADER_WRITE_INDEX: u64 = 3;
+
+#[test]
+fn failed_header_update_keeps_a_safety_log_intact() {
+    let records = [vec![1; 300], vec![2; 70_000]];
+    for seed in 0..SEED_COUNT {
+        let disk = MemoryFileSystem::new(seed);
+        let mut log = SafetyLog::create(disk.get_path("/safety.log"), &records[..1]).unwrap();
+        disk.fail_at_write(HEADER_WRITE_INDEX);
+        log.append(&records[1]).unwrap();
+        log.sync().unwrap_err();
+        for _ in 0..2 {
+            match SafetyLog::open(disk.get_path("/safety.log")).unwrap() {
+                OpenedSafetyLog::Intact { records: actual, .. } => assert!(actual == records),
+                other => panic!("seed {seed}: {other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn failed_header_update_loses_no_record_after_a_damaged_one() {
+    for seed in 0..SEED_COUNT {
+        let disk = MemoryFileSystem::new(seed);
+        let log = HeightLog::open(disk.get_path("/log")).unwrap();
+        (1..=3).for_each(|height| log.append(height, &[height as u8; 100]).unwrap());
+        log.sync().unwrap();
+        let file = DataFile::open_writable(&disk.get_path(&disk.list_files("/log")[0])).unwrap();
+        // This covers the framing of height 2.
+        file.write_at(4096 + 116, &[0; 50]).unwrap();
+        disk.fail_at_write(HEADER_WRITE_INDEX);
+        log.append(4, &[4; 100]).unwrap();
+        log.sync().unwrap_err();
+
+        let log = HeightLog::open(disk.get_path("/log")).unwrap();
+        for height in [1, 3, 4] {
+            assert_eq!(log.read(height).unwrap(), Some(vec![height as u8; 100]), "seed {seed}");
+        }
+        assert!(log.read(2).unwrap_err().is_corruption());
+    }
+}
