@@ -7,7 +7,8 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    GroupId, Height, LaneSchedule, Parameters, ProtocolVersion, Region, RoleCandidates, ValidatorId,
+    GroupId, Height, LaneSchedule, LaneSilences, Parameters, ProtocolVersion, Region,
+    RoleCandidates, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,15 +59,16 @@ pub(crate) struct StateExtension {
     pub participation: Participation,
     /// It has the rows of the registry. A row beyond the end has the default value.
     pub declarations: Table<DeclarationRecord>,
+    pub lane_silences: LaneSilences,
 }
 
 impl StateExtension {
     /// Returns the commitment to the whole state, whose other fields have `base_hash`.
     fn extend_hash(&self, base_hash: Hash) -> Hash {
-        let Self { participation, declarations } = self;
+        let Self { participation, declarations, lane_silences } = self;
         hash_value(
             "dervanta/membership-extension",
-            &(base_hash, participation.compute_hash(), declarations.get_root()),
+            &(base_hash, participation.compute_hash(), declarations.get_root(), lane_silences),
         )
     }
 }

@@ -1,5 +1,7 @@
 //! The part of the state that names each lane's producer, and how much of each lane is final.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Height, LANE_COUNT, LaneBatchId, LaneSegment, Parameters, TermId, ValidatorId};
@@ -9,8 +11,12 @@ const TERM_DURATION_MS: u64 = 60_000;
 const NOTICE_DURATION_MS: u64 = 3_000;
 /// Time after a term's end for its last batches to become final.
 const DRAIN_DURATION_MS: u64 = 5_000;
-/// A producer that no block has named for this long is replaced.
-const SILENCE_DURATION_MS: u64 = 6_000;
+/// A term ends once the blocks that omit it span this long, and this many network delays. An idle
+/// producer publishes once in each delay, so the last of those blocks cannot be complete.
+const SILENCE_DURATION_MS: u64 = 2_000;
+const SILENCE_DELAY_COUNT: u64 = 4;
+/// The same before protocol version 4, which counts it in heights.
+const VERSION_3_SILENCE_DURATION_MS: u64 = 6_000;
 /// A standby term can be named for this many network delays, and at least for the drain duration.
 const STANDBY_DELAY_COUNT: u64 = 10;
 /// Maximum number of standby terms that one block names. It bounds their number in the state.
@@ -61,6 +67,35 @@ impl Term {
     /// Returns whether the producer publishes while the newest final block has `final_height`.
     pub fn is_active(&self, final_height: Height) -> bool {
         (self.id.start_height..self.end_height).contains(&final_height)
+    }
+}
+
+/// For each scheduled lane, the confirmed times of the first and the last block that have omitted
+/// its newest term since that started or was last named.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneSilences([Option<Range<u64>>; LANE_COUNT]);
+
+impl LaneSilences {
+    /// Records the block of `height`, whose segments `schedule` holds already.
+    pub fn record_block(
+        &mut self,
+        schedule: &LaneSchedule,
+        height: Height,
+        confirmed_time_ms: u64,
+    ) {
+        for (period, lane) in self.0.iter_mut().zip(0..) {
+            let term = schedule.terms.iter().rfind(|term| term.id.lane == lane);
+            let start_ms = period.as_ref().map_or(confirmed_time_ms, |period| period.start);
+            let is_omitted = term.is_some_and(|term| term.last_named_height < height);
+            *period = is_omitted.then_some(start_ms..confirmed_time_ms);
+        }
+    }
+
+    fn is_lane_silent(&self, parameters: &Parameters, lane: u32) -> bool {
+        let duration_ms =
+            SILENCE_DURATION_MS.max(SILENCE_DELAY_COUNT * parameters.network_delay_ms);
+        (self.0[lane as usize].as_ref())
+            .is_some_and(|period| period.end.saturating_sub(period.start) >= duration_ms)
     }
 }
 
@@ -134,29 +169,37 @@ impl LaneSchedule {
     ///
     /// `sample_producer` derives from the beacon of `height`, so this precedes
     /// [`Self::record_segments`]: a proposer that knows that beacon must not steer the calls.
+    /// Its argument is the lane's sector, or `None` after a term without batches, whose whole
+    /// region may be down. `silences` is `None` before protocol version 4.
     pub fn schedule_terms(
         &mut self,
         parameters: &Parameters,
         height: Height,
-        mut sample_producer: impl FnMut() -> ValidatorId,
+        silences: Option<&LaneSilences>,
+        mut sample_producer: impl FnMut(Option<usize>) -> ValidatorId,
     ) {
         let term_length = count_heights(parameters, TERM_DURATION_MS, LANE_COUNT as u64);
         let earliest_start = Height(height.0 + count_heights(parameters, NOTICE_DURATION_MS, 1));
-        let silence_length = count_heights(parameters, SILENCE_DURATION_MS, 2);
+        let silence_length = count_heights(parameters, VERSION_3_SILENCE_DURATION_MS, 2);
         for lane in 0..LANE_COUNT as u32 {
             let Some(last_term) = self.terms.iter_mut().rfind(|term| term.id.lane == lane) else {
                 // The first terms have different lengths, which staggers all later ones.
                 let length = term_length + term_length * u64::from(lane) / LANE_COUNT as u64;
                 let id = TermId { lane, start_height: height };
-                self.terms.push(Term::new(id, sample_producer(), length));
+                self.terms.push(Term::new(id, sample_producer(Some(lane as usize)), length));
                 continue;
             };
-            if last_term.last_named_height.0 + silence_length < height.0 {
-                last_term.end_height = last_term.end_height.min(earliest_start);
+            let (is_silent, early_end) = match silences {
+                Some(silences) => (silences.is_lane_silent(parameters, lane), height.get_next()),
+                None => (last_term.last_named_height.0 + silence_length < height.0, earliest_start),
+            };
+            if is_silent {
+                last_term.end_height = last_term.end_height.min(early_end);
             }
             if last_term.end_height <= earliest_start {
                 let id = TermId { lane, start_height: last_term.end_height };
-                self.terms.push(Term::new(id, sample_producer(), term_length));
+                let sector = (last_term.final_batch_count > 0).then_some(lane as usize);
+                self.terms.push(Term::new(id, sample_producer(sector), term_length));
             }
         }
         self.terms.sort_by_key(|term| term.id);
@@ -213,23 +256,25 @@ impl LaneSchedule {
 mod tests {
     use super::*;
 
-    /// Executes 100 blocks that name every active term outside `silent_lane`, and returns the
-    /// number of terms that each lane has had.
-    fn count_terms(silent_lane: Option<u32>) -> [usize; LANE_COUNT] {
-        let mut schedule = LaneSchedule::default();
+    /// Executes 100 blocks, `height_ms` apart, that name the active term of each lane and height
+    /// for which `is_named` holds. Returns the number of terms that each lane has had.
+    fn count_terms(
+        round_interval_ms: u64,
+        height_ms: u64,
+        is_named: fn(u32, u64) -> bool,
+    ) -> [usize; LANE_COUNT] {
+        let parameters = Parameters { round_interval_ms, ..Parameters::default() };
+        let (mut schedule, mut silences) = (LaneSchedule::default(), LaneSilences::default());
         let mut term_counts = [0; LANE_COUNT];
         let mut segments = Vec::new();
         for height in (1..=100).map(Height) {
-            assert!(schedule.permits_segments(&Parameters::default(), height, &segments));
-            schedule.schedule_terms(&Parameters::default(), height, || ValidatorId(0));
-            schedule.record_segments(&Parameters::default(), height, &segments);
+            assert!(schedule.permits_segments(&parameters, height, &segments));
+            schedule.schedule_terms(&parameters, height, Some(&silences), |_| ValidatorId(0));
+            schedule.record_segments(&parameters, height, &segments);
+            silences.record_block(&schedule, height, height.0 * height_ms);
             assert!(
-                height.0 == 1
-                    || !schedule.permits_segments(
-                        &Parameters::default(),
-                        height.get_next(),
-                        &segments
-                    )
+                segments.is_empty()
+                    || !schedule.permits_segments(&parameters, height.get_next(), &segments)
             );
 
             let terms: Vec<_> =
@@ -238,7 +283,7 @@ mod tests {
             for term in terms.iter().filter(|term| term.id.start_height == height) {
                 term_counts[term.id.lane as usize] += 1;
             }
-            let named_terms = terms.iter().filter(|term| Some(term.id.lane) != silent_lane);
+            let named_terms = terms.iter().filter(|term| is_named(term.id.lane, height.0 + 1));
             let create_segment = |term: &&Term| LaneSegment {
                 term: term.id,
                 first_sequence: term.final_batch_count,
@@ -253,7 +298,7 @@ mod tests {
 
     #[test]
     fn keeps_one_active_term_in_each_lane() {
-        assert_eq!(count_terms(None), [9, 9, 9, 8, 8, 8, 8, 8]);
+        assert_eq!(count_terms(5000, 5000, |_, _| true), [9, 9, 9, 8, 8, 8, 8, 8]);
     }
 
     #[test]
@@ -288,7 +333,7 @@ mod tests {
     fn renews_only_unnamed_terms_and_never_extends_them() {
         let (parameters, mut schedule) = (Parameters::default(), LaneSchedule::default());
         for height in (1..=4).map(Height) {
-            schedule.schedule_terms(&parameters, height, || ValidatorId(0));
+            schedule.schedule_terms(&parameters, height, None, |_| ValidatorId(0));
             schedule.terms[0].last_named_height = height;
             schedule.renew_terms(height, |_| Some(height));
         }
@@ -299,7 +344,7 @@ mod tests {
     #[test]
     fn renews_a_term_once_if_the_block_with_the_heartbeat_names_it() {
         let mut schedule = LaneSchedule::default();
-        schedule.schedule_terms(&Parameters::default(), Height(1), || ValidatorId(0));
+        schedule.schedule_terms(&Parameters::default(), Height(1), None, |_| ValidatorId(0));
         (schedule.terms[0].last_named_height, schedule.terms[0].final_batch_count) = (Height(2), 7);
         let states = [2, 3, 4].map(|height| {
             schedule.renew_terms(Height(height), |_| Some(Height(2)));
@@ -310,6 +355,19 @@ mod tests {
 
     #[test]
     fn replaces_a_silent_producer_after_four_heights() {
-        assert_eq!(count_terms(Some(2)), [9, 9, 25, 8, 8, 8, 8, 8]);
+        assert_eq!(count_terms(5000, 5000, |lane, _| lane != 2), [9, 9, 25, 8, 8, 8, 8, 8]);
+    }
+
+    #[test]
+    fn replaces_a_silent_producer_after_fewer_heights_if_they_are_slow() {
+        let term_counts =
+            [500, 1000, 2000, 60_000].map(|height_ms| count_terms(500, height_ms, |_, _| false)[0]);
+        assert_eq!(term_counts, [15, 20, 25, 25]);
+    }
+
+    #[test]
+    fn keeps_a_term_that_single_blocks_or_blocks_within_2_s_omit() {
+        assert_eq!(count_terms(500, 60_000, |_, height| height % 2 == 0), [1; LANE_COUNT]);
+        assert_eq!(count_terms(500, 500, |_, height| height % 5 == 0), [1; LANE_COUNT]);
     }
 }

@@ -85,6 +85,11 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
+    /// Returns whether producers are sampled by sector, and silent terms end by confirmed time.
+    pub fn has_sector_producers(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether the replay set limits the length of a merged run.
     pub fn limits_replay_runs(self) -> bool {
         self >= Self::V3

@@ -173,8 +173,8 @@ impl Host {
         let (header, HeightContext { lane_schedule, parameters, .. }) =
             (&block.header, &mut self.context);
         let mut producers = VALIDATORS.into_iter().cycle();
-        let sample_producer = || producers.next().expect("the cycle has no end");
-        lane_schedule.schedule_terms(parameters, header.height, sample_producer);
+        let sample_producer = |_| producers.next().expect("the cycle has no end");
+        lane_schedule.schedule_terms(parameters, header.height, None, sample_producer);
         lane_schedule.record_segments(parameters, header.height, &header.lanes);
         let tip = Box::new(create_tip(self.id, &self.context));
         self.deliver_lane_input(lanes::Input::Executed { tip, included_ids });

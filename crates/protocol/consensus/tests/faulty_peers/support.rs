@@ -317,6 +317,6 @@ pub fn create_context(local_id: ValidatorId) -> HeightContext {
     let genesis = ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO);
     let mut context =
         HeightContext::from_genesis(genesis, Parameters::default(), validators, group);
-    context.lane_schedule.schedule_terms(&context.parameters, Height(0), || ValidatorId(9));
+    context.lane_schedule.schedule_terms(&context.parameters, Height(0), None, |_| ValidatorId(9));
     context
 }

@@ -327,7 +327,7 @@ impl Network {
         let node_count = self.topology.get_members().len() as u64;
         let mut producers =
             self.sampler.sample_distinct(node_count, LANE_COUNT).into_iter().cycle();
-        self.schedule.schedule_terms(&self.parameters, self.height, || {
+        self.schedule.schedule_terms(&self.parameters, self.height, None, |_| {
             ValidatorId(producers.next().unwrap() as u32)
         });
         self.schedule.record_segments(&self.parameters, self.height, &segments);

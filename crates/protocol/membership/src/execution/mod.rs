@@ -5,17 +5,15 @@ mod dkg;
 mod epoch;
 mod former_validators;
 mod income;
+mod producers;
 mod quota;
 mod rotation;
 mod samples;
 mod transactions;
 mod upgrades;
 
-use std::cell::LazyCell;
-
-use dervanta_crypto::{Hash, Sampler};
+use dervanta_crypto::Hash;
 use dervanta_overlay::RegionSizes;
-use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     Bitmap, Block, ChainId, Height, ProtocolVersion, ValidatorId, ValidatorTransaction,
     compute_randomness,
@@ -29,9 +27,6 @@ pub use self::quota::{
 use crate::state::State;
 use crate::status::BlockTime;
 use crate::{DealingArithmetic, Event, Offence, ValidatorStage};
-
-/// Among fewer candidates, one validator may have several terms at once.
-const MIN_DISTINCT_CANDIDATE_COUNT: usize = 32;
 
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -121,10 +116,9 @@ impl<'a> BlockExecution<'a> {
             execution.record_validator_set();
         }
         execution.execute_samples();
+        execution.record_segments(block.map_or(&[], |block| &block.header.lanes));
 
         let state = &mut *execution.state;
-        let segments = block.map_or(&[][..], |block| &block.header.lanes);
-        state.lanes.record_segments(&state.parameters, height, segments);
         if is_parent_logged {
             state.groups.logged_height = state.height;
         }
@@ -162,38 +156,6 @@ impl<'a> BlockExecution<'a> {
 
     fn may_sample(&self) -> bool {
         self.height != self.state.version_height
-    }
-
-    fn sample_producers(&mut self) {
-        let mut lanes = std::mem::take(&mut self.state.lanes);
-        let mut sampler = Sampler::new(hash_value("dervanta/producers", &self.randomness));
-        let candidates = LazyCell::new(|| self.state.list_producer_candidates(self.height));
-        let mut producers =
-            Vec::from_iter(lanes.get_scheduled_terms().iter().map(|term| term.producer));
-        lanes.schedule_terms(&self.state.parameters, self.height, || {
-            loop {
-                let id = candidates[sampler.sample_below(candidates.len() as u64) as usize];
-                // Two full lanes exceed one uplink.
-                if !producers.contains(&id)
-                    || candidates.len() < MIN_DISTINCT_CANDIDATE_COUNT.max(2 * producers.len())
-                {
-                    producers.push(id);
-                    return id;
-                }
-            }
-        });
-        self.state.lanes = lanes;
-    }
-
-    /// Lets restarted producers publish again, from protocol version 3.
-    fn renew_terms(&mut self) {
-        let State { lanes, registry, .. } = &mut *self.state;
-        if self.version.renews_terms() {
-            lanes.renew_terms(self.height, |producer| {
-                let lifecycle = registry.find_lifecycle(producer)?;
-                (!lifecycle.is_slashed()).then_some(lifecycle.heartbeat_execution_height)
-            });
-        }
     }
 
     fn get_time(&self) -> BlockTime {

@@ -96,6 +96,20 @@ fn slashed_validator_is_not_sampled_as_producer() {
 }
 
 #[test]
+fn samples_from_the_sector_of_each_lane_unless_its_last_term_had_no_batch() {
+    let mut chain = TestChain::new(48, create_parameters());
+    let results = [1, 15].map(|height| {
+        chain.advance_to(height);
+        let ids = Vec::from_iter(chain.membership.iter_set_regions().map(|(id, _)| id));
+        chain.membership.get_lane_schedule().get_terms().iter().all(|term| {
+            let mut positions = dervanta_overlay::Grid::new(48).iter_sector(term.id.lane as usize);
+            positions.any(|position| ids[position] == term.producer)
+        })
+    });
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
 fn no_validator_of_a_large_set_has_two_terms() {
     let mut chain = TestChain::new(48, create_parameters());
     for height in 1..20 {

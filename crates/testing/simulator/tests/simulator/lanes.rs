@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_simulator::study::{LatencyStudy, Minority};
-use dervanta_simulator::{Fault, MessageClass, SimulationConfig};
+use dervanta_simulator::{Corruption, Fault, MessageClass, SimulationConfig};
 use dervanta_types::{Height, LANE_COUNT, View};
 
 use crate::support::*;
@@ -106,6 +106,31 @@ fn receipts_arrive_in_time_while_an_attacker_pauses_each_producer_after_2_s() ->
                 "{minority:?}, round_interval_ms {round_interval_ms}: {report:?}"
             );
         }
+    }
+    Ok(())
+}
+
+/// No first term ends by itself within 45 s.
+#[test]
+fn idle_chain_ends_no_term_while_30_percent_omit_lanes_from_their_proposals() -> TestResult {
+    for (round_interval_ms, behaviours) in [
+        (100, "omit-lanes"),
+        (500, "empty-proposal"),
+        (500, "borderline-proposal"),
+        (5000, "omit-lanes"),
+    ] {
+        let mut config = SimulationConfig::new(0, 10);
+        config.parameters.round_interval_ms = round_interval_ms;
+        let (mut simulation, _) = start_network(&config)?;
+        for index in 0..3 {
+            simulation.corrupt_node(index, Corruption::Adversary(behaviours.parse()?));
+        }
+        simulation.run_for(Duration::from_secs(45) - simulation.get_time())?;
+        let terms = simulation.get_lane_schedule().get_terms();
+        assert!(
+            terms.iter().all(|term| term.id.start_height == Height(1)),
+            "{behaviours}, round_interval_ms {round_interval_ms}: {terms:?}"
+        );
     }
     Ok(())
 }
