@@ -161,7 +161,7 @@ impl DataPath {
                 dissemination.verifier.end_votes();
                 mempool.set_proposers(env, height, proposers);
             }
-            LaneRequest::SetFenceHeight(height) => mempool.set_fence_height(height),
+            LaneRequest::SetFenceHeight(height) => mempool.set_fence_height(env, height),
             LaneRequest::SetSources(sources) => env.sources = sources,
         }
     }

@@ -1,6 +1,7 @@
 //! The boundary between the data path and its host.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_overlay::BanCause;
@@ -176,6 +177,8 @@ pub enum Action {
     ReportEvidence(Box<Evidence>),
     /// The local validator has revealed its ticket for this standby term.
     ReportStandbyTerm(TermId),
+    /// For each submitted entry that a batch is the first to hold, the time since its submission.
+    ReportBatchDelays(Vec<Duration>),
     /// Replaces what admission may accept. `None` means that the lanes are not full.
     SetAdmissionLimit(Option<AdmissionLimit>),
 }

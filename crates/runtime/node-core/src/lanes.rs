@@ -19,13 +19,19 @@ pub struct LaneDriver {
     chain: Arc<Chain>,
     host: Arc<dyn Host>,
     data_path: DataPath,
+    batch_delays: Vec<Duration>,
 }
 
 impl LaneDriver {
     pub(crate) fn new(chain: Arc<Chain>, host: Arc<dyn Host>, tip: ChainTip, seed: Hash) -> Self {
         let chain_id = chain.head.get_genesis().chain_id;
         host.get_extension().start_data_path(chain_id, &tip);
-        Self { chain, host, data_path: DataPath::new(chain_id, tip, seed) }
+        Self {
+            chain,
+            host,
+            data_path: DataPath::new(chain_id, tip, seed),
+            batch_delays: Vec::new(),
+        }
     }
 
     /// Handles a message, or an event from another component or from the transport.
@@ -40,11 +46,17 @@ impl LaneDriver {
         self.data_path.set_uplink_rate(self.host.get_uplink_bytes_per_second());
         let (actions, deadline) =
             self.host.get_extension().poll_data_path(&mut self.data_path, now);
+        self.batch_delays.clear();
         actions.into_iter().for_each(|action| self.perform_action(action));
         deadline
     }
 
-    fn perform_action(&self, action: Action) {
+    /// Returns the time from admission to a verified batch of each entry that the last poll found.
+    pub fn get_batch_delays(&self) -> &[Duration] {
+        &self.batch_delays
+    }
+
+    fn perform_action(&mut self, action: Action) {
         let output = match action {
             Action::Send { recipients, message } => {
                 Output::Send { recipients, message: PeerMessage::Lane(message) }
@@ -65,6 +77,7 @@ impl LaneDriver {
                 let producer = self.data_path.get_tip().local_id.0;
                 return info!(event = "standby_term_opened", %term, producer, "this validator opened a standby term");
             }
+            Action::ReportBatchDelays(delays) => return self.batch_delays.extend(delays),
             Action::SetAdmissionLimit(limit) => {
                 return self.chain.mempool.set_admission_limit(limit);
             }

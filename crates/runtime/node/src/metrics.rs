@@ -49,6 +49,7 @@ pub(crate) struct Metrics {
     overload_refusals: Counter,
     stages: HistogramByStage,
     pub commit_to_beacon: Histogram,
+    pub admission_to_batch: Histogram,
     upload_rates: Histogram,
     registry: Registry,
 }
@@ -80,6 +81,12 @@ impl Metrics {
             "commit_to_beacon_seconds",
             "Time from a block's commit certificate to the beacon that settles its draws",
             commit_to_beacon.clone(),
+        );
+        let admission_to_batch = create_time_histogram();
+        registry.register(
+            "admission_to_batch_seconds",
+            "Time from a transaction's admission to a verified batch that holds it",
+            admission_to_batch.clone(),
         );
         // From 1 to 400 Mbit/s, in steps of 10%.
         let upload_rates = Histogram::new(exponential_buckets(125_000.0, 1.1, 64));
@@ -119,6 +126,7 @@ impl Metrics {
             snapshots: register_metric(target, "snapshots_written", "Snapshots of the own state"),
             stages,
             commit_to_beacon,
+            admission_to_batch,
             upload_rates,
             registry,
         }

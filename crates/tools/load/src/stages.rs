@@ -28,6 +28,17 @@ const NODE_STAGES: [(&str, u64); 8] = [
     ("state_certificate", EXECUTION_MS + SIGNATURE_MS),
     ("next_beacon", COMMIT_MS + SIGNATURE_MS),
 ];
+/// The stages that have a histogram of their own, with its name and their rooflines.
+const SEPARATE_STAGES: [(&str, StageOrigin, &str, u64); 2] = [
+    ("winners_known", StageOrigin::Commit, "dervanta_commit_to_beacon_seconds", SIGNATURE_MS),
+    (
+        "batch",
+        StageOrigin::Admission,
+        "dervanta_admission_to_batch_seconds",
+        FORWARDING_MS - HOP_MS,
+    ),
+];
+const HISTOGRAM_COUNT: usize = NODE_STAGES.len() + SEPARATE_STAGES.len();
 /// Resolution of the forwarding time.
 const LEAD_BUCKET_MS: u64 = 20;
 
@@ -46,6 +57,8 @@ pub struct StagePercentiles {
 pub enum StageOrigin {
     /// A transaction's scheduled send time.
     Send,
+    /// A transaction's admission at its entry node.
+    Admission,
     /// A block's timestamp.
     Timestamp,
     /// The arrival of a block's commit certificate at the same node.
@@ -91,7 +104,7 @@ impl Stage {
     }
 }
 
-/// One node's histograms: those of [`NODE_STAGES`], and then the time from commit to the beacon.
+/// One node's histograms: those of [`NODE_STAGES`], and then those of [`SEPARATE_STAGES`].
 #[derive(Debug, Clone)]
 pub struct StageSample(Vec<Histogram>);
 
@@ -100,8 +113,8 @@ impl StageSample {
         let stages = NODE_STAGES
             .iter()
             .map(|&(name, _)| page.get_histogram("dervanta_stage_seconds", Some(("stage", name))));
-        let winners = page.get_histogram("dervanta_commit_to_beacon_seconds", None);
-        Self(stages.chain([winners]).collect())
+        let others = SEPARATE_STAGES.map(|(_, _, metric, _)| page.get_histogram(metric, None));
+        Self(stages.chain(others).collect())
     }
 }
 
@@ -135,7 +148,7 @@ impl StageTotals {
             let bounds = bounds.clone().chain([f64::INFINITY]);
             Histogram(bounds.zip(counts.iter().map(|&count| count as f64)).collect())
         };
-        StageSample((0..=NODE_STAGES.len()).map(convert_stage).collect())
+        StageSample((0..HISTOGRAM_COUNT).map(convert_stage).collect())
     }
 }
 
@@ -155,7 +168,7 @@ impl CriticalPath {
     pub(super) fn summarize_nodes<'a>(
         sample_pairs: impl Iterator<Item = (&'a StageSample, &'a StageSample)>,
     ) -> Self {
-        let mut totals = vec![Histogram::default(); NODE_STAGES.len() + 1];
+        let mut totals = vec![Histogram::default(); HISTOGRAM_COUNT];
         for (first, last) in sample_pairs {
             for (index, total) in totals.iter_mut().enumerate() {
                 total.add_increase(&first.0[index], &last.0[index]);
@@ -163,7 +176,9 @@ impl CriticalPath {
         }
         let definitions = (NODE_STAGES.into_iter())
             .map(|(name, roofline_ms)| (name, StageOrigin::Timestamp, roofline_ms))
-            .chain([("winners_known", StageOrigin::Commit, SIGNATURE_MS)]);
+            .chain(
+                SEPARATE_STAGES.map(|(name, origin, _, roofline_ms)| (name, origin, roofline_ms)),
+            );
         let stages = definitions.zip(totals).map(|((name, origin, roofline_ms), total)| {
             let stage = Stage::new(name, origin, roofline_ms, |percent| {
                 let seconds = total.estimate_quantile(percent as f64 / 100.0)?;
@@ -171,7 +186,9 @@ impl CriticalPath {
             });
             Stage { is_above_range: total.is_above_range(0.99), ..stage }
         });
-        Self(stages.collect())
+        let mut stages = Vec::from_iter(stages);
+        stages.sort_by_key(|stage| stage.origin != StageOrigin::Admission);
+        Self(stages)
     }
 
     /// Adds the stages that the client sees, from the `records` with a receipt and the timestamps
@@ -215,7 +232,8 @@ impl CriticalPath {
         let receipt = Stage::new("receipt", StageOrigin::Timestamp, roofline_ms, |percent| {
             find_time(&receipts_ms, percent)
         });
-        self.0.splice(..0, [forwarding, waiting]);
+        let index = self.0.partition_point(|stage| stage.origin == StageOrigin::Admission);
+        self.0.splice(index..index, [forwarding, waiting]);
         self.0.push(receipt);
         self
     }

@@ -11,12 +11,16 @@ use super::forwarding::{MAX_RELAY_COUNT, Route};
 use crate::environment::Environment;
 
 /// Number of lanes in each of the first attempts. Retries reach each lane over two paths.
-const ATTEMPT_LANE_COUNTS: [usize; 3] = [1, 2, 4];
+const ATTEMPT_LANE_COUNTS: [usize; 3] = [1, 3, 4];
 /// Number of proposers that first get a validator transaction which no lane takes. Retries add two.
 const PROPOSER_COUNT: usize = 3;
 
 /// A lane goes last for this many network delays after a first attempt on it has timed out.
 const AVOIDANCE_DELAY_COUNT: u32 = 30;
+
+/// All payers prefer a lane of their entry node's region below this part of its rate, and none
+/// above twice as much. A region with most of the players thus spreads them over all lanes.
+const REGIONAL_LOAD: f64 = 0.2;
 
 /// The terms that have lately missed an entry of this node, each with the end of its avoidance.
 pub(super) type AvoidedTerms = BTreeMap<TermId, Duration>;
@@ -32,6 +36,8 @@ pub(super) fn get_sender_index(entry: &Entry) -> u32 {
 /// How likely a term is to publish an entry soon. The first is best.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Preference {
+    /// Its producer is in the entry node's region.
+    Regional,
     Normal,
     /// Its lane was silent lately, so an attacker may be about to disable its producer too.
     Unstable,
@@ -45,20 +51,31 @@ pub(super) struct Destinations<'a> {
     coverage: &'a Coverage,
     proposers: &'a [ValidatorId],
     is_saturated: bool,
+    prefers_region: bool,
 }
 
 impl<'a> Destinations<'a> {
-    pub fn new(env: &Environment, coverage: &'a Coverage, proposers: &'a [ValidatorId]) -> Self {
+    /// `is_fast` states that entries reach a batch before clients submit them in other regions.
+    pub fn new(
+        env: &Environment,
+        coverage: &'a Coverage,
+        proposers: &'a [ValidatorId],
+        is_fast: bool,
+    ) -> Self {
         Self {
             terms: coverage.list_live_terms(env),
             coverage,
             proposers,
             is_saturated: coverage.is_saturated(env),
+            // In a long round, one hop is not worth sending the start of a burst to one lane.
+            prefers_region: is_fast
+                && env.limits.round_interval <= 2 * env.limits.delay
+                && env.tip.topology.get_region(env.tip.local_id).is_some(),
         }
     }
 
     /// Returns the terms in the order in which the entries of `sender_index` try them. Entry nodes
-    /// that avoid no lane derive the same order, so copies meet at one producer.
+    /// of one region that avoid no lane derive the same order, so copies meet at one producer.
     fn order_terms(
         &self,
         env: &Environment,
@@ -71,15 +88,26 @@ impl<'a> Destinations<'a> {
             self.terms.iter().filter(|term| is_stable(term) && !is_avoided(term)).count();
         let mut terms = self.terms.clone();
         terms.sort_by_cached_key(|term| {
+            let hash = hash_value("dervanta/lane-order", &(sender_index, term.id));
             let preference = match term.id.is_standby() {
                 true if 2 * working_count >= LANE_COUNT => Preference::Reserve,
                 false if !is_stable(term) => Preference::Unstable,
+                false if self.is_regional(env, term, hash.0[0]) => Preference::Regional,
                 true | false => Preference::Normal,
             };
-            let hash = hash_value("dervanta/lane-order", &(sender_index, term.id));
             (is_avoided(term), preference, hash)
         });
         terms
+    }
+
+    /// Returns whether the payer with `hash_byte` prefers the scheduled `term` for its region.
+    fn is_regional(&self, env: &Environment, term: &Term, hash_byte: u8) -> bool {
+        let max_load = REGIONAL_LOAD * (2.0 - f64::from(hash_byte) / f64::from(u8::MAX));
+        self.prefers_region
+            && !self.is_saturated
+            && !env.is_remote(term.producer)
+            && !self.coverage.is_term_full(env, term.id)
+            && self.coverage.get_lane_load(term.id) < max_load
     }
 
     /// Returns whether copies of an entry of `weight` would displace no other entries.
@@ -121,6 +149,24 @@ impl Attempts {
             && self.first_attempt.is_some_and(|(time, term)| {
                 term.is_some() && env.get_time() < time + env.limits.round_interval
             })
+    }
+
+    /// Returns whether an attempt went to the term that a new `entry` would try first, if any.
+    pub fn has_tried_first_term(
+        &self,
+        env: &Environment,
+        destinations: &Destinations<'_>,
+        avoided_terms: &AvoidedTerms,
+        entry: &Entry,
+    ) -> bool {
+        let terms = destinations.order_terms(env, avoided_terms, get_sender_index(entry));
+        terms.first().is_none_or(|term| self.tried_terms.contains(&term.id))
+    }
+
+    /// Returns whether `term` got the first attempt, and that has timed out.
+    pub fn has_timed_out(&self, term: TermId) -> bool {
+        self.attempt_count > 1
+            && self.first_attempt.is_some_and(|(_, first_term)| first_term == Some(term))
     }
 
     pub fn restart_backoff(&mut self) {

@@ -16,6 +16,9 @@ const COVERED_HEIGHT_COUNT: u64 = 2;
 /// A lane is stable once it has published for this many network delays without falling silent.
 const STABLE_DELAY_COUNT: u32 = 5;
 
+/// Time constant of a lane's average load, in network delays.
+const LOAD_DELAY_COUNT: u32 = 4;
+
 /// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
 type IdPrefix = [u8; 16];
 
@@ -63,6 +66,8 @@ pub(super) struct Coverage {
     terms: BTreeMap<TermId, Progress>,
     /// For each scheduled lane, the first and the last arrival of a batch since it was last silent.
     active_periods: [Range<Duration>; LANE_COUNT],
+    /// For each scheduled lane, the moving average of its part of a lane's rate, and its last update.
+    loads: [(f64, Duration); LANE_COUNT],
 }
 
 impl Coverage {
@@ -75,6 +80,15 @@ impl Coverage {
         let progress = self.terms.entry(header.term).or_default();
         if progress.has_equivocated {
             return;
+        }
+        if let Some((load, time)) = self.loads.get_mut(header.term.lane as usize) {
+            let period = LOAD_DELAY_COUNT * env.limits.delay;
+            let age = env.get_time() - std::mem::replace(time, env.get_time());
+            *load = *load * period.div_duration_f64(period + age)
+                + env
+                    .limits
+                    .compute_lane_time(header.get_weight() as usize)
+                    .div_duration_f64(period);
         }
         progress.last_batch_bytes = header.get_weight() as usize;
         progress.end_offset += u64::from(header.get_weight());
@@ -94,10 +108,7 @@ impl Coverage {
     /// Records the arrival of a batch. A lagging node verifies only old ones, perhaps of ended terms.
     pub fn record_activity(&mut self, env: &Environment, term: TermId) {
         self.terms.entry(term).or_default().last_batch_time = env.get_time();
-        if let Some(period) = self.active_periods.get_mut(term.lane as usize) {
-            let was_silent = period.end + env.limits.silence_timeout <= env.get_time();
-            *period = if was_silent { env.get_time() } else { period.start }..env.get_time();
-        }
+        self.extend_active_period(env, term.lane as usize);
     }
 
     /// Counts a lane as publishing while its producer waits for its window or for its rate.
@@ -126,6 +137,23 @@ impl Coverage {
         (self.active_periods.get(term.lane as usize)).is_some_and(|period| {
             period.end - period.start >= STABLE_DELAY_COUNT * env.limits.delay
         })
+    }
+
+    /// Returns the part of its rate that the scheduled lane of `term` has lately used.
+    pub fn get_lane_load(&self, term: TermId) -> f64 {
+        self.loads[term.lane as usize].0
+    }
+
+    /// Starts the silence timeout of every lane, because its producer may only now get its fence.
+    pub fn restart_silence_timeouts(&mut self, env: &Environment) {
+        (0..LANE_COUNT).for_each(|lane| self.extend_active_period(env, lane));
+    }
+
+    fn extend_active_period(&mut self, env: &Environment, lane: usize) {
+        if let Some(period) = self.active_periods.get_mut(lane) {
+            let was_silent = period.end + env.limits.silence_timeout <= env.get_time();
+            *period = if was_silent { env.get_time() } else { period.start }..env.get_time();
+        }
     }
 
     /// Returns whether `term` carries all that it can.

@@ -79,7 +79,8 @@ impl Mempool {
         self.execution_height = height;
     }
 
-    pub fn set_fence_height(&mut self, height: Height) {
+    pub fn set_fence_height(&mut self, env: &Environment, height: Height) {
+        self.coverage.restart_silence_timeouts(env);
         self.producer.fence_height = Some(height);
     }
 
@@ -110,7 +111,7 @@ impl Mempool {
         }
     }
 
-    pub fn record_batch(&mut self, env: &Environment, batch: &LaneBatch) {
+    pub fn record_batch(&mut self, env: &mut Environment, batch: &LaneBatch) {
         let (keys, check_height) = (&env.tip.keys, batch.header.check_height);
         let mut ids = Cow::Borrowed(batch.payload.get_entry_ids(&env.chain_id));
         // A stale entry is a no-op, so it must not stop a copy that has current signatures.

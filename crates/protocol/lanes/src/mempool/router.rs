@@ -1,9 +1,10 @@
 //! Holds the entries that were submitted to this node, and sends each until a lane covers it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dervanta_types::{Entry, TermId, TransactionId, ValidatorId};
+use dervanta_overlay::TokenBucket;
+use dervanta_types::{Entry, PreconditionKey, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index};
@@ -12,8 +13,8 @@ use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
 use super::forwarding::Route;
 use super::retry_budget::RetryBudget;
-use crate::HoldPeriod;
 use crate::environment::Environment;
+use crate::{Action, HoldPeriod};
 
 /// The node sends at up to the rate of this many lanes, which is the budget that peers give it.
 const RATE_FACTOR: u32 = 2;
@@ -26,8 +27,18 @@ fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, ent
     queue.push_value(get_sender_index(entry), priority, entry.get_weight(), id);
 }
 
+fn get_channel_number(entry: &Entry) -> Option<(PreconditionKey, u64)> {
+    match entry {
+        Entry::Account(transaction) => transaction.body.get_channel_number(),
+        Entry::Validator(_) => None,
+    }
+}
+
 struct HeldEntry {
     entry: Entry,
+    arrival_time: Duration,
+    /// The previous entry of its channel, until its own first attempt is due.
+    predecessor_id: Option<TransactionId>,
     /// Admission, which bounds the held entries, counts one only for this period.
     period: HoldPeriod,
     attempts: Attempts,
@@ -46,6 +57,8 @@ pub(super) struct Router {
     /// The deadline and the arrival index of each entry that is in no queue.
     timers: BTreeSet<(Duration, u64, TransactionId)>,
     arrival_count: u64,
+    /// The newest held entry of each channel.
+    channel_tails: BTreeMap<PreconditionKey, TransactionId>,
     /// Entries that wait for their first attempt, and for a retry. Senders take turns.
     new_ids: FairQueue<u32, TransactionId>,
     retry_ids: FairQueue<u32, TransactionId>,
@@ -55,6 +68,8 @@ pub(super) struct Router {
     /// Whether an entry has had its first attempt since a lane was last live.
     awaits_live_lane: bool,
     next_send_time: Duration,
+    /// Empty while the node sends at over a quarter of the rate of a lane.
+    regional_bucket: TokenBucket,
     /// Smoothed time from a first attempt to the verified batch of the same lane.
     latency: Duration,
 }
@@ -79,8 +94,11 @@ impl Router {
                 self.backlog.add_entry(env.get_time(), id, index, weight);
             }
             self.arrival_count += 1;
+            let channel = get_channel_number(&entry).map(|(channel, _)| channel);
             HeldEntry {
                 entry,
+                arrival_time: env.get_time(),
+                predecessor_id: channel.and_then(|channel| self.channel_tails.insert(channel, id)),
                 period,
                 attempts: Attempts::default(),
                 is_seen: false,
@@ -111,27 +129,34 @@ impl Router {
             held.period.advance_tip(tip.height, tip.timestamp_ms, &tip.parameters).then_some(id)
         }));
         self.discard_entries(env, &expired_ids);
+        self.channel_tails.retain(|_, id| self.entries.contains_key(id));
     }
 
     /// Credits the successes in a verified batch, and measures their latency.
     pub fn record_batch(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         coverage: &Coverage,
         term: TermId,
         ids: &[TransactionId],
     ) {
-        let mut latency = None;
+        let (mut latency, mut batch_delays) = (None, Vec::new());
         for id in ids {
             let Some(held) = self.entries.get_mut(id) else { continue };
             if coverage.covers_entry(env, id) {
-                self.avoided_terms.remove(&term);
+                if !held.attempts.has_timed_out(term) {
+                    self.avoided_terms.remove(&term);
+                }
                 self.backlog.remove_entry(env.get_time(), id);
             }
             if !std::mem::replace(&mut held.is_seen, true) {
+                batch_delays.push(env.get_time() - held.arrival_time);
                 self.budget.credit_success(env, held.entry.get_weight());
             }
             latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
+        }
+        if !batch_delays.is_empty() {
+            env.actions.push(Action::ReportBatchDelays(batch_delays));
         }
         if let Some(latency) = latency {
             // The limit on one sample keeps a few slow producers from stretching every timeout.
@@ -177,12 +202,19 @@ impl Router {
             self.timers.remove(&timer);
             self.queue_retry(timer.2);
         }
-        let destinations = Destinations::new(env, coverage, proposers);
+        // A burst shows here before it shows in the load of the region's lane.
+        let is_fast = self.regional_bucket.has_tokens(env.limits.delay / 4, now)
+            && !self.backlog.is_limited()
+            && self.latency <= env.limits.delay;
+        let destinations = Destinations::new(env, coverage, proposers, is_fast);
         let (mut sent_bytes, max_bytes) =
             (0, env.limits.compute_lane_bytes(RATE_FACTOR * interval));
         while sent_bytes <= max_bytes
             && let Some((weight, id)) = self.pop_due_entry(now)
         {
+            if self.defer_channel_entry(env, coverage, &destinations, id).is_some() {
+                continue;
+            }
             let mut timeout = 2 * self.get_latency(env);
             let Some(held) = self.entries.get_mut(&id).filter(|held| held.deadline.is_none())
             else {
@@ -214,9 +246,39 @@ impl Router {
             held.deadline = Some(now + timeout);
             self.timers.insert((now + timeout, held.arrival_index, id));
         }
+        if self.regional_bucket.has_tokens(env.limits.delay, now) {
+            self.regional_bucket.charge_cost(4 * env.limits.compute_lane_time(sent_bytes), now);
+        }
         let pause = interval.max(env.limits.compute_lane_time(sent_bytes) / RATE_FACTOR);
         self.next_send_time = env.clock.schedule_after(pause);
         sends
+    }
+
+    /// Defers the first attempt of `id` until its predecessor's timeout, and returns that time, if
+    /// the two would take different lanes. The later one could otherwise reach an earlier block.
+    fn defer_channel_entry(
+        &mut self,
+        env: &Environment,
+        coverage: &Coverage,
+        destinations: &Destinations<'_>,
+        id: TransactionId,
+    ) -> Option<Duration> {
+        let predecessor_id = self.entries.get_mut(&id)?.predecessor_id.take()?;
+        let predecessor = self.entries.get(&predecessor_id)?;
+        let entry = &self.entries[&id].entry;
+        let deadline = predecessor.deadline.filter(|_| {
+            !coverage.covers_entry(env, &predecessor_id)
+                && !predecessor.attempts.has_tried_first_term(
+                    env,
+                    destinations,
+                    &self.avoided_terms,
+                    entry,
+                )
+        })?;
+        let held = self.entries.get_mut(&id)?;
+        held.deadline = Some(deadline);
+        self.timers.insert((deadline, held.arrival_index, id));
+        Some(deadline)
     }
 
     /// Queues the entries whose first attempt found no lane as new ones. No lane has failed them,

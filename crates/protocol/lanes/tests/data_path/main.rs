@@ -10,5 +10,6 @@ mod mempool;
 mod network;
 mod node;
 mod overload;
+mod routing;
 mod standby;
 mod weights;

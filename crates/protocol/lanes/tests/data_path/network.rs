@@ -56,6 +56,7 @@ pub struct Network {
     pub heartbeat_height: Option<Height>,
     /// Whether no block becomes final.
     pub is_paused: bool,
+    seal_time: Duration,
     /// Added to the delay of each pushed batch.
     pub push_delay: Duration,
     /// Added to the delay of every message but those that forward entries.
@@ -69,6 +70,10 @@ pub struct Network {
     pub latencies: HashMap<TransactionId, Duration>,
     /// Each standby term, with the time at which its producer opened it.
     pub standby_terms: Vec<(Duration, TermId)>,
+    /// The times from a submission to a verified batch at its entry node.
+    pub batch_delays: Vec<Duration>,
+    /// A node, and the delay that is added to the entries that are forwarded to it.
+    pub slow_node: Option<(ValidatorId, Duration)>,
     submit_times: HashMap<TransactionId, Duration>,
     pub parameters: Parameters,
     sampler: Sampler,
@@ -97,6 +102,7 @@ impl Network {
             sender_creation_height: Height(0),
             heartbeat_height: None,
             is_paused: false,
+            seal_time: Duration::ZERO,
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
             final_bytes: 0,
@@ -104,6 +110,8 @@ impl Network {
             final_batches: Vec::new(),
             latencies: HashMap::new(),
             standby_terms: Vec::new(),
+            batch_delays: Vec::new(),
+            slow_node: None,
             submit_times: HashMap::new(),
             parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
             sampler: Sampler::new(Hash([3; 32])),
@@ -304,8 +312,13 @@ impl Network {
         let segments = terms.map(|term| self.nodes[&proposer].list_pending_batches(term));
         let segments =
             segments.filter(|batches| LaneSegment::from_batches(batches).is_some()).collect();
-        self.schedule_event(self.time + SECOND, Event::Execute(segments));
-        self.schedule_event(self.time + ROUND_INTERVAL, Event::Seal);
+        let round_interval = Duration::from_millis(self.parameters.round_interval_ms);
+        self.seal_time = self.time;
+        self.schedule_event(
+            self.time + SECOND.min(round_interval * 4 / 5),
+            Event::Execute(segments),
+        );
+        self.schedule_event(self.time + round_interval, Event::Seal);
     }
 
     fn execute_block(&mut self, batches: Vec<Vec<Arc<LaneBatch>>>) {
@@ -321,7 +334,7 @@ impl Network {
         for (id, submit_time) in
             included_ids.iter().filter_map(|id| self.submit_times.get_key_value(id))
         {
-            self.latencies.entry(*id).or_insert(self.time - SECOND - *submit_time);
+            self.latencies.entry(*id).or_insert(self.seal_time - *submit_time);
         }
         self.height = self.height.get_next();
         let node_count = self.topology.get_members().len() as u64;
@@ -410,6 +423,7 @@ impl Network {
             Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
             Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
             Action::ReportEvidence(evidence) => node.evidence.push(*evidence),
+            Action::ReportBatchDelays(delays) => self.batch_delays.extend(delays),
             Action::ReportStandbyTerm(term) => self.standby_terms.push((self.time, term)),
             Action::SetAdmissionLimit(limit) => node.admission_limit = limit,
         }
@@ -433,6 +447,9 @@ impl Network {
         }
         if matches!(message.content, Content::Forward { .. }) {
             self.forwarded_bytes += size_bytes;
+            if let Some((_, delay)) = self.slow_node.filter(|&(node, _)| node == recipient) {
+                arrival_time += delay;
+            }
         } else {
             self.nodes.get_mut(&recipient).unwrap().received_bytes += size_bytes;
             arrival_time += self.batch_delay;

@@ -148,8 +148,7 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
 /// View 3 is the first recovery view.
 #[test]
 fn heights_end_by_view_3_while_no_lane_message_arrives() -> TestResult {
-    let mut config = SimulationConfig::new(8, 7);
-    config.parameters.round_interval_ms = 10;
+    let config = SimulationConfig::new(8, 7);
     let (mut simulation, height) = start_network(&config)?;
     drop_messages(&mut simulation, &[MessageClass::Lane]);
     restart_nodes(&mut simulation, 0..7);

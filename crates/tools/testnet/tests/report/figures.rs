@@ -159,7 +159,7 @@ fn marks_stage_percentile_above_highest_bucket_as_lower_bound() {
         phase.stages = serde_json::from_value(totals).unwrap();
     }
     let report = run.merge_records().unwrap();
-    assert_eq!(list_values(&report, "/stages/2/is_above_range"), json!([false, true, true]));
+    assert_eq!(list_values(&report, "/stages/3/is_above_range"), json!([false, true, true]));
     let text = run.read_output("report.md").replace(' ', "");
     assert!(text.contains("|1000/2000|1000/>2000|>2000/>2000|"), "{text}");
 }
