@@ -13,6 +13,7 @@ class BlockTime:
     # The height and the duration of each held jump, the newest first.
     held_jumps: tuple[tuple[int, int], ...] = ()
     grace_end_ms: int = 0
+    congestion_end_ms: int = 0
 
     @property
     def confirmed_time_ms(self) -> int:
@@ -27,6 +28,7 @@ class TimeRules:
         self._threshold_ms = max(30_000, 60 * delay_ms, self.interval_ms + 30 * delay_ms)
         default_length = min(-(-3_600_000 // self.interval_ms), 1_000_000)
         self._hold_length = parameters.get("extension", {}).get("jump_hold_length", default_length)
+        self._max_block_bytes: int = parameters["max_block_bytes"]
         period_ms = parameters["evidence_period"] * self.interval_ms
         self._max_key_age_ms = period_ms - period_ms // 32
 
@@ -51,9 +53,21 @@ class TimeRules:
             held_ms = min(unconfirmed_ms, self._max_key_age_ms // 2)
             jumps = [(height, held_ms)] if height > 1 and held_ms > self._threshold_ms else []
         is_gap = not -self._threshold_ms <= excess_ms <= self.close_tolerance_ms
-        grace_end_ms = timestamp_ms + 10_000 if is_gap else parent.grace_end_ms
+        is_congested = any(
+            segment["term"]["lane"] >= 8 or 32 * segment["size_bytes"] > 3 * self._max_block_bytes
+            for segment in header["lanes"]
+        )
+        end_ms = timestamp_ms + 10_000
+        is_draining = is_congested and timestamp_ms < parent.grace_end_ms
+        grace_end_ms = end_ms if is_gap or is_draining else parent.grace_end_ms
+        congestion_end_ms = end_ms if is_congested else min(end_ms, parent.congestion_end_ms)
         closing_time_ms = timestamp_ms - sum(duration_ms for _, duration_ms in jumps)
         if timestamp_ms < grace_end_ms:
             sale_end_ms = timestamp_ms + self.close_tolerance_ms - 60_001
             closing_time_ms = max(parent.closing_time_ms, min(closing_time_ms, sale_end_ms))
-        return BlockTime(timestamp_ms, closing_time_ms, version, tuple(jumps), grace_end_ms)
+        elif timestamp_ms < congestion_end_ms:
+            delayed_time_ms = min(closing_time_ms, timestamp_ms - 10_000)
+            closing_time_ms = max(parent.closing_time_ms, delayed_time_ms)
+        return BlockTime(
+            timestamp_ms, closing_time_ms, version, tuple(jumps), grace_end_ms, congestion_end_ms
+        )

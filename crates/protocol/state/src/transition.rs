@@ -82,6 +82,7 @@ impl State {
             version,
             header.height,
             header.timestamp_ms,
+            &header.lanes,
         );
         let context = BlockContext {
             chain_id: self.chain_id,

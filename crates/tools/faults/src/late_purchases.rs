@@ -58,16 +58,19 @@ impl Runner {
     /// Returns the closing time of `height`, which a gap since before `start_height` may have delayed.
     async fn compute_closing_time_ms(&self, start_height: Height, height: Height) -> Result<u64> {
         let parameters = &self.genesis.header.parameters;
-        let first_height = start_height.0.saturating_sub(parameters.count_rounds(CLOSING_GRACE_MS));
+        let first_height =
+            start_height.0.saturating_sub(parameters.count_rounds(MAX_SALE_DELAY_MS));
         let mut time = ChainTime::default();
         // The first block counts as height 1, which confirms its timestamp.
         for (height, position) in (first_height.max(1)..=height.0).map(Height).zip(1..) {
-            let timestamp_ms = self.cluster.get_client(0).get_block(height).await?.timestamp_ms;
+            let block = self.cluster.get_client(0).get_block(height).await?;
+            let header = block.header.context("the height is 0")?;
             time = time.compute_next_time(
                 parameters,
                 ProtocolVersion::LATEST,
                 Height(position),
-                timestamp_ms,
+                header.timestamp_ms,
+                &header.lanes,
             );
         }
         Ok(time.get_closing_time_ms())

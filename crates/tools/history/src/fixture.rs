@@ -17,6 +17,8 @@ pub struct TestChain {
     pub time: ChainTime,
     /// Protocol version of the next block.
     pub version: u32,
+    /// Lane segments of the next blocks.
+    pub segments: Vec<LaneSegment>,
     pub model: Model,
     /// Height `h` has index `h - 1`.
     pub receipt_roots: Vec<MerkleRoot>,
@@ -71,6 +73,7 @@ impl TestChain {
             group_key,
             ledger,
             version: PROTOCOL_VERSION,
+            segments: Vec::new(),
             receipt_roots: Vec::new(),
         }
     }
@@ -85,8 +88,13 @@ impl TestChain {
         let (randomness, fee_recipient) = (hash_bytes(&[&height.0.to_be_bytes()]), AccountId(0));
         let version = ProtocolVersion::from_number(self.version);
         let parent_closing_time_ms = self.time.get_closing_time_ms();
-        self.time =
-            self.time.compute_next_time(&self.header.parameters, version, height, timestamp_ms);
+        self.time = self.time.compute_next_time(
+            &self.header.parameters,
+            version,
+            height,
+            timestamp_ms,
+            &self.segments,
+        );
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
             version,
@@ -110,7 +118,13 @@ impl TestChain {
         self.receipt_roots.push(results.build_receipt_tree().get_root());
         let expected_receipts = results.receipts;
         let block = self.model.apply_block(
-            &BlockInput { version: self.version, timestamp_ms, randomness, fee_recipient },
+            &BlockInput {
+                version: self.version,
+                timestamp_ms,
+                randomness,
+                fee_recipient,
+                segments: self.segments.clone(),
+            },
             bodies.iter().map(|body| (Height(height.0 - 1), body)),
             &mut EmptyRegistry,
         );

@@ -81,7 +81,7 @@ pub struct Sample {
 /// The subsets of a load to which a transaction belongs, which a report shows separately.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionTags {
-    /// It buys tickets 10 to 15 s before the close of a draw, which does not sell out first.
+    /// It buys tickets 2 to 3 s before the close of a draw, which does not sell out first.
     pub is_closing_purchase: bool,
     /// Its sender is the plan's `tracked_sender`.
     pub is_tracked: bool,

@@ -7,11 +7,11 @@ use dervanta_crypto::merkle::MerkleRoot;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ExtensionParameter, Height, MAX_SALE_DELAY_MS, Parameters, ProtocolVersion, RootKind,
-    StateStatement, StateSummary, compute_list_root,
+    ExtensionParameter, Height, LANE_COUNT, LaneSegment, MAX_SALE_DELAY_MS, Parameters,
+    ProtocolVersion, RootKind, StateStatement, StateSummary, compute_list_root,
 };
 
-/// Time after a gap between blocks in which delayed purchases can still reach their draws.
+/// Time that delayed purchases get to reach their draws, after a gap or a congested block.
 pub const CLOSING_GRACE_MS: u64 = 10_000;
 const DEFAULT_JUMP_HOLD_MS: u64 = 3_600_000;
 const MIN_JUMP_THRESHOLD_MS: u64 = 30_000;
@@ -55,11 +55,13 @@ struct HeldJump {
     duration_ms: u64,
 }
 
-/// A period in which no draw closes that can still sell tickets.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// A period in which the closing time is below the confirmed time.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct GracePeriod {
-    /// The first block with at least this timestamp ends the period.
-    end_time_ms: u64,
+    /// Below this timestamp, no draw closes that can still sell tickets.
+    gap_end_ms: u64,
+    /// Below this timestamp, draws close [`CLOSING_GRACE_MS`] late.
+    congestion_end_ms: u64,
     closing_time_ms: u64,
 }
 
@@ -85,6 +87,14 @@ impl TimeDeferrals {
         }
         self.held_jumps.retain(|jump| jump.duration_ms > 0);
     }
+}
+
+/// Returns whether a block's `segments` show that entries are late: scheduled lanes have failed
+/// them, or a lane is full.
+fn is_congested(parameters: &Parameters, segments: &[LaneSegment]) -> bool {
+    let max_weight = u64::from(parameters.max_block_bytes) * 3 / (4 * LANE_COUNT as u64);
+    (segments.iter())
+        .any(|segment| segment.term.is_standby() || u64::from(segment.weight) > max_weight)
 }
 
 /// The timestamp, the confirmed time and the closing time of one block.
@@ -138,7 +148,8 @@ impl ChainTime {
         self.select_next_timestamp_ms(parameters, timestamp_ms) == timestamp_ms
     }
 
-    /// Returns the time of the next block, which has `version`, `height` and `timestamp_ms`.
+    /// Returns the time of the next block, which has `version`, `height`, `timestamp_ms` and
+    /// `segments`.
     #[must_use]
     pub fn compute_next_time(
         &self,
@@ -146,6 +157,7 @@ impl ChainTime {
         version: ProtocolVersion,
         height: Height,
         timestamp_ms: u64,
+        segments: &[LaneSegment],
     ) -> Self {
         if !version.has_confirmed_time() {
             return Self::new(timestamp_ms);
@@ -174,20 +186,30 @@ impl ChainTime {
         }
 
         let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > threshold_ms;
-        let end_time_ms = match deferrals.grace_period.take() {
-            _ if is_gap => timestamp_ms.saturating_add(CLOSING_GRACE_MS),
-            period => period.map_or(0, |period| period.end_time_ms),
-        };
+        let parent_period = deferrals.grace_period.take().unwrap_or_default();
+        let max_end_ms = timestamp_ms.saturating_add(CLOSING_GRACE_MS);
+        let is_congested = is_congested(parameters, segments);
+        // The backlog of a pause can take longer than one grace period to drain.
+        let is_draining = is_congested && timestamp_ms < parent_period.gap_end_ms;
+        let [gap_end_ms, congestion_end_ms] = [
+            (is_gap || is_draining, parent_period.gap_end_ms),
+            (is_congested, parent_period.congestion_end_ms),
+        ]
+        .map(|(is_renewed, end_ms)| if is_renewed { max_end_ms } else { end_ms.min(max_end_ms) })
+        .map(|end_ms| if timestamp_ms < end_ms { end_ms } else { 0 });
         let mut next = Self::from_deferrals(timestamp_ms, deferrals);
-        if timestamp_ms < end_time_ms {
+        let closing_time_ms = if gap_end_ms > 0 {
             // A draw that can sell nothing more still closes, or repeated gaps would keep it open.
             let sale_duration_ms = MAX_SALE_DELAY_MS + 1 - parameters.get_close_tolerance_ms();
-            let closing_time_ms = (timestamp_ms.saturating_sub(sale_duration_ms))
-                .min(next.get_confirmed_time_ms())
-                .max(self.get_closing_time_ms());
-            next.deferrals.get_or_insert_default().grace_period =
-                Some(GracePeriod { end_time_ms, closing_time_ms });
-        }
+            timestamp_ms.saturating_sub(sale_duration_ms).min(next.get_confirmed_time_ms())
+        } else if congestion_end_ms > 0 {
+            timestamp_ms.saturating_sub(CLOSING_GRACE_MS).min(next.get_confirmed_time_ms())
+        } else {
+            return next;
+        };
+        let closing_time_ms = closing_time_ms.max(self.get_closing_time_ms());
+        next.deferrals.get_or_insert_default().grace_period =
+            Some(GracePeriod { gap_end_ms, congestion_end_ms, closing_time_ms });
         next
     }
 }

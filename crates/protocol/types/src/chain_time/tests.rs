@@ -11,6 +11,8 @@ struct TestChain {
     parameters: Parameters,
     height: Height,
     time: ChainTime,
+    /// Those of the next block.
+    segments: Vec<LaneSegment>,
 }
 
 impl TestChain {
@@ -20,17 +22,23 @@ impl TestChain {
             .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, HOLD_LENGTH);
         let parameters = Parameters { extension, ..Parameters::default() };
         let time = ChainTime::from_deferrals(START_MS, TimeDeferrals::default());
-        Self { parameters, height: Height(1), time }
+        Self { parameters, height: Height(1), time, segments: Vec::new() }
     }
 
     /// Appends a block at `clock_ms`, and returns its timestamp, confirmed time and closing time.
     /// All are relative to `START_MS`.
     fn append_block(&mut self, clock_ms: u64) -> [u64; 3] {
-        let Self { parameters, height, time } = self;
+        let Self { parameters, height, time, segments } = self;
         let timestamp_ms = time.select_next_timestamp_ms(parameters, START_MS + clock_ms);
         assert!(time.permits_next_timestamp(parameters, timestamp_ms));
         *height = height.get_next();
-        let next = time.compute_next_time(parameters, ProtocolVersion::V4, *height, timestamp_ms);
+        let next = time.compute_next_time(
+            parameters,
+            ProtocolVersion::V4,
+            *height,
+            timestamp_ms,
+            &std::mem::take(segments),
+        );
         assert!(next.get_confirmed_time_ms() >= time.get_confirmed_time_ms() + ROUND_MS);
         assert!(next.get_closing_time_ms() >= time.get_closing_time_ms());
         *time = next;
@@ -154,4 +162,33 @@ fn error_that_outlasts_the_hold_is_irreversible() {
     let mut chain = TestChain::new();
     (0..=HOLD_LENGTH).for_each(|index| _ = chain.append_block(HOUR_MS + index * ROUND_MS));
     assert_eq!(chain.append_block(25_000)[0], HOUR_MS + 20_000);
+}
+
+/// Returns the closing times in seconds of blocks 5 s apart from `start_s`. Each block has one
+/// segment, with a lane and a weight from `segments`.
+fn list_closing_times_s(start_s: u64, segments: &[(u32, u32)]) -> Vec<u64> {
+    let mut chain = TestChain::new();
+    let append_block = |(&(lane, weight), time_s)| {
+        let term = crate::TermId { lane, start_height: Height(1) };
+        let tip_id = crate::LaneBatchId::ZERO;
+        chain.segments =
+            vec![LaneSegment { term, first_sequence: 0, batch_count: 1, weight, tip_id }];
+        chain.append_block(1000 * time_s)[2] / 1000
+    };
+    segments.iter().zip((start_s..).step_by(5)).map(append_block).collect()
+}
+
+#[test]
+fn closes_10_s_late_while_blocks_name_a_standby_term_or_a_full_lane() {
+    let max_weight = Parameters::default().max_block_bytes / 32 * 3;
+    for congested in [(8, 200), (0, max_weight + 1)] {
+        let segments = [&[(7, max_weight)][..], &[congested; 4], &[(7, max_weight); 2]].concat();
+        assert_eq!(list_closing_times_s(5, &segments), [5, 5, 5, 10, 15, 20, 35]);
+    }
+}
+
+#[test]
+fn extends_the_grace_period_of_a_gap_while_its_backlog_drains() {
+    let segments = [[(8, 200); 3], [(0, 200); 3]].concat();
+    assert_eq!(list_closing_times_s(30, &segments), [0, 0, 0, 0, 50, 55]);
 }

@@ -109,6 +109,7 @@ impl BlockVerifier {
         Ok(BlockInput {
             version: header.version,
             timestamp_ms: header.timestamp_ms,
+            segments: header.lanes.clone(),
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
             fee_recipient: *owner.ok_or(BlockError::UnknownProposer(header.proposer))?,
         })

@@ -14,7 +14,7 @@ use super::time::Timeline;
 use super::winners::compute_winners;
 
 /// What execution needs from a block besides its transactions.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub struct BlockInput {
     /// Protocol version of the block.
     pub version: u32,
@@ -24,6 +24,8 @@ pub struct BlockInput {
     pub randomness: Hash,
     /// Owner of the proposer.
     pub fee_recipient: AccountId,
+    /// The header's lane segments.
+    pub segments: Vec<LaneSegment>,
 }
 
 /// A transaction that the model cannot execute.
@@ -205,7 +207,12 @@ impl Model {
         transactions: impl IntoIterator<Item = (Height, &'a TransactionBody)>,
         registry: &mut dyn ValidatorRegistry,
     ) -> ReplayedBlock<'a> {
-        self.timeline.append_block(&self.parameters, input.version, input.timestamp_ms);
+        self.timeline.append_block(
+            &self.parameters,
+            input.version,
+            input.timestamp_ms,
+            &input.segments,
+        );
         self.accounts.begin_block();
         self.items.begin_block();
         self.collections.begin_block();

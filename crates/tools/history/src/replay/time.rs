@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_types::{Height, Parameters};
+use dervanta_types::{Height, LaneSegment, Parameters};
 
 #[derive(Clone, Copy)]
 pub(super) struct BlockTimes {
@@ -17,13 +17,19 @@ pub(super) struct Timeline {
     /// The held jumps, by the height of their block.
     jumps_ms: BTreeMap<u64, u64>,
     grace_end_ms: u64,
+    congestion_end_ms: u64,
 }
 
 impl Timeline {
     pub fn new(timestamp_ms: u64) -> Self {
         let (confirmed_time_ms, closing_time_ms) = (timestamp_ms, timestamp_ms);
         let genesis = BlockTimes { timestamp_ms, confirmed_time_ms, closing_time_ms };
-        Self { blocks: vec![genesis], jumps_ms: BTreeMap::new(), grace_end_ms: 0 }
+        Self {
+            blocks: vec![genesis],
+            jumps_ms: BTreeMap::new(),
+            grace_end_ms: 0,
+            congestion_end_ms: 0,
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -70,13 +76,28 @@ impl Timeline {
         jumps_ms
     }
 
-    pub fn append_block(&mut self, parameters: &Parameters, version: u32, timestamp_ms: u64) {
+    pub fn append_block(
+        &mut self,
+        parameters: &Parameters,
+        version: u32,
+        timestamp_ms: u64,
+        segments: &[LaneSegment],
+    ) {
         let parent = self.blocks[self.blocks.len() - 1];
         self.jumps_ms = self.compute_jumps(parameters, version, timestamp_ms);
         let confirmed_time_ms = timestamp_ms - self.jumps_ms.values().sum::<u64>();
         let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
         let tolerance_ms = compute_tolerance_ms(parameters);
+        let is_congested = version >= 4
+            && segments.iter().any(|segment| {
+                segment.term.lane >= 8
+                    || 32 * u64::from(segment.weight) > 3 * u64::from(parameters.max_block_bytes)
+            });
+        if is_congested || self.congestion_end_ms > timestamp_ms + 10_000 {
+            self.congestion_end_ms = timestamp_ms + 10_000;
+        }
         if timestamp_ms > round_end_ms + tolerance_ms
+            || (is_congested && timestamp_ms < self.grace_end_ms)
             || timestamp_ms + compute_threshold_ms(parameters) < round_end_ms
         {
             self.grace_end_ms = if version >= 4 { timestamp_ms + 10_000 } else { 0 };
@@ -85,6 +106,9 @@ impl Timeline {
         if timestamp_ms < self.grace_end_ms {
             let sale_end_ms = (timestamp_ms + tolerance_ms).saturating_sub(60_001);
             closing_time_ms = parent.closing_time_ms.max(confirmed_time_ms.min(sale_end_ms));
+        } else if timestamp_ms < self.congestion_end_ms {
+            let delayed_time_ms = timestamp_ms.saturating_sub(10_000);
+            closing_time_ms = parent.closing_time_ms.max(confirmed_time_ms.min(delayed_time_ms));
         }
         self.blocks.push(BlockTimes { timestamp_ms, confirmed_time_ms, closing_time_ms });
     }

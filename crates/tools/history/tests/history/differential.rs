@@ -99,6 +99,15 @@ fn agrees_with_ledger_on_every_reachable_failure() {
                 };
                 add_preconditions(&chain, body)
             }));
+            let is_standby = height % 23 < 4;
+            chain.segments = vec![LaneSegment {
+                term: TermId { lane: 7 + u32::from(is_standby), start_height: Height(0) },
+                first_sequence: 0,
+                batch_count: 1,
+                weight: chain.header.parameters.max_block_bytes * 3 / 32
+                    + u32::from(height % 17 == 0),
+                tip_id: LaneBatchId::ZERO,
+            }];
             for (_, receipt) in chain.execute_block(now_ms, &bodies).executions {
                 if let Outcome::Failed(failure) = receipt.outcome {
                     failures.insert(failure);

@@ -31,7 +31,7 @@ use self::players::PlayerPool;
 use crate::{Keyring, Request};
 
 /// Time from a closing purchase to its draw's close.
-const CLOSING_LEAD_MS: Range<u64> = 10_000..15_000;
+const CLOSING_LEAD_MS: Range<u64> = 2_000..3_000;
 /// Maximum price of an item, and maximum amount of a transfer or a coin prize.
 const MAX_AMOUNT: u64 = 100;
 /// Maximum number of item operations of each kind in the setup.
@@ -149,7 +149,7 @@ impl Workload {
         }
     }
 
-    /// Returns whether `operation` buys tickets of a draw that closes 10 to 15 s after `now_ms`.
+    /// Returns whether `operation` buys tickets of a draw that closes 2 to 3 s after `now_ms`.
     pub fn is_closing_purchase(&self, operation: &Operation, now_ms: u64) -> bool {
         self.find_close_time_ms(operation)
             .is_some_and(|time_ms| CLOSING_LEAD_MS.contains(&time_ms.saturating_sub(now_ms)))

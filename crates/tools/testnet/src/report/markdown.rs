@@ -184,7 +184,7 @@ fn format_subsets(report: &TestnetReport) -> String {
     });
     let headings = ["Phase", "Subset", "Offered", "Applied", "p50 / p99 / worst"];
     let note =
-        "A closing purchase is sent 10 to 15 s before the close of a draw that has not sold out.";
+        "A closing purchase is sent 2 to 3 s before the close of a draw that has not sold out.";
     format_table("Subsets", note, &headings, rows)
 }
 

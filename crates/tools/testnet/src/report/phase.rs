@@ -33,7 +33,7 @@ pub struct PeriodReport {
     /// The same without the sends of the last three rounds, which can wait through the next
     /// phase's fault. `None` if no other transaction remains.
     pub trimmed_latency_ms: Option<LatencyPercentiles>,
-    /// The ticket purchases that were sent 10 to 15 s before their draw's close, unless it sold out.
+    /// The ticket purchases that were sent 2 to 3 s before their draw's close, unless it sold out.
     pub closing_purchases: Option<SubsetReport>,
     /// The transactions of the plan's `tracked_sender`.
     pub tracked_sender: Option<SubsetReport>,
