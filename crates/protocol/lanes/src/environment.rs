@@ -48,6 +48,8 @@ pub(crate) struct Environment {
     pub uplink_bytes_per_second: u64,
     /// When the host reported `tip`.
     pub tip_time: Duration,
+    /// Time between the reports of the previous tip and of `tip`.
+    pub parent_duration: Duration,
     /// When the node got the ticket of each standby term.
     pub ticket_times: BTreeMap<TermId, Duration>,
     /// Until when the node reveals its tickets.
@@ -71,6 +73,7 @@ impl Environment {
             verification_overload_end: Duration::ZERO,
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
+            parent_duration: Duration::ZERO,
             ticket_times: BTreeMap::new(),
             standby_end_time: Duration::ZERO,
             sampler: Sampler::new(seed),
@@ -88,6 +91,7 @@ impl Environment {
             self.mesh_peers = tip.topology.list_mesh_peers(tip.local_id);
         }
         self.limits = Limits::new(&tip.parameters);
+        self.parent_duration = self.get_time() - self.tip_time;
         (self.tip, self.tip_time) = (tip, self.get_time());
     }
 

@@ -12,28 +12,33 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TermId, ValidatorId};
 
 use crate::environment::Environment;
+use crate::limits::Limits;
 
-/// Mean number of tickets that qualify for each network delay of a height.
-const TICKETS_PER_DELAY: f64 = 2.0;
-/// Upper bound on the mean number of tickets that qualify at one height.
-const MAX_MEAN_TICKET_COUNT: usize = 16;
+/// Mean number of tickets that become due in a network delay.
+const TICKETS_PER_DELAY: u32 = 2;
+/// Upper bound on the mean number of tickets in a height of the usual duration.
+const MAX_MEAN_TICKET_COUNT: u32 = 16;
+/// A height that outlasts its round by this many network delays has no further tickets.
+const MAX_OVERRUN_DELAY_COUNT: u32 = 8;
+/// Faulty validators can choose keys whose tickets all qualify at one height.
+const MAX_HEIGHT_TICKET_COUNT: usize = 48;
 
 /// Returns what the producer of the standby term `id` signs with its vote key.
 fn compute_ticket_message(env: &Environment, id: TermId) -> Hash {
     hash_value("dervanta/standby-ticket", &(env.chain_id, id))
 }
 
-/// Returns the time from the term's start until its producer reveals `ticket`, or `None` if the
-/// ticket does not qualify. The times are uniform over the usual duration of a height.
+/// Returns the time from the term's start until its producer reveals `ticket`, unless the next
+/// block is final by then. The result is `None` if the ticket does not qualify.
 fn compute_ticket_delay(env: &Environment, ticket: &BlsSignature) -> Option<Duration> {
+    let Limits { round_interval, delay, .. } = env.limits;
     let hash = hash_value("dervanta/standby-ticket-value", ticket);
     let value = u32::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-    let height_duration = env.limits.round_interval + env.limits.delay;
-    let ticket_count = (TICKETS_PER_DELAY * height_duration.div_duration_f64(env.limits.delay))
-        .min(MAX_MEAN_TICKET_COUNT as f64);
-    let odds = (env.tip.topology.get_members().len() as f64 / ticket_count).max(1.0);
-    let fraction = odds * f64::from(value) / f64::from(u32::MAX);
-    (fraction <= 1.0).then(|| height_duration.mul_f64(fraction))
+    let height_duration = round_interval + delay;
+    let mean_interval = (delay / TICKETS_PER_DELAY).max(height_duration / MAX_MEAN_TICKET_COUNT);
+    let range = height_duration.max(mean_interval * env.tip.topology.get_members().len() as u32);
+    Some(range.mul_f64(f64::from(value) / f64::from(u32::MAX)))
+        .filter(|&ticket_delay| ticket_delay <= round_interval + MAX_OVERRUN_DELAY_COUNT * delay)
 }
 
 /// Returns whether `ticket` from `peer` opens the standby term `id`, and is new to this node.
@@ -45,13 +50,19 @@ pub(crate) fn check_ticket(
 ) -> bool {
     let Some(producer) = id.get_standby_producer() else { return false };
     let max_distance = (2 * env.limits.delay).div_duration_f64(env.limits.round_interval).ceil();
-    // Faulty validators can choose keys whose tickets all qualify at one height.
+    // Faulty validators must not use the tickets for which the height was too short.
+    let height_duration = if id.start_height < env.tip.height {
+        env.parent_duration
+    } else {
+        env.get_time() - env.tip_time
+    };
+    let max_delay = height_duration.max(env.limits.round_interval) + env.limits.delay;
     let held_ids = env.ticket_times.keys().filter(|held| held.start_height == id.start_height);
     if env.ticket_times.contains_key(&id)
         || id.start_height.0.abs_diff(env.tip.height.0) > max_distance as u64
-        || held_ids.count() >= 2 * MAX_MEAN_TICKET_COUNT
+        || held_ids.count() >= MAX_HEIGHT_TICKET_COUNT
         || env.tip.topology.get_region(producer).is_none()
-        || compute_ticket_delay(env, ticket).is_none()
+        || compute_ticket_delay(env, ticket).is_none_or(|delay| delay > max_delay)
     {
         return false;
     }

@@ -169,6 +169,11 @@ impl Attempts {
             && self.first_attempt.is_some_and(|(_, first_term)| first_term == Some(term))
     }
 
+    /// Returns whether the first attempt went to a standby term, whose links are all new.
+    pub fn has_started_in_standby(&self) -> bool {
+        matches!(self.first_attempt, Some((_, Some(term))) if term.is_standby())
+    }
+
     pub fn restart_backoff(&mut self) {
         self.attempt_count = 0;
     }
@@ -199,7 +204,8 @@ impl Attempts {
             self.tried_terms.clear();
         }
         terms.sort_by_key(|term| self.tried_terms.contains(&term.id));
-        let is_wide = may_widen && self.attempt_count > 0;
+        // Copies of a slow standby term's entries would make the next ones slower still.
+        let is_wide = may_widen && self.attempt_count > usize::from(self.has_started_in_standby());
         let lane_count = ATTEMPT_LANE_COUNTS.get(self.attempt_count).filter(|_| is_wide);
         terms.truncate(lane_count.map_or(1, |&count| count));
         let mut targets = BTreeSet::from_iter(terms.iter().map(|term| term.producer));

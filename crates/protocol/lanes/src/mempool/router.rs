@@ -240,6 +240,9 @@ impl Router {
                 }
                 sent_bytes += attempt_bytes;
                 sends.extend(routes.into_iter().map(|route| (route, id, held.entry.clone())));
+                if held.attempts.has_started_in_standby() {
+                    timeout = timeout.max(2 * env.limits.delay);
+                }
                 timeout *= held.attempts.get_backoff_factor();
                 timeout = if is_cheap { timeout } else { timeout.max(env.limits.round_interval) };
             }
