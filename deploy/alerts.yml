@@ -44,6 +44,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is in the validator set and does not vote."
 
+      - alert: DervantaVotesNotCounted
+        expr: |
+          dervanta_epoch_signed_samples < dervanta_epoch_samples / 2
+          and dervanta_in_validator_set == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Most samples of this epoch lack the vote of {{ $labels.instance }}, so it earns nothing."
+
+      - alert: DervantaLowMargin
+        expr: min(dervanta_participation_margin / dervanta_participating_validators) < 0.15
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Many validators do not vote, and a few more failures pause the chain. Postpone maintenance."
+
       - alert: DervantaNotSynced
         expr: dervanta_synced == 0 and dervanta_paused == 0
         for: 10m

@@ -350,6 +350,8 @@ test('a validator whose exit is blocked shows the reason', async () => {
   const visitor = await Visitor.create(site);
   await visitor.page.goto('/validator/1');
   await visitor.expectSection('Registration', 'Exit waits for Another validator');
+  await visitor.expectSection('Participation', 'Unpaid income');
+  await visitor.expectSection('All validators', 'of 4 Margin');
 });
 
 test('large text on a phone breaks no word of the navigation', async () => {

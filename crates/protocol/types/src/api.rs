@@ -139,6 +139,12 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required = true)]
     pub protocol: ProtocolStatus,
+    /// The margin and the validators' income, as of `height`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub chain_participation: ChainParticipation,
+    /// The votes and the income of the node's validator, if it is registered.
+    pub own_participation: Option<ValidatorParticipation>,
     /// The node's location and its connection to the network.
     #[serde(default)]
     #[schema(required = true)]

@@ -4,7 +4,7 @@ use dervanta_crypto::{BlsPublicKey, Ed25519PublicKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, Amount, GroupId, Height, NetworkKey, ValidatorId};
+use crate::{AccountId, Amount, GroupId, Height, NetworkKey, ValidatorId, ValidatorParticipation};
 
 /// Maximum number of entries in one [`ViewPage`].
 pub const MAX_VIEW_PAGE_SIZE: usize = 200;
@@ -96,6 +96,10 @@ pub struct ValidatorView {
     pub status: ValidatorStatus,
     /// Why its requested exit has no `exit_height` yet.
     pub exit_wait_reason: Option<ExitWaitReason>,
+    /// Its votes and its income.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub participation: ValidatorParticipation,
     /// Account that owns the bond.
     pub owner: AccountId,
     /// The `host:port` that peers dial.

@@ -15,6 +15,7 @@ mod logging;
 mod mailbox;
 mod metrics;
 mod options;
+mod participation_metrics;
 mod peers;
 mod process_metrics;
 mod protocol_metrics;

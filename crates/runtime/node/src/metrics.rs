@@ -19,6 +19,7 @@ use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpListener;
 
 use crate::diagnosis_metrics::read_diagnosis_metrics;
+use crate::participation_metrics::read_participation_metrics;
 use crate::process_metrics::{read_process_metrics, record_start_time};
 use crate::protocol_metrics::read_protocol_metrics;
 
@@ -177,6 +178,7 @@ impl Metrics {
         prometheus_text::encode(&mut output, &read_process_metrics())
             .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &read_protocol_metrics(chain)))
+            .and_then(|()| prometheus_text::encode(&mut output, &read_participation_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &self.registry))
             .expect("writing to a string does not fail");
         output

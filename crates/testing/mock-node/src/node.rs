@@ -334,6 +334,8 @@ async fn get_status(State(node): State<Node>) -> Json<StatusResponse> {
         oldest_height: Height(1),
         indexed: false,
         indexed_height: None,
+        chain_participation: Default::default(),
+        own_participation: None,
         access: Default::default(),
         protocol: ProtocolStatus { version: chain.version, ..ProtocolStatus::default() },
     })

@@ -53,6 +53,8 @@ async fn serve_mock_statuses(manifest: &DevnetManifest, voting_count: usize) {
             oldest_height: Height(1),
             indexed: false,
             indexed_height: None,
+            chain_participation: Default::default(),
+            own_participation: None,
             access: Default::default(),
             protocol: Default::default(),
             clock_ms: 0,

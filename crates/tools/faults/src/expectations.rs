@@ -142,7 +142,8 @@ impl Runner {
             let logs = logs.collect::<Result<Vec<_>>>()?;
             let mut evidence = Vec::new();
             for behaviour in cluster.executor.get_conditions().behaviours.split(',') {
-                let event = Event::Lied(behaviour.to_owned());
+                let name = behaviour.split_once('=').map_or(behaviour, |(name, _)| name);
+                let event = Event::Lied(name.to_owned());
                 let actor_count = logs.iter().filter(|log| log.contains(&event)).count();
                 ensure!(actor_count > 0, "no Byzantine node has acted on {behaviour}");
                 evidence

@@ -15,6 +15,7 @@ mod late_purchases;
 mod lost_archives;
 mod node_log;
 mod options;
+mod participation;
 mod probe;
 mod producers;
 mod report;

@@ -158,6 +158,13 @@ impl FaultOptions {
         if let Some(source) = setup.history_source {
             apply_history_source(&mut options, source, node_count as usize);
         }
+        options.chain.wan |= setup.regions;
+        if setup.short_epochs {
+            let round_interval = *options.chain.round_interval.get_or_insert(SHORT_ROUND_INTERVAL);
+            let round_interval_ms = round_interval.as_millis().max(1) as u64;
+            let parameters = Parameters { round_interval_ms, ..Parameters::default() };
+            options.chain.epoch_length.get_or_insert(2 * parameters.get_sample_interval());
+        }
         if is_turnover {
             apply_turnover_defaults(&mut options, node_count);
         }

@@ -34,6 +34,7 @@ const SCHEDULES: &[(&str, &str)] = include_schedules![
     "censors",
     "faulty-producers",
     "faulty-relays",
+    "free-riders",
     "late-purchases",
     "restart-producers",
     "small-groups",
@@ -56,7 +57,7 @@ pub(crate) const PRODUCER_BEHAVIOURS: [&str; 5] = [
     "equivocate-batches",
 ];
 const RELAY_BEHAVIOURS: [&str; 3] = ["delay-batches", "withhold-batches", "subscribe-all"];
-const OTHER_BEHAVIOURS: [&str; 27] = [
+const OTHER_BEHAVIOURS: [&str; 30] = [
     "censor",
     "equivocate",
     "split-view",
@@ -81,6 +82,9 @@ const OTHER_BEHAVIOURS: [&str; 27] = [
     "selective-reveal",
     "drop-transactions",
     "forge-transactions",
+    "free-ride",
+    "hide-votes",
+    "stay-live",
     "false-api",
     FALSE_SYNC,
     "random",
@@ -111,7 +115,12 @@ pub(super) fn select_schedules(names: &[String]) -> Result<Vec<Schedule>> {
     let expand_name = |name: &String| match name.as_str() {
         "all" => SCHEDULES.iter().map(|(name, _)| name.to_string()).collect(),
         "liars:all" => {
-            list_behaviours().iter().map(|behaviour| format!("liars:{behaviour}")).collect()
+            let format_name = |behaviour| match behaviour {
+                // Without a valid vote, the liars would lose the roles in which they act.
+                "withhold" | "invalid-votes" => format!("liars:{behaviour}+stay-live"),
+                _ => format!("liars:{behaviour}"),
+            };
+            list_behaviours().into_iter().map(format_name).collect()
         }
         _ => vec![name.clone()],
     };

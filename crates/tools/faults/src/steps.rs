@@ -31,6 +31,8 @@ impl Runner {
                     self.list_offsets(self.select_nodes(nodes), Cluster::get_start_offset);
                 self.expect_event(&offsets, event).await
             }
+            Step::HideFarthestValidator => self.hide_farthest_validator().await,
+            Step::ExpectPay => self.expect_pay().await,
             Step::ExpectLies => self.expect_lies().await,
             Step::ExpectSlashing => self.expect_slashing().await,
             Step::ExpectRollback(nodes) => self.expect_rollback(&self.select_nodes(nodes)).await,

@@ -46,7 +46,7 @@ impl History {
         });
         let mut min_height = Height(0);
         let observation = match rand::random_range(0..4) {
-            0 => Observation::Status(node.get_status().await.ok()?),
+            0 => Observation::Status(node.get_status().await.ok()?.into()),
             1 => Observation::Block(Box::new(node.get_block(height).await.ok()?)),
             2 => Observation::Beacon(node.get_beacon(height).await.ok()?),
             _ => {

@@ -35,7 +35,7 @@ impl fmt::Display for Source {
 #[derive(Debug, Clone)]
 pub enum Observation {
     /// A node's status.
-    Status(StatusResponse),
+    Status(Box<StatusResponse>),
     /// A final block.
     Block(Box<BlockResponse>),
     /// A beacon.

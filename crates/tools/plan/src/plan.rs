@@ -60,6 +60,10 @@ pub struct Setup {
     pub short_retention: bool,
     /// Where an archive finds the blocks that `short_retention` would prune.
     pub history_source: Option<HistorySource>,
+    /// Whether the nodes are in eight regions, as with `--wan`.
+    pub regions: bool,
+    /// Whether rounds are short, and an epoch has only two samples of the votes.
+    pub short_epochs: bool,
     /// Size of a group.
     pub group_size: Option<GroupSize>,
     /// Nodes that do not start with the others.

@@ -55,6 +55,8 @@ pub enum Step {
     /// Submits purchases after a draw's close time and after its settlement. Correct nodes must
     /// refuse them, a Byzantine node must include one, and none may count after the closing block.
     BuyAfterClose,
+    /// Makes the minority hide the votes of the correct node with the longest round trips.
+    HideFarthestValidator,
     /// A step of the replacement of every genesis validator.
     Turnover(TurnoverStep),
 
@@ -78,6 +80,9 @@ pub enum Step {
     ExpectLies,
     /// The chain slashes some Byzantine node.
     ExpectSlashing,
+    /// In a whole epoch, every validator earns the full pay, except that a free rider earns nothing,
+    /// has no role and lowers the margin.
+    ExpectPay,
     /// Each node has started below a height that it had executed.
     ExpectRollback(Selector),
     /// No node has signed a vote since its last start.

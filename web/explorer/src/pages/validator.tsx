@@ -4,6 +4,7 @@ import { useQuery } from '../chain/use-query.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Badge } from '../components/status.js';
+import { ValidatorMargin } from '../components/validator-margin.js';
 import { HexValue, IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatIdentifier, formatNumber } from '../text/format.js';
@@ -29,7 +30,15 @@ export function ValidatorPage({ index }: { index: number }) {
       title={`Validator ${formatNumber(index)}`}
       subtitle="Validators propose and confirm blocks. One that cheats loses its bond."
     >
-      <QueryView query={query}>{(validator) => <ValidatorFacts {...validator} />}</QueryView>
+      <QueryView query={query}>
+        {(validator) => (
+          <>
+            <ValidatorFacts {...validator} />
+            <ParticipationFacts {...validator.participation} />
+            <ValidatorMargin />
+          </>
+        )}
+      </QueryView>
     </Page>
   );
 }
@@ -66,6 +75,24 @@ function ValidatorFacts(validator: Validator) {
         <Fact label="Identity key">
           <HexValue hex={validator.identityKey} label="identity key" />
         </Fact>
+      </dl>
+    </Section>
+  );
+}
+
+function ParticipationFacts(participation: Validator['participation']) {
+  const { live, signedSampleCount, sampleCount } = participation;
+  return (
+    <Section title="Participation" trust="reported">
+      <dl class="facts">
+        <Fact label="Recent votes">
+          <Badge tone={live ? 'info' : 'neutral'}>{live ? 'Live' : 'Not live'}</Badge>
+        </Fact>
+        <Fact label="Samples with its vote">
+          {formatNumber(signedSampleCount)} of {formatNumber(sampleCount)} in this epoch
+        </Fact>
+        <Fact label="Unpaid income">{formatCoins(participation.unpaidIncome)}</Fact>
+        <Fact label="Total income">{formatCoins(participation.totalIncome)}</Fact>
       </dl>
     </Section>
   );

@@ -37,6 +37,88 @@ export const PROTOCOL_STATUS = codec.defineRecord<ProtocolStatus>({
   version_1GroupCount: codec.U32,
 });
 
+/** A sample that has closed with a quorum of signers. */
+export interface CountedSample {
+  /** The sampled height. */
+  height: number;
+  /** Number of validators whose commit vote it holds. */
+  signerCount: number;
+  /** That number minus the quorum. It is an upper bound on the further failures that the chain tolerates. */
+  margin: number;
+}
+
+export const COUNTED_SAMPLE = codec.defineRecord<CountedSample>({
+  height: codec.U53,
+  signerCount: codec.U32,
+  margin: codec.U32,
+});
+
+/** The fees that have entered the validators' pool, and that no owner has withdrawn. */
+export interface IncomeTotals {
+  /** The coins that the end of the epoch distributes. */
+  pool: bigint;
+  /** The coins that validators have earned, and that their owners can withdraw. */
+  unpaid: bigint;
+  /** The parts that no validator has earned. Nobody can spend these coins. */
+  burned: bigint;
+  /** What one validator has earned for its votes if it has qualified in every epoch. */
+  fullPay: bigint;
+}
+
+export const INCOME_TOTALS = codec.defineRecord<IncomeTotals>({
+  pool: codec.U64,
+  unpaid: codec.U64,
+  burned: codec.U64,
+  fullPay: codec.U64,
+});
+
+/** The participation of all validators. */
+export interface ChainParticipation {
+  /** The newest counted sample. */
+  sample: CountedSample | null;
+  /** Number of counted samples since the pool was last distributed. */
+  sampleCount: number;
+  /** Number of validators of the set that have voted recently, and can get a role. */
+  liveCount: number;
+  /** The coins of the pool and of the validators' income. */
+  income: IncomeTotals;
+}
+
+export const CHAIN_PARTICIPATION = codec.defineRecord<ChainParticipation>({
+  sample: codec.defineOptional(COUNTED_SAMPLE),
+  sampleCount: codec.U32,
+  liveCount: codec.U32,
+  income: INCOME_TOTALS,
+});
+
+/** The votes and the income of one validator. */
+export interface ValidatorParticipation {
+  /** Whether it is in the validator set and has voted recently, so that it can get a role. */
+  live: boolean;
+  /** Highest height at which a block shows its commit vote, or 0. */
+  lastVoteHeight: number;
+  /** Height of the newest counted sample that lacks its vote. */
+  lastMissedHeight: number | null;
+  /** Number of counted samples since the pool was last distributed. */
+  sampleCount: number;
+  /** Number of those that hold its vote. Half of them earn the epoch's pay. */
+  signedSampleCount: number;
+  /** The coins that its owner can withdraw. */
+  unpaidIncome: bigint;
+  /** All coins that it has earned from the pool. */
+  totalIncome: bigint;
+}
+
+export const VALIDATOR_PARTICIPATION = codec.defineRecord<ValidatorParticipation>({
+  live: codec.BOOLEAN,
+  lastVoteHeight: codec.U53,
+  lastMissedHeight: codec.defineOptional(codec.U53),
+  sampleCount: codec.U32,
+  signedSampleCount: codec.U32,
+  unpaidIncome: codec.U64,
+  totalIncome: codec.U64,
+});
+
 /** `GET /v1/status` */
 export interface NodeStatus {
   /** The chain. */
@@ -71,6 +153,10 @@ export interface NodeStatus {
   indexedHeight: number | null;
   /** The protocol versions of the chain and the node. */
   protocol: ProtocolStatus;
+  /** The margin and the validators' income, as of `height`. */
+  chainParticipation: ChainParticipation;
+  /** The votes and the income of the node's validator, if it is registered. */
+  ownParticipation: ValidatorParticipation | null;
 }
 
 export const NODE_STATUS = codec.defineRecord<NodeStatus>({
@@ -90,6 +176,8 @@ export const NODE_STATUS = codec.defineRecord<NodeStatus>({
   indexed: codec.BOOLEAN,
   indexedHeight: codec.defineOptional(codec.U53),
   protocol: PROTOCOL_STATUS,
+  chainParticipation: CHAIN_PARTICIPATION,
+  ownParticipation: codec.defineOptional(VALIDATOR_PARTICIPATION),
 });
 
 /** Whether a node advances. */
@@ -356,6 +444,8 @@ export interface Validator {
   validator: number;
   /** Why its requested exit has no `exit_height` yet. */
   exitWaitReason: ExitWaitReason | null;
+  /** Its votes and its income. */
+  participation: ValidatorParticipation;
   /** Account that owns the bond. */
   owner: number;
   /** The `host:port` that peers dial. */
@@ -377,6 +467,7 @@ export const VALIDATOR = codec.defineRecord<Validator>({
   lastSeenHeight: codec.U53,
   validator: codec.U32,
   exitWaitReason: codec.defineOptional(EXIT_WAIT_REASON),
+  participation: VALIDATOR_PARTICIPATION,
   owner: codec.U32,
   address: codec.TEXT,
   identityKey: codec.defineByteArray(32),

@@ -7,6 +7,7 @@ mod catch_up;
 mod collector;
 mod early_prepare;
 mod notary;
+mod participation;
 mod proposer;
 mod responses;
 mod restart;

@@ -93,6 +93,8 @@ pub struct TestChain {
     pub selected_keys: Vec<GroupKey>,
     /// Assigns the operations of the following blocks to lanes.
     pub next_block: Option<Block>,
+    /// The fees that each block adds for the proposer and the pool. No account pays them.
+    pub block_reward: Amount,
     timestamp_ms: u64,
     next_salt: u64,
     /// Dealings are cached, because those over the byte budget are sent again.
@@ -120,6 +122,7 @@ impl TestChain {
             events: Vec::new(),
             selected_keys: Vec::new(),
             next_block: None,
+            block_reward: Amount(0),
             timestamp_ms: 0,
             next_salt: 0,
             dealings: BTreeMap::new(),
@@ -203,7 +206,7 @@ impl TestChain {
     ) -> Vec<Outcome> {
         transactions.extend(self.create_key_setup_transactions());
         let (parent_height, total_coins) =
-            (self.membership.get_height(), self.ledger.compute_total_coins());
+            (self.membership.get_height(), self.compute_total_coins());
         let (height, previous_state) = (parent_height.get_next(), self.membership.clone());
         let randomness = derive_randomness(height);
         self.selected_keys.push(self.membership.select_group(&randomness).get_key());
@@ -245,19 +248,28 @@ impl TestChain {
             context.identify_transactions(&account_transactions),
             &mut execution,
         );
+        let pooled_coins = self.block_reward.0 - execution.split_reward(self.block_reward).0;
         let events = execution.finish_block(transactions.iter());
         self.ledger.forfeit_bonds(sum_penalties(&events));
         self.events.extend(events);
 
-        assert_eq!(self.ledger.compute_total_coins(), total_coins);
+        assert_eq!(self.compute_total_coins(), total_coins + u128::from(pooled_coins));
         self.check_invariants(&previous_state);
         block.results.receipts.iter().map(|receipt| receipt.outcome).collect()
+    }
+
+    fn compute_total_coins(&self) -> u128 {
+        self.ledger.compute_total_coins() + self.membership.get_participation().income.sum_coins()
     }
 
     fn check_invariants(&self, previous_state: &Membership) {
         let (state, height) = (&self.membership, self.membership.get_height());
         let parameters = state.get_parameters();
         assert_eq!(state.compute_bonded_coins(), self.ledger.get_summary().bonds.bonded);
+        let records =
+            state.iter_validators().filter_map(|(id, _)| state.get_validator_participation(id));
+        let unpaid_coins: u64 = records.map(|record| record.unpaid_income.0).sum();
+        assert_eq!(unpaid_coins, state.get_participation().income.unpaid.0);
         assert!(state.get_active_groups().len() >= parameters.get_minimum_group_count());
         assert!(state.get_validator_set(height.get_next()).len() >= MIN_VALIDATOR_COUNT);
         assert_eq!(

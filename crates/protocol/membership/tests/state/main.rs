@@ -7,6 +7,7 @@ mod fixture;
 mod key_log;
 mod key_setup;
 mod participant;
+mod participation;
 mod quotas;
 mod random_blocks;
 mod regions;

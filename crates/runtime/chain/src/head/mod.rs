@@ -17,7 +17,9 @@ use dervanta_state::Rules;
 use dervanta_storage::StoragePath;
 use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
 use dervanta_types::clock::ClockReading;
-use dervanta_types::{Certificate, EventId, Height};
+use dervanta_types::{
+    Certificate, ChainParticipation, EventId, Height, ValidatorId, ValidatorParticipation,
+};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::watch;
 
@@ -142,6 +144,16 @@ impl ChainHead {
     /// Keeps any state certificate from arriving until the guard is dropped.
     pub(crate) fn lock_certificate_file(&self) -> MutexGuard<'_, CertificateFile> {
         self.certificate_file.lock()
+    }
+
+    /// Names the validator whose participation the status shows.
+    pub fn set_local_id(&self, local_id: ValidatorId) {
+        self.tracker.lock().set_local_id(local_id);
+    }
+
+    /// Returns the participation of all validators, and that of the local one if it is registered.
+    pub fn read_participation(&self) -> (ChainParticipation, Option<ValidatorParticipation>) {
+        self.tracker.lock().get_participation()
     }
 
     /// Sets the `voting` field of the status.

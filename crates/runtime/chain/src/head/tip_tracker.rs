@@ -8,7 +8,10 @@ use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::{ProtocolStatus, StatusResponse};
 use dervanta_types::clock::ClockReading;
-use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
+use dervanta_types::{
+    CertifiedState, ChainParticipation, EventId, Height, StateCertificate, StateStatement,
+    ValidatorId, ValidatorParticipation,
+};
 use tokio::sync::watch;
 
 use super::visible_state::{VisibleState, is_initial_state};
@@ -36,6 +39,7 @@ pub(super) struct TipTracker {
     /// Freeing a state is too slow to happen under the lock.
     unused_states: Vec<Arc<ChainState>>,
     is_voting: bool,
+    local_id: Option<ValidatorId>,
     /// The Unix time until which a trusted statement of a pause keeps an expired tip's bonds locked.
     pause_expiry_ms: Option<u64>,
     max_key_age_ms: u64,
@@ -69,6 +73,7 @@ impl TipTracker {
             visible_statement: genesis.create_statement(),
             unused_states: Vec::new(),
             is_voting: false,
+            local_id: None,
             pause_expiry_ms: None,
             max_key_age_ms: genesis.header.get_max_key_age_ms(),
             clock,
@@ -97,6 +102,10 @@ impl TipTracker {
         let is_caught_up = Duration::from_millis(age_ms) <= self.tip_arrival_time - self.start_time;
         self.caught_up_height =
             is_caught_up.then(|| self.caught_up_height.unwrap_or(state.tip.height));
+    }
+
+    pub fn set_local_id(&mut self, local_id: ValidatorId) {
+        self.local_id = Some(local_id);
     }
 
     pub fn set_voting(&mut self, is_voting: bool) {
@@ -232,6 +241,13 @@ impl TipTracker {
         self.clock.get_monotonic_time() - self.tip_arrival_time
     }
 
+    pub fn get_participation(&self) -> (ChainParticipation, Option<ValidatorParticipation>) {
+        let membership = &self.visible_state.as_deref().unwrap_or(&self.tip_state).membership;
+        let own_participation =
+            self.local_id.and_then(|id| membership.get_validator_participation(id));
+        (membership.get_participation(), own_participation)
+    }
+
     pub fn get_status(
         &self,
         genesis: &Genesis,
@@ -241,6 +257,7 @@ impl TipTracker {
         let StateStatement { height, block_id, timestamp_ms, state_root } = self.visible_statement;
         let state = self.visible_state.as_deref().unwrap_or(&self.tip_state);
         let validators = state.membership.get_validator_set(state.tip.height.get_next());
+        let (chain_participation, own_participation) = self.get_participation();
         StatusResponse {
             chain_id: genesis.chain_id,
             height,
@@ -259,6 +276,8 @@ impl TipTracker {
             indexed_height: None,
             access: Default::default(),
             protocol,
+            chain_participation,
+            own_participation,
         }
     }
 

@@ -34,6 +34,7 @@ fn list_validators(membership: &Membership, cursor: u32, limit: usize) -> ViewPa
             validator: id,
             status: membership.get_validator_status(id)?,
             exit_wait_reason: exit_wait_reasons.get(&id).copied(),
+            participation: membership.get_validator_participation(id)?,
             owner: validator.owner,
             address: validator.address.clone(),
             identity_key: validator.identity_key,

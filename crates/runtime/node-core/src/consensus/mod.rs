@@ -37,6 +37,7 @@ pub struct ConsensusDriver {
     pending_publication_count: usize,
     /// Final blocks wait for the pending publications, since only the tip accepts its certificate.
     held_blocks: Vec<FinalBlock>,
+    published_id: Option<ValidatorId>,
     was_voting: bool,
     was_incomplete: bool,
 }
@@ -61,6 +62,7 @@ impl ConsensusDriver {
             held_actions: HeldActions::default(),
             pending_publication_count: 0,
             held_blocks: Vec::new(),
+            published_id: None,
             was_voting: false,
             was_incomplete: false,
         }
@@ -169,6 +171,10 @@ impl ConsensusDriver {
 
     /// Reports a change of what the durable safety log says about the node.
     fn report_participation(&mut self) {
+        let local_id = self.replica.get_local_id();
+        if self.published_id.replace(local_id) != Some(local_id) {
+            self.chain.head.set_local_id(local_id);
+        }
         let is_voting = self.replica.is_voting();
         if std::mem::replace(&mut self.was_voting, is_voting) != is_voting {
             match is_voting {

@@ -78,6 +78,8 @@ impl TestHistory {
             oldest_height: Height(0),
             indexed: false,
             indexed_height: None,
+            chain_participation: Default::default(),
+            own_participation: None,
             access: Default::default(),
             protocol: Default::default(),
             clock_ms: 0,
@@ -89,7 +91,7 @@ impl TestHistory {
             },
         };
         modify(&mut status);
-        self.record_answer(Observation::Status(status));
+        self.record_answer(Observation::Status(status.into()));
     }
 
     fn record_block(&mut self, modify: impl FnOnce(&mut BlockResponse)) {
