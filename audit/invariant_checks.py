@@ -186,7 +186,7 @@ def sum_coins(summary: Json, chain: Chain) -> int:
     """Adds the pooled fees and the totals of a ledger summary to the coins in its tables."""
     results = chain.blocks[summary["height"]].results
     tables = results.tables
-    total = results.pooled + int(summary["burned"]) + sum(map(int, summary["bonds"].values()))
+    total: int = results.pooled + int(summary["burned"]) + sum(map(int, summary["bonds"].values()))
     total += sum(int(account["balance"]) for account in tables["accounts"])
     for draw in index_unfinished_draws(tables).values():
         total += sum_prize_coins(draw["terms"], draw["rules"])

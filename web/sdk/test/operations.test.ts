@@ -191,6 +191,7 @@ describe.concurrent('operations', () => {
       owner: 0,
       identityKey: request.identityKey,
     });
+    await applyOperation(seller, { type: 'withdraw_income', validator });
     await applyOperation(seller, { type: 'exit', validator });
     expect(await client.executeOperation(seller, { type: 'withdraw', validator })).toMatchObject({
       failure: 'bond_locked',

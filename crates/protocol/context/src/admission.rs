@@ -68,6 +68,7 @@ fn create_account_admission(
         | Operation::CancelDraw { .. }
         | Operation::Exit { .. }
         | Operation::Withdraw { .. }
+        | Operation::WithdrawIncome { .. }
         | Operation::BurnItem { .. }
         | Operation::ChangeKey { .. }
         | Operation::SetRecoveryKey { .. }

@@ -1,4 +1,4 @@
-//! The coins of bonds. The [`ValidatorRegistry`] decides whose they are.
+//! The coins of bonds and of validators' income. The [`ValidatorRegistry`] decides whose they are.
 //!
 //! No write set covers the registry or the totals, so nothing fails after a call of the registry.
 
@@ -35,7 +35,9 @@ impl Ledger {
     }
 
     pub(crate) fn pay_income(&mut self, owner: AccountId, amount: Amount) {
-        self.credit_coins(owner, amount, BalanceCause::ProposerReward, Counterparty::Protocol);
+        if amount > Amount(0) {
+            self.credit_coins(owner, amount, BalanceCause::ValidatorIncome, Counterparty::Protocol);
+        }
     }
 
     pub(crate) fn bond_validator(
@@ -58,6 +60,8 @@ impl Ledger {
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
         self.refund_bond(owner, registry.withdraw_bond(owner, validator)?);
+        let income = registry.withdraw_income(owner, validator);
+        self.pay_income(owner, income.expect("the bond's owner can withdraw the income"));
         Ok(())
     }
 

@@ -282,6 +282,7 @@ impl Ledger {
                 | Operation::Bond(_)
                 | Operation::Exit { .. }
                 | Operation::Withdraw { .. }
+                | Operation::WithdrawIncome { .. }
                 | Operation::SubmitEvidence(_)
                 | Operation::BurnItem { .. }
                 | Operation::ChangeKey { .. }

@@ -242,7 +242,7 @@ impl Ledger {
     }
 
     /// Sums all balances, the coins in escrow, and the bonded, forfeited and burned
-    /// coins. No block changes the result.
+    /// coins. Only the validators' [income](dervanta_types::IncomeTotals) changes the result.
     pub fn compute_total_coins(&self) -> u128 {
         let balances = self.accounts.iter_rows().map(|(_, balance)| balance);
         let amounts = balances.chain([self.bonds.bonded, self.bonds.forfeited, self.burned]);

@@ -117,6 +117,9 @@ impl Ledger {
             Operation::Withdraw { validator } => {
                 self.withdraw_bond(sender, validator, scope.registry)?;
             }
+            Operation::WithdrawIncome { validator } => {
+                self.pay_income(sender, scope.registry.withdraw_income(sender, validator)?);
+            }
             Operation::SubmitEvidence(ref evidence) => scope.registry.submit_evidence(evidence)?,
         }
         Ok(Created::Nothing)

@@ -43,6 +43,7 @@ impl PreviousSequences {
             | Operation::Bond(_)
             | Operation::Exit { .. }
             | Operation::Withdraw { .. }
+            | Operation::WithdrawIncome { .. }
             | Operation::SubmitEvidence(_)
             | Operation::BurnItem { .. }
             | Operation::ChangeKey { .. }

@@ -97,6 +97,7 @@ impl State {
             | Operation::Bond(_)
             | Operation::Exit { .. }
             | Operation::Withdraw { .. }
+            | Operation::WithdrawIncome { .. }
             | Operation::BurnItem { .. }
             | Operation::ChangeKey { .. }
             | Operation::SetRecoveryKey { .. }

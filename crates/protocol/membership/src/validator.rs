@@ -25,7 +25,7 @@ pub struct Validator {
     pub encryption_key: EncryptionKey,
     /// The `host:port` that peers dial.
     pub address: String,
-    /// Account that owns the bond, and receives the fees of this validator's blocks.
+    /// Account that owns the bond, and receives this validator's income.
     pub owner: AccountId,
 }
 

@@ -49,6 +49,8 @@ pub enum BalanceCause {
     TableEscrow,
     /// Units of an asset that are minted or burned.
     Issuance,
+    /// A validator's income from the pool of fees, which its owner has withdrawn.
+    ValidatorIncome,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,

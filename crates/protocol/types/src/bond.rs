@@ -73,6 +73,13 @@ pub trait ValidatorRegistry {
         validator: ValidatorId,
     ) -> Result<Amount, Failure>;
 
+    /// Releases the unpaid income of `validator`, which `sender` must own, and returns it.
+    fn withdraw_income(
+        &mut self,
+        sender: AccountId,
+        validator: ValidatorId,
+    ) -> Result<Amount, Failure>;
+
     /// Slashes the offender of `evidence`.
     fn submit_evidence(&mut self, evidence: &Evidence) -> Result<(), Failure>;
 
@@ -101,6 +108,10 @@ impl ValidatorRegistry for EmptyRegistry {
     }
 
     fn withdraw_bond(&mut self, _: AccountId, _: ValidatorId) -> Result<Amount, Failure> {
+        Err(Failure::UnknownValidator)
+    }
+
+    fn withdraw_income(&mut self, _: AccountId, _: ValidatorId) -> Result<Amount, Failure> {
         Err(Failure::UnknownValidator)
     }
 

@@ -73,6 +73,7 @@ impl RoyaltyGuard {
             | Operation::Bond(_)
             | Operation::Exit { .. }
             | Operation::Withdraw { .. }
+            | Operation::WithdrawIncome { .. }
             | Operation::SubmitEvidence(_)
             | Operation::BurnItem { .. }
             | Operation::ChangeKey { .. }

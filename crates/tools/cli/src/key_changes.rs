@@ -184,6 +184,7 @@ fn iter_key_steps(body: &TransactionBody) -> impl Iterator<Item = (AccountId, Op
         | Operation::Bond(_)
         | Operation::Exit { .. }
         | Operation::Withdraw { .. }
+        | Operation::WithdrawIncome { .. }
         | Operation::SubmitEvidence(_)
         | Operation::BurnItem { .. }
         | RecoverAccount { .. }

@@ -28,8 +28,15 @@ pub enum ValidatorCommand {
         #[command(flatten)]
         transaction: TransactionOptions,
     },
-    /// Take back the bond of a validator that has reached its unlock_height
+    /// Take the bond and the unpaid income of a validator that has reached its unlock_height
     Withdraw {
+        /// ID of a validator that the wallet's account owns
+        validator: ValidatorId,
+        #[command(flatten)]
+        transaction: TransactionOptions,
+    },
+    /// Move a validator's unpaid_income to the wallet's balance
+    WithdrawIncome {
         /// ID of a validator that the wallet's account owns
         validator: ValidatorId,
         #[command(flatten)]
@@ -53,6 +60,9 @@ impl ValidatorCommand {
             Self::Exit { validator, transaction } => (transaction, Operation::Exit { validator }),
             Self::Withdraw { validator, transaction } => {
                 (transaction, Operation::Withdraw { validator })
+            }
+            Self::WithdrawIncome { validator, transaction } => {
+                (transaction, Operation::WithdrawIncome { validator })
             }
             Self::Show { validator } => {
                 return show_entry::<ValidatorView>(options, validator.0).await;

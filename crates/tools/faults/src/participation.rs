@@ -72,6 +72,31 @@ impl Runner {
         Ok(())
     }
 
+    /// The replay of the load checks the owner's balance.
+    pub async fn withdraw_income(&mut self) -> Result<()> {
+        let &index = self.cluster.list_serving_nodes().first().context("no node is serving")?;
+        let (validator, client) = (ValidatorId(index as u32), self.cluster.get_client(index));
+        let read_view = async |height| {
+            let options = api::ReadOptions { min_height: height, ..Default::default() };
+            let mut page = client.get_view_page::<ValidatorView>(validator.0, 1, options).await?;
+            page.entries.pop().context("the validator is not registered")
+        };
+        let before = read_view(self.known_height).await?;
+        let signer = self.cluster.devnet.get_manifest().create_signer(before.owner);
+        let operation = Operation::WithdrawIncome { validator };
+        let transaction = self.probe.sign_operation(&signer, self.known_height, operation);
+        let (height, outcome) =
+            self.send_transaction(&transaction, self.timing.step_timeout).await?;
+        let after = read_view(height).await?.participation;
+        let withdrawn_coins = after.total_income.0 - after.unpaid_income.0;
+        ensure!(
+            withdrawn_coins >= before.participation.total_income.0.max(1),
+            "the withdrawal has outcome {outcome:?}, and leaves {after:?}"
+        );
+        self.measurements.evidence.push(format!("node {index}'s owner withdrew {withdrawn_coins}"));
+        Ok(())
+    }
+
     /// Waits for `height`, and reads the participation from node `reader`.
     async fn read_participation(&mut self, reader: usize, height: Height) -> Result<Reading> {
         let block_count = height.0.saturating_sub(self.read_height().await?.0);

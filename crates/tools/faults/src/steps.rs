@@ -32,6 +32,7 @@ impl Runner {
                 self.expect_event(&offsets, event).await
             }
             Step::HideFarthestValidator => self.hide_farthest_validator().await,
+            Step::WithdrawIncome => self.withdraw_income().await,
             Step::ExpectPay => self.expect_pay().await,
             Step::ExpectLies => self.expect_lies().await,
             Step::ExpectSlashing => self.expect_slashing().await,

@@ -57,6 +57,8 @@ pub enum Step {
     BuyAfterClose,
     /// Makes the minority hide the votes of the correct node with the longest round trips.
     HideFarthestValidator,
+    /// The owner of a correct validator withdraws its income.
+    WithdrawIncome,
     /// A step of the replacement of every genesis validator.
     Turnover(TurnoverStep),
 

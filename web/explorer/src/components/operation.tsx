@@ -209,6 +209,12 @@ export function OperationSummary({ operation }: { operation: StepOperation }) {
           Withdraw the bond of <IndexLink kind="validator" index={operation.validator} />
         </>
       );
+    case 'withdraw_income':
+      return (
+        <>
+          Withdraw the income of <IndexLink kind="validator" index={operation.validator} />
+        </>
+      );
     case 'submit_evidence':
       return (
         <>

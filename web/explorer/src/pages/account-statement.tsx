@@ -26,6 +26,7 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
   draw_revenue: 'Ticket revenue',
   bond: 'Validator bond',
   proposer_reward: 'Block reward',
+  validator_income: 'Validator income',
   commission: 'Commission',
   offer_escrow: 'Price held by an offer',
   play_purchase: 'Plays',

@@ -119,6 +119,25 @@ export const VALIDATOR_PARTICIPATION = codec.defineRecord<ValidatorParticipation
   totalIncome: codec.U64,
 });
 
+/** What a node has measured of its connection to the network, and what it has declared. */
+export interface AccessStatus {
+  /** The validator's declared region, or 0 if it has none. It is `null` on an observer. */
+  region: number | null;
+  /** The validator's declared capacity. Below 50 it declines roles. */
+  capacity: number | null;
+  /** The estimated rate of the uplink; `null` until the node has executed a block. */
+  uplinkMbitPerSecond: number | null;
+  /** Whether validators can dial the registered address; `null` until that is tested. */
+  dialable: boolean | null;
+}
+
+export const ACCESS_STATUS = codec.defineRecord<AccessStatus>({
+  region: codec.defineOptional(codec.U32),
+  capacity: codec.defineOptional(codec.U32),
+  uplinkMbitPerSecond: codec.defineOptional(codec.U32),
+  dialable: codec.defineOptional(codec.BOOLEAN),
+});
+
 /** `GET /v1/status` */
 export interface NodeStatus {
   /** The chain. */
@@ -157,6 +176,8 @@ export interface NodeStatus {
   chainParticipation: ChainParticipation;
   /** The votes and the income of the node's validator, if it is registered. */
   ownParticipation: ValidatorParticipation | null;
+  /** The node's location and its connection to the network. */
+  access: AccessStatus;
 }
 
 export const NODE_STATUS = codec.defineRecord<NodeStatus>({
@@ -178,6 +199,7 @@ export const NODE_STATUS = codec.defineRecord<NodeStatus>({
   protocol: PROTOCOL_STATUS,
   chainParticipation: CHAIN_PARTICIPATION,
   ownParticipation: codec.defineOptional(VALIDATOR_PARTICIPATION),
+  access: ACCESS_STATUS,
 });
 
 /** Whether a node advances. */
@@ -347,6 +369,8 @@ export interface Diagnosis {
   neighbourCount: number;
   /** Those of them that are connected. */
   connectedNeighbourCount: number;
+  /** Whether validators can dial the registered address; `null` until that is tested. */
+  dialable: boolean | null;
   /** Set in the state `syncing`. */
   sync: SyncProgress | null;
   /** Set if the node is not synced because of its clock: roughly how far that is ahead of the chain's time. It is negative if the clock is behind. */
@@ -367,6 +391,7 @@ export const DIAGNOSIS = codec.defineRecord<Diagnosis>({
   checkpointRequired: codec.BOOLEAN,
   neighbourCount: codec.U32,
   connectedNeighbourCount: codec.U32,
+  dialable: codec.defineOptional(codec.BOOLEAN),
   sync: codec.defineOptional(SYNC_PROGRESS),
   clockErrorMs: codec.defineOptional(codec.I53),
 });
@@ -649,6 +674,7 @@ export type BalanceCause =
   | 'play_prize'
   | 'table_escrow'
   | 'issuance'
+  | 'validator_income'
   | 'other';
 
 export const BALANCE_CAUSE = codec.defineOpenEnum(
@@ -674,6 +700,7 @@ export const BALANCE_CAUSE = codec.defineOpenEnum(
     'play_prize',
     'table_escrow',
     'issuance',
+    'validator_income',
   ],
   'other',
 );

@@ -222,13 +222,21 @@ export const ED25519_SIGNATURE = defineByteArray(64);
 export const BLS_PUBLIC_KEY = defineByteArray(96);
 export const BLS_SIGNATURE = defineByteArray(48);
 
-/** Defines a variant type without fields, whose value is one of `names`. */
-export function defineEnum<const Name extends string>(names: readonly Name[]): Codec<Name> {
+/**
+ * Defines a variant type without fields, whose value is one of `names`. No name has one of the
+ * ascending `reservedIndices`.
+ */
+export function defineEnum<const Name extends string>(
+  names: readonly Name[],
+  reservedIndices: readonly number[] = [],
+): Codec<Name> {
+  const namesByIndex: (Name | undefined)[] = [...names];
+  for (const index of reservedIndices) namesByIndex.splice(index, 0, undefined);
   return defineScalar<Name>(
     `${NAME_LIST_PREFIX} ${names.join(', ')}`,
     (value) => names.includes(value as Name),
-    (value, output) => writeVarint(names.indexOf(value), output),
-    (input) => names[input.readNumber()],
+    (value, output) => writeVarint(namesByIndex.indexOf(value), output),
+    (input) => namesByIndex[input.readNumber()],
   );
 }
 
@@ -376,14 +384,17 @@ export function defineWrapper<Key extends string, T>(
 }
 
 /** The codec of the fields of each variant of `T`, or `null` if it has none, in index order. */
-type VariantCodecs<T extends { type: string }> = {
+export type VariantCodecs<T extends { type: string }> = {
   [Name in T['type']]: Codec<Omit<Extract<T, { type: Name }>, 'type'>> | null;
 };
 
 /** Defines a variant type, whose value holds the variant's name in `type`. */
-export function defineVariant<T extends { type: string }>(codecs: VariantCodecs<T>): Codec<T> {
+export function defineVariant<T extends { type: string }>(
+  codecs: VariantCodecs<T>,
+  reservedIndices: readonly number[] = [],
+): Codec<T> {
   const variants = new Map(Object.entries<Codec<object> | null>(codecs));
-  const names = defineEnum([...variants.keys()]);
+  const names = defineEnum([...variants.keys()], reservedIndices);
   return {
     parse(json) {
       const keys = typeof json === 'string' ? [json] : Object.keys(checkObject(json));

@@ -28,6 +28,7 @@ import {
   U32,
   U53,
   U64,
+  type VariantCodecs,
 } from './codec.js';
 import { COLLECTION_TERMS, type CollectionTerms, MAX_MINT_COUNT } from './collection.js';
 import { DRAW_RULES, DRAW_TERMS, type DrawRule, type DrawTerms, TICKET_COUNT } from './draw.js';
@@ -123,6 +124,7 @@ export type Operation =
   | ({ type: 'bond' } & BondRequest)
   | { type: 'exit'; validator: number }
   | { type: 'withdraw'; validator: number }
+  | { type: 'withdraw_income'; validator: number }
   | ({ type: 'submit_evidence' } & Evidence)
   | { type: 'burn_item'; item: number }
   | { type: 'change_key'; publicKey: Hex }
@@ -137,7 +139,10 @@ type EncodedOperation =
   | { type: 'create_draw_with_rules'; terms: DrawTerms; rules: DrawRule[] }
   | { type: 'buy_tickets_with_total'; draw: number; ticketCount: number; total: bigint };
 
-const ENCODED_OPERATION = defineVariant<EncodedOperation>({
+/** The SDK has no codec for market operations. */
+const MARKET_OPERATION_INDEX = 22;
+
+const OPERATION_CODECS: VariantCodecs<EncodedOperation> = {
   create_account: defineRecord({ publicKey: ED25519_PUBLIC_KEY, amount: U64 }),
   transfer: defineRecord({ recipient: U32, amount: U64 }),
   mint_item: defineRecord({ name: NAME }),
@@ -171,7 +176,11 @@ const ENCODED_OPERATION = defineVariant<EncodedOperation>({
     },
   },
   buy_tickets_with_total: defineRecord({ draw: U53, ticketCount: TICKET_COUNT, total: U64 }),
-});
+  withdraw_income: defineRecord({ validator: U32 }),
+};
+const ENCODED_OPERATION = defineVariant<EncodedOperation>(OPERATION_CODECS, [
+  MARKET_OPERATION_INDEX,
+]);
 
 export const OPERATION = mapCodec(ENCODED_OPERATION, mergeVariants, selectVariant);
 

@@ -24,7 +24,13 @@ const CREATED_KIND: Partial<Record<Operation['type'], RecordKind>> = {
   create_draw: 'draw',
   create_collection: 'collection',
 };
-const REGISTRY_OPERATIONS: Operation['type'][] = ['bond', 'exit', 'withdraw', 'submit_evidence'];
+const REGISTRY_OPERATIONS: Operation['type'][] = [
+  'bond',
+  'exit',
+  'withdraw',
+  'withdraw_income',
+  'submit_evidence',
+];
 
 /** Fails if the transaction of `plan` could apply in no state. */
 export function checkPlan(plan: Plan, isGroup: boolean): void {

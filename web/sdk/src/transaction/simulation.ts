@@ -242,6 +242,7 @@ export class Simulation {
       case 'bond':
       case 'exit':
       case 'withdraw':
+      case 'withdraw_income':
       case 'submit_evidence':
         return false;
       default:

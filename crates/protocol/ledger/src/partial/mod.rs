@@ -248,6 +248,10 @@ impl ValidatorRegistry for AcceptingRegistry {
         Ok(Amount(0))
     }
 
+    fn withdraw_income(&mut self, _: AccountId, _: ValidatorId) -> Result<Amount, Failure> {
+        Ok(Amount(0))
+    }
+
     fn submit_evidence(&mut self, _: &Evidence) -> Result<(), Failure> {
         Ok(())
     }

@@ -152,6 +152,7 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
         (Operation::Bond(decode_zeros()), 0, false),
         (Operation::Exit { validator }, 0, false),
         (Operation::Withdraw { validator }, 0, false),
+        (Operation::WithdrawIncome { validator }, 0, false),
         (Operation::SubmitEvidence(decode_zeros()), 0, false),
     ];
     for multiplier in [1, u64::from(MAX_PRICE_MULTIPLIER)] {

@@ -1,4 +1,4 @@
-//! The operations that accounts send: bond, exit, withdraw and evidence.
+//! The operations that accounts send: bond, exit, withdrawals and evidence.
 //!
 //! The order of the checks determines the receipt and is part of the protocol. The pairings come
 //! last, so that a transaction that fails a cheap check uses no quota.
@@ -70,6 +70,15 @@ impl ValidatorRegistry for BlockExecution<'_> {
         let lifecycle = self.state.registry.edit_lifecycle(validator);
         lifecycle.stage = ValidatorStage::Withdrawn;
         Ok(std::mem::take(&mut lifecycle.bond))
+    }
+
+    fn withdraw_income(
+        &mut self,
+        sender: AccountId,
+        validator: ValidatorId,
+    ) -> Result<Amount, Failure> {
+        self.state.get_owned_lifecycle(sender, validator)?;
+        Ok(self.take_income(validator))
     }
 
     fn submit_evidence(&mut self, evidence: &Evidence) -> Result<(), Failure> {

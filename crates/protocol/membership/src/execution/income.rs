@@ -1,6 +1,6 @@
 //! The pool of fees, and its distribution at the end of an epoch.
 
-use dervanta_types::Amount;
+use dervanta_types::{Amount, ValidatorId};
 
 use super::BlockExecution;
 use crate::participation::IncomeRecord;
@@ -61,5 +61,18 @@ impl BlockExecution<'_> {
             (record.signed_sample_count, record.added_signer_count) = (0, 0);
         }
         income.burned.0 += remainder;
+    }
+
+    /// Removes the unpaid income of the registered validator `id`, and returns it.
+    pub(super) fn take_income(&mut self, id: ValidatorId) -> Amount {
+        let State { registry, extension, .. } = &mut *self.state;
+        let (row_index, participation) = (registry.get_row_index(id), &mut extension.participation);
+        let unpaid_income = participation.income_records.get_or_default(row_index).unpaid_income;
+        // Before protocol version 4, the table must stay empty.
+        if unpaid_income > Amount(0) {
+            participation.income_records.edit_record(row_index).unpaid_income = Amount(0);
+            participation.income.unpaid.0 -= unpaid_income.0;
+        }
+        unpaid_income
     }
 }

@@ -130,6 +130,7 @@ impl Quotas {
                 | Operation::CancelDraw { .. }
                 | Operation::Exit { .. }
                 | Operation::Withdraw { .. }
+                | Operation::WithdrawIncome { .. }
                 | Operation::BurnItem { .. }
                 | Operation::ChangeKey { .. }
                 | Operation::SetRecoveryKey { .. }

@@ -208,3 +208,53 @@ fn missed_sample_counts_for_the_length_of_an_epoch() {
     run_samples(&mut chain, &[10, 10]);
     assert!(!chain.membership.has_missed_sample(ValidatorId(9)));
 }
+
+/// Returns the coins that [`OWNER`] gains from `operation`.
+fn measure_payment(chain: &mut TestChain, operation: Operation) -> u64 {
+    let balance = chain.ledger.get_account(OWNER).unwrap().balance;
+    assert_eq!(chain.execute_operation(OWNER, operation), APPLIED);
+    chain.ledger.get_account(OWNER).unwrap().balance.0 - balance.0
+}
+
+#[test]
+fn only_the_owner_withdraws_income_and_only_once() {
+    let mut chain = create_chain();
+    run_samples(&mut chain, &[10; 4]);
+    let create_withdrawal = |id| Operation::WithdrawIncome { validator: ValidatorId(id) };
+    for (sender, id, failure) in
+        [(OTHER_ACCOUNT, 3, Failure::NotValidatorOwner), (OWNER, 10, Failure::UnknownValidator)]
+    {
+        assert_eq!(
+            chain.execute_operation(sender, create_withdrawal(id)),
+            Outcome::Failed(failure)
+        );
+    }
+    let payments = [3, 3].map(|id| measure_payment(&mut chain, create_withdrawal(id)));
+    assert_eq!(payments, [get_participation(&chain, 3).total_income.0, 0]);
+    assert!(payments[0] >= FULL_PAY);
+}
+
+#[test]
+fn bond_returns_with_the_income_and_a_removed_row_burns_only_its_own() {
+    let parameters =
+        Parameters { epoch_length: EPOCH_LENGTH, group_lifetime: 30, ..create_parameters() };
+    let mut chain = TestChain::new(VALIDATOR_COUNT, parameters);
+    chain.block_reward = BLOCK_REWARD;
+    chain.advance_to(EPOCH_LENGTH - 1);
+    run_samples(&mut chain, &[10; 4]);
+    let incomes = Vec::from_iter((0..10).map(|id| get_participation(&chain, id).unpaid_income));
+    let initial_totals = chain.membership.get_participation().income;
+    chain.request_exits([1]);
+    let evidence = Operation::SubmitEvidence(create_evidence(0, chain.get_height()));
+    assert_eq!(chain.execute_operation(OWNER, evidence), APPLIED);
+    chain.advance_until(300, |chain| {
+        chain.get_status(1).unlock_height.is_some_and(|height| height.0 <= chain.get_height())
+    });
+    let payment = measure_payment(&mut chain, Operation::Withdraw { validator: ValidatorId(1) });
+    assert_eq!(payment, BOND.0 + incomes[1].0);
+
+    chain.advance_until(300, |chain| chain.membership.iter_validators().len() == 8);
+    let burned_coins = chain.membership.get_participation().income.burned.0;
+    assert_eq!(burned_coins, initial_totals.burned.0 + incomes[0].0);
+    assert!((2..10).all(|id| get_participation(&chain, id).unpaid_income == incomes[id as usize]));
+}

@@ -162,6 +162,7 @@ impl Operation {
             | Self::Bond(_)
             | Self::Exit { .. }
             | Self::Withdraw { .. }
+            | Self::WithdrawIncome { .. }
             | Self::SubmitEvidence(_)
             | Self::BurnItem { .. }
             | Self::RecoverAccount { .. }

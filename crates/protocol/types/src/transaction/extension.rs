@@ -202,7 +202,7 @@ impl TransactionBody {
         let entries = self.get_group_operations();
         match operation {
             // No write set covers the registry.
-            Bond(_) | Exit { .. } | Withdraw { .. } | SubmitEvidence(_) => {
+            Bond(_) | Exit { .. } | Withdraw { .. } | WithdrawIncome { .. } | SubmitEvidence(_) => {
                 return Err(FormError::RegistryOperationInGroup);
             }
             // Their work exceeds their size, and a later failure would leave it unpaid.

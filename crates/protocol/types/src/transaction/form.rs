@@ -113,6 +113,7 @@ impl Operation {
             | Self::Bond(_)
             | Self::Exit { .. }
             | Self::Withdraw { .. }
+            | Self::WithdrawIncome { .. }
             | Self::SubmitEvidence(_)
             | Self::SetRecoveryKey { .. } => Ok(()),
         }

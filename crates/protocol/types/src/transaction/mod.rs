@@ -156,6 +156,7 @@ impl TransactionBody {
             | Operation::Bond(_)
             | Operation::Exit { .. }
             | Operation::Withdraw { .. }
+            | Operation::WithdrawIncome { .. }
             | Operation::SubmitEvidence(_)
             | Operation::BurnItem { .. }
             | Operation::ChangeKey { .. }

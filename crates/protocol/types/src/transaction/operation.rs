@@ -140,6 +140,11 @@ pub enum Operation {
     },
     /// An operation on an asset, a listing with terms, a prize table or an offer.
     Market(Box<MarketOperation>),
+    /// Moves a validator's unpaid income to the sender, who must own it.
+    WithdrawIncome {
+        /// The validator.
+        validator: ValidatorId,
+    },
 }
 
 impl From<MarketOperation> for Operation {
@@ -174,7 +179,7 @@ impl Operation {
         use Operation::*;
 
         match self {
-            Market(_) => ProtocolVersion::V4,
+            Market(_) | WithdrawIncome { .. } => ProtocolVersion::V4,
             CreateDraw(_) | CreateDrawWithRules { .. } if self.uses_market() => ProtocolVersion::V4,
             CreateAccount { .. }
             | Transfer { .. }
@@ -219,6 +224,7 @@ impl Operation {
             | Self::Bond(_)
             | Self::Exit { .. }
             | Self::Withdraw { .. }
+            | Self::WithdrawIncome { .. }
             | Self::SubmitEvidence(_)
             | Self::BurnItem { .. }
             | Self::ChangeKey { .. }
@@ -247,6 +253,7 @@ impl Operation {
             | Self::Bond(_)
             | Self::Exit { .. }
             | Self::Withdraw { .. }
+            | Self::WithdrawIncome { .. }
             | Self::SubmitEvidence(_)
             | Self::BurnItem { .. }
             | Self::ChangeKey { .. }
@@ -277,6 +284,7 @@ impl Operation {
             | Self::Bond(_)
             | Self::Exit { .. }
             | Self::Withdraw { .. }
+            | Self::WithdrawIncome { .. }
             | Self::SubmitEvidence(_)
             | Self::BurnItem { .. }
             | Self::SetRecoveryKey { .. }

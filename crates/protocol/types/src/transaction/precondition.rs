@@ -244,6 +244,7 @@ impl TransactionBody {
                 | Bond(_)
                 | Exit { .. }
                 | Withdraw { .. }
+                | WithdrawIncome { .. }
                 | SubmitEvidence(_)
                 | CreateCollection(_)
                 | MintEditions { .. } => {}

@@ -126,6 +126,7 @@ fn list_id_fields(operation: &mut Operation) -> Vec<IdField<'_>> {
         | Bond(_)
         | Exit { .. }
         | Withdraw { .. }
+        | WithdrawIncome { .. }
         | SubmitEvidence(_)
         | ChangeKey { .. }
         | SetRecoveryKey { .. }
@@ -239,6 +240,7 @@ impl GroupOperation {
             | Bond(_)
             | Exit { .. }
             | Withdraw { .. }
+            | WithdrawIncome { .. }
             | SubmitEvidence(_)
             | BurnItem { .. }
             | ChangeKey { .. }

@@ -88,6 +88,7 @@ impl<'a> Dependencies<'a> {
             Bond(_) => self.add_note(account, "the payment of the bond"),
             Exit { .. } => self.add_note(account, "the exit of a validator"),
             Withdraw { .. } => self.add_note(account, "the return of the bond"),
+            WithdrawIncome { .. } => self.add_note(account, "the validator's unpaid income"),
             SubmitEvidence(_) => self.add_note(account, "the slashing of a validator"),
             // The transaction alone determines their effects.
             CreateAccount { .. }

@@ -252,7 +252,11 @@ fn names_the_effects_on_validators_as_omissions() {
     use dervanta_ledger_fixture::fixture::build_transaction;
 
     let validator = ValidatorId(0);
-    for operation in [Operation::Exit { validator }, Operation::Withdraw { validator }] {
+    for operation in [
+        Operation::Exit { validator },
+        Operation::Withdraw { validator },
+        Operation::WithdrawIncome { validator },
+    ] {
         let effects =
             compute_effects(&build_transaction(1, 1, 0, operation).body, &Records::default());
         assert_eq!(

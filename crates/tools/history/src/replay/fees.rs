@@ -109,6 +109,7 @@ impl Model {
             | Operation::Bond(_)
             | Operation::Exit { .. }
             | Operation::Withdraw { .. }
+            | Operation::WithdrawIncome { .. }
             | Operation::SubmitEvidence(_)
             | Operation::BurnItem { .. }
             | Operation::ChangeKey { .. }

@@ -101,6 +101,7 @@ impl Model {
                 | Operation::Bond(_)
                 | Operation::Exit { .. }
                 | Operation::Withdraw { .. }
+                | Operation::WithdrawIncome { .. }
                 | Operation::SubmitEvidence(_)
                 | Operation::BurnItem { .. }
                 | Operation::SetRecoveryKey { .. }
@@ -126,6 +127,7 @@ impl Model {
                 | Operation::Bond(_)
                 | Operation::Exit { .. }
                 | Operation::Withdraw { .. }
+                | Operation::WithdrawIncome { .. }
                 | Operation::SubmitEvidence(_)
                 | Operation::BurnItem { .. }
                 | Operation::CreateCollection(_)
@@ -190,6 +192,7 @@ fn replace_references(operation: &mut Operation, mut reference_mask: u32, create
         | Bond(_)
         | Exit { .. }
         | Withdraw { .. }
+        | WithdrawIncome { .. }
         | SubmitEvidence(_)
         | ChangeKey { .. }
         | SetRecoveryKey { .. }

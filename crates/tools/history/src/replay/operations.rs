@@ -139,10 +139,19 @@ impl Model {
                 let bond = registry.withdraw_bond(sender, validator)?.0;
                 self.bonds.bonded.0 -= bond;
                 self.credit_account(sender, bond);
+                self.pay_income(sender, registry.withdraw_income(sender, validator)?);
+            }
+            Operation::WithdrawIncome { validator } => {
+                self.pay_income(sender, registry.withdraw_income(sender, validator)?);
             }
             Operation::SubmitEvidence(ref evidence) => registry.submit_evidence(evidence)?,
         }
         Ok(Created::Nothing)
+    }
+
+    fn pay_income(&mut self, owner: AccountId, Amount(income): Amount) {
+        self.pooled -= income;
+        self.credit_account(owner, income);
     }
 
     /// Returns the collection of `item`, if its sale by its current owner pays a royalty.

@@ -56,6 +56,7 @@ pub(super) fn measure_operation(operation: &Operation) -> u64 {
         | Operation::Bond(_)
         | Operation::Exit { .. }
         | Operation::Withdraw { .. }
+        | Operation::WithdrawIncome { .. }
         | Operation::SubmitEvidence(_)
         | Operation::BurnItem { .. }
         | Operation::RecoverAccount { .. }

@@ -61,6 +61,7 @@ pub fn list_transactions() -> Value {
         describe_bond("node.example.org:7000"),
         json!({"exit": {"validator": 9_999}}),
         json!({"withdraw": {"validator": 9_999}}),
+        json!({"withdraw_income": {"validator": 9_999}}),
         describe_evidence(
             json!({"proposals": [[first_id, proposal_signature], [second_id, proposal_signature]]}),
         ),
