@@ -11,6 +11,8 @@ use dervanta_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Ticket;
+
 /// A ranked validator's offer of a block in one view.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
@@ -22,6 +24,8 @@ pub struct Proposal {
     pub header: Arc<Header>,
     /// Identity signature on [`compute_proposal_payload`](dervanta_types::compute_proposal_payload).
     pub signature: Ed25519Signature,
+    /// Proves the signer's rank, unless that is public.
+    pub ticket: Option<Ticket>,
 }
 
 /// A group's choice of a block in one view.
@@ -114,7 +118,7 @@ pub struct Status {
     pub has_beacon: bool,
     /// Whether it holds a commit certificate for `height`.
     pub has_commit_certificate: bool,
-    /// Number of proposals that it holds for each rank of `view`; two prove equivocation.
+    /// Number of proposals that it holds for each rank index of `view`.
     pub proposal_counts: [u8; crate::RANK_COUNT],
     /// Number of notarizations that it holds for `view`.
     pub notarization_count: u8,

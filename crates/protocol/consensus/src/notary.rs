@@ -5,6 +5,7 @@ use std::time::Duration;
 use dervanta_overlay::Clock;
 use dervanta_types::BlockId;
 
+use crate::Rank;
 use crate::timing::ViewSchedule;
 
 /// A justified proposal whose signer has not equivocated. A lower value is preferred.
@@ -14,7 +15,7 @@ pub(crate) struct Candidate {
     pub is_backdated: bool,
     /// Whether the block is fresh, and omits batches that the local node has held for long.
     pub is_incomplete: bool,
-    pub rank: usize,
+    pub rank: Rank,
     pub block_id: BlockId,
 }
 
@@ -33,7 +34,7 @@ pub(crate) struct Notary {
 }
 
 impl Notary {
-    pub fn has_signed(&self, rank: usize) -> bool {
+    pub fn has_signed(&self, rank: Rank) -> bool {
         self.signed_candidates.iter().any(|signed| signed.rank == rank)
     }
 

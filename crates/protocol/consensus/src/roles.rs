@@ -5,32 +5,21 @@ use std::sync::Arc;
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{ChainId, Height, Parameters, ValidatorId, View};
+use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
 use crate::{Grid, SigningGroup, ValidatorSet};
 
-/// Number of ranks that get a turn before a view times out. With 30% faulty, all of them are
-/// faulty in one view of two million.
-pub const RANK_COUNT: usize = 12;
-/// Number of ranks that propose at the round's end. With 30% faulty, all of them are faulty in one
-/// view of 400.
-pub(crate) const EARLY_RANK_COUNT: usize = 5;
 const COLLECTOR_COUNT: usize = 8;
 const AGGREGATOR_COUNT: usize = 6;
 /// Retries add one of this many further sets of recipients. With 30% faulty, 32 collectors are all
 /// faulty with probability 2^-55, which is about the chance that a group cannot sign.
 const BACKUP_SET_COUNT: usize = 3;
 
-/// Returns the first ranks of the shuffle of `validators` for `view`.
-pub fn rank_proposers(
-    randomness: &Hash,
-    view: View,
-    validators: &[ValidatorId],
+pub(crate) fn sample_validators(
+    seed: Hash,
+    population: &[ValidatorId],
+    count: usize,
 ) -> Vec<ValidatorId> {
-    sample_validators(hash_value("dervanta/ranks", &(randomness, view)), validators, RANK_COUNT)
-}
-
-fn sample_validators(seed: Hash, population: &[ValidatorId], count: usize) -> Vec<ValidatorId> {
     let indices = Sampler::new(seed).sample_distinct(population.len() as u64, count);
     indices.into_iter().map(|index| population[index as usize]).collect()
 }

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{Bitmap, ValidatorId, compute_threshold};
 
-use crate::{RANK_COUNT, SigningGroup, Subject};
+use crate::{SigningGroup, Subject};
+
+/// A correct member signs at most one block in each share interval, of which a view has 30.
+const MAX_BLOCKS_PER_MEMBER: usize = 32;
 
 /// The work of turning shares into a verified group signature.
 pub struct CombineJob {
@@ -92,9 +95,8 @@ impl ShareCollector {
             return;
         }
         if matches!(subject, Subject::Notarization(..)) {
-            // A correct member signs at most once for each rank.
             let count = self.notarization_counts.entry(sender).or_default();
-            if *count == RANK_COUNT {
+            if *count == MAX_BLOCKS_PER_MEMBER {
                 return;
             }
             *count += 1;

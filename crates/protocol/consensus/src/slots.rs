@@ -1,19 +1,20 @@
 //! The slots of one view: each rank's proposal, and the notarizations.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View};
 
 use crate::notary::Notary;
 use crate::timing::ViewSchedule;
-use crate::{Artifact, Finality, Notarization, Proposal, RANK_COUNT};
+use crate::{Artifact, Finality, Notarization, Proposal, RANK_COUNT, Rank, Ticket};
 
 /// More notarizations than this add nothing: two already shorten the view timer.
 const MAX_NOTARIZATION_COUNT: usize = 4;
 
 /// What one ranked validator has published.
+#[derive(Default)]
 pub(crate) struct Slot {
-    pub proposer: ValidatorId,
     /// At most two, which prove equivocation.
     pub proposals: Vec<(BlockId, Proposal)>,
 }
@@ -32,7 +33,7 @@ impl Slot {
     pub fn build_evidence(&self) -> Option<Box<Evidence>> {
         let [(first_id, first), (second_id, second)] = &self.proposals[..] else { return None };
         Some(Box::new(Evidence {
-            offender: self.proposer,
+            offender: first.signer,
             height: first.header.height,
             view: first.view,
             conflict: Conflict::Proposals([
@@ -51,8 +52,10 @@ impl Slot {
 pub(crate) struct Slots {
     pub view: View,
     pub schedule: ViewSchedule,
-    /// Indexed by rank.
-    pub ranks: Vec<Slot>,
+    /// The public ranks, and the private ones that have proposed.
+    pub ranks: BTreeMap<Rank, Slot>,
+    /// The local validator's ticket, once a private rank may be needed.
+    pub own_ticket: Option<Ticket>,
     /// In order of arrival.
     pub notarizations: Vec<Notarization>,
     pub notary: Notary,
@@ -69,12 +72,13 @@ impl Slots {
         ranking: Vec<ValidatorId>,
         carried_id: Option<BlockId>,
     ) -> Self {
-        let create_slot = |proposer| Slot { proposer, proposals: Vec::new() };
-        let ranks = ranking.into_iter().map(create_slot).collect();
+        let create_slot = |(index, proposer)| (Rank::from_index(index, proposer), Slot::default());
+        let ranks = ranking.into_iter().enumerate().map(create_slot).collect();
         Self {
             view,
             schedule,
             ranks,
+            own_ticket: None,
             notarizations: Vec::new(),
             notary: Notary::default(),
             is_split: false,
@@ -82,13 +86,21 @@ impl Slots {
         }
     }
 
-    pub fn find_rank(&self, validator: ValidatorId) -> Option<usize> {
-        self.ranks.iter().position(|slot| slot.proposer == validator)
+    /// Returns the rank of `validator`, if it is public or a proposal has proven it.
+    pub fn find_rank(&self, validator: ValidatorId) -> Option<Rank> {
+        self.ranks.keys().copied().find(|rank| rank.proposer == validator)
+    }
+
+    /// Stores a verified proposal of `rank`, and returns its slot.
+    pub fn add_proposal(&mut self, rank: Rank, block_id: BlockId, proposal: Proposal) -> &Slot {
+        let slot = self.ranks.entry(rank).or_default();
+        slot.proposals.push((block_id, proposal));
+        slot
     }
 
     /// Returns the proposal of `block_id` with the best rank.
     pub fn find_proposal(&self, block_id: &BlockId) -> Option<&Proposal> {
-        let mut proposals = self.ranks.iter().flat_map(|slot| &slot.proposals);
+        let mut proposals = self.ranks.values().flat_map(|slot| &slot.proposals);
         proposals.find(|(held_id, _)| held_id == block_id).map(|(_, proposal)| proposal)
     }
 
@@ -102,7 +114,8 @@ impl Slots {
 
     /// Returns the proposals that validators may have prepared without a notarization.
     pub fn iter_early_proposals(&self) -> impl Iterator<Item = &(BlockId, Proposal)> {
-        self.ranks[0].proposals.iter().filter(|_| self.view == View(0))
+        let is_early = |(rank, _): &(&Rank, _)| rank.index == 0 && self.view == View(0);
+        self.ranks.iter().take_while(is_early).flat_map(|(_, slot): (_, &Slot)| &slot.proposals)
     }
 
     /// Returns whether a notarization of `block_id` would be new.
@@ -135,6 +148,10 @@ impl Slots {
     }
 
     pub fn count_proposals(&self) -> [u8; RANK_COUNT] {
-        std::array::from_fn(|rank| self.ranks.get(rank).map_or(0, |s| s.proposals.len() as u8))
+        let mut counts = [0u8; RANK_COUNT];
+        for (rank, slot) in &self.ranks {
+            counts[rank.index] = counts[rank.index].saturating_add(slot.proposals.len() as u8);
+        }
+        counts
     }
 }

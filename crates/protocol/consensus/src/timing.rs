@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_types::{Parameters, View};
 
-use crate::roles::{EARLY_RANK_COUNT, RANK_COUNT};
+use crate::ranks::{PUBLIC_RANK_COUNT, RANK_COUNT};
 
 const RECOVERY_VIEW_PERIOD: u32 = 4;
 /// The rank delay grows only after this view, since faulty proposers can split the first few.
@@ -163,7 +163,7 @@ impl ViewSchedule {
     }
 }
 
-/// Returns the turn of `rank`, which is above 0. The early ranks share the first.
+/// Returns the turn of `rank`, which is above 0. The public ranks share the first.
 fn count_rank_delays(rank: usize) -> u32 {
-    1 + (rank + 1).saturating_sub(EARLY_RANK_COUNT) as u32
+    1 + (rank + 1).saturating_sub(PUBLIC_RANK_COUNT) as u32
 }

@@ -26,6 +26,7 @@ pub enum Behaviour {
     UnfinishedProposal,
     InvalidBatch,
     EarlyProposal,
+    FalseTickets,
     BackdatedProposal,
     BorderlineProposal,
     OmitLanes,
@@ -136,11 +137,11 @@ fn parse_behaviour(name: &str) -> Result<Behaviour> {
 /// heights to have an effect.
 pub fn sample_behaviours(sampler: &mut Sampler) -> BTreeSet<Behaviour> {
     use Behaviour::{
-        ForgeTransactions, FreeRide, HideVotes, InvalidShares, InvalidVotes, Random, StayLive,
+        FalseTickets, ForgeTransactions, FreeRide, HideVotes, InvalidShares, InvalidVotes, Random, StayLive,
     };
     let mut candidates = Behaviour::value_variants().to_vec();
     candidates.retain(|behaviour| {
-        ![ForgeTransactions, InvalidShares, InvalidVotes, Random, FreeRide, HideVotes, StayLive]
+        ![FalseTickets, ForgeTransactions, InvalidShares, InvalidVotes, Random, FreeRide, HideVotes, StayLive]
             .contains(behaviour)
     });
     let indices = sampler.sample_distinct(candidates.len() as u64, RANDOM_MIX_SIZE);

@@ -98,9 +98,14 @@ impl Membership {
         &self.groups[self.get_group_index(height)].0
     }
 
-    /// Returns the ranked proposers of a view.
+    /// Returns the public ranks of a view, if every validator is live.
     pub fn get_ranking(&self, height: Height, view: View) -> Vec<ValidatorId> {
-        rank_proposers(&self.get_randomness(height), view, self.get_validators(height).get_ids())
+        rank_proposers(
+            &self.get_randomness(height),
+            view,
+            self.get_validators(height).get_ids(),
+            &Default::default(),
+        )
     }
 
     pub(crate) fn get_group_index(&self, height: Height) -> usize {

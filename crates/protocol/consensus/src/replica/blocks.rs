@@ -214,7 +214,7 @@ impl Replica {
     /// Has the host execute the likely block during the votes: rank 0's, or the notarized one.
     pub(super) fn prepare_execution(&mut self, ranking: &Ranking) {
         let notarization = self.round.get_slots().and_then(|slots| slots.notarizations.first());
-        let best = ranking.eligible_candidates.first().filter(|best| best.rank == 0);
+        let best = ranking.eligible_candidates.first().filter(|best| best.rank.index == 0);
         if let Some(block_id) =
             notarization.map(|held| held.block_id).or(best.map(|best| best.block_id))
             && self.round.speculative_block_id != Some(block_id)

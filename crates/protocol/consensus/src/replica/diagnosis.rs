@@ -165,7 +165,7 @@ impl Replica {
             None => PauseReason::Beacon,
             Some(_) if awaits_commit => PauseReason::Commit,
             Some(slots) if !slots.notarizations.is_empty() => PauseReason::Prepare,
-            Some(slots) if slots.ranks.iter().any(|slot| slot.get_proposal().is_some()) => {
+            Some(slots) if slots.ranks.values().any(|slot| slot.get_proposal().is_some()) => {
                 PauseReason::Notarization
             }
             Some(_) => PauseReason::Proposal,

@@ -9,23 +9,63 @@ use dervanta_types::{
 
 use super::Replica;
 use super::dispatch::Verdict;
-use super::round::PendingBlock;
+use super::round::{PendingBlock, Round, Selection};
+use crate::environment::Environment;
 use crate::timing::is_recovery_view;
-use crate::{Action, Artifact, Proposal, SafetyRecord};
+use crate::{
+    Action, Artifact, PUBLIC_RANK_COUNT, Proposal, Rank, SafetyRecord, TicketInput, TicketRole,
+};
 
 /// With 30% faulty, a proposal misses 0.5% of the columns, which status messages then repair.
 const PROPOSAL_RELAY_COUNT: usize = 6;
+
+impl Round {
+    /// Returns the local validator's rank. Its ticket is drawn only when the first private rank is
+    /// due, so a view that is notarized before then needs none.
+    fn find_local_rank(&mut self, env: &mut Environment) -> Option<Rank> {
+        let Selection { slots, randomness, .. } = self.selection.as_mut()?;
+        let validators = &self.context.validators;
+        validators.get_position(env.local_id)?;
+        // A proposal from before a restart can have proven a private rank, which still needs its ticket.
+        let public_rank =
+            slots.find_rank(env.local_id).filter(|rank| rank.index < PUBLIC_RANK_COUNT);
+        public_rank.or_else(|| {
+            if !env.clock.has_reached(slots.schedule.get_proposal_time(PUBLIC_RANK_COUNT)) {
+                return None;
+            }
+            let input = TicketInput { randomness: *randomness, role: TicketRole::Rank(slots.view) };
+            let sign_ticket = || input.sign_ticket(&self.context, &*env.signer);
+            let ticket = slots.own_ticket.get_or_insert_with(sign_ticket);
+            Rank::from_ticket(ticket, env.local_id, validators.get_ids().len())
+        })
+    }
+
+    /// Returns the rank of a proposal of the current view, unless it has none or a false one. Each
+    /// ticket costs one pairing check, whatever the number of copies.
+    fn verify_rank(&self, Proposal { signer, ticket, .. }: &Proposal) -> Option<Rank> {
+        let Selection { slots, randomness, .. } = self.selection.as_ref()?;
+        if let Some(rank) = slots.find_rank(*signer) {
+            let held_ticket =
+                slots.ranks[&rank].proposals.first().and_then(|(_, held)| held.ticket);
+            return (*ticket == held_ticket).then_some(rank);
+        }
+        let input = TicketInput { randomness: *randomness, role: TicketRole::Rank(slots.view) };
+        let ticket = ticket.as_ref()?;
+        Rank::from_ticket(ticket, *signer, self.context.validators.get_ids().len())
+            .filter(|_| input.verify_ticket(&self.context, *signer, ticket))
+    }
+}
 
 impl Replica {
     /// Proposes once the local rank's time has come, unless a better rank supersedes it.
     pub(super) fn propose_block(&mut self) {
         let Some(slots) = self.round.get_slots() else { return };
-        let Some(rank) = slots.find_rank(self.env.local_id) else { return };
-        let safety = self.safety.get_height(self.round.height);
-        if safety.proposed_view >= Some(slots.view)
-            || !slots.notarizations.is_empty()
-            || !self.env.clock.has_reached(slots.schedule.get_proposal_time(rank))
-        {
+        let (safety, schedule) = (self.safety.get_height(self.round.height), slots.schedule);
+        if safety.proposed_view >= Some(slots.view) || !slots.notarizations.is_empty() {
+            return;
+        }
+        let Some(rank) = self.round.find_local_rank(&mut self.env) else { return };
+        if !self.env.clock.has_reached(schedule.get_proposal_time(rank.index)) {
             return;
         }
         let is_fresh = safety.finality.get_skip_floor() == View(0);
@@ -35,7 +75,7 @@ impl Replica {
             return;
         }
         let header = if is_fresh {
-            self.build_header(rank == 0 || !is_recovery_view(self.get_view()))
+            self.build_header(rank.index == 0 || !is_recovery_view(self.get_view()))
         } else {
             repeated_id.and_then(|block_id| self.round.get_header(&block_id).cloned())
         };
@@ -74,31 +114,33 @@ impl Replica {
         }))
     }
 
-    fn sign_proposal(&mut self, rank: usize, header: Arc<Header>) {
+    fn sign_proposal(&mut self, rank: Rank, header: Arc<Header>) {
         let (height, view, block_id) = (self.round.height, self.get_view(), header.compute_id());
         self.fence.record_signature(height);
         self.persist_record(SafetyRecord::Proposal(height, view));
         let env = &mut self.env;
         let payload = compute_proposal_payload(&env.chain_id, height, view, &block_id);
         let signature = env.signer.sign_identity(PROPOSAL_NAMESPACE, &payload.0);
-        let proposal = Proposal { view, signer: env.local_id, header: header.clone(), signature };
+        let ticket = self.round.get_slots().and_then(|slots| slots.own_ticket);
+        let proposal =
+            Proposal { view, signer: env.local_id, header: header.clone(), signature, ticket };
         env.broadcast_artifact(&Artifact::Proposal(proposal.clone()), PROPOSAL_RELAY_COUNT);
         self.round.blocks.entry(block_id).or_insert(PendingBlock::new(header, None));
         if let Some(selection) = &mut self.round.selection {
-            selection.slots.ranks[rank].proposals.push((block_id, proposal));
+            selection.slots.add_proposal(rank, block_id, proposal);
         }
     }
 
     pub(super) fn handle_proposal(&mut self, peer: ValidatorId, proposal: &Proposal) -> Verdict {
-        let Proposal { view, signer, header, signature } = proposal;
+        let Proposal { view, signer, header, signature, .. } = proposal;
         let Some(slots) = self.round.get_slots().filter(|slots| slots.view == *view) else {
             return Verdict::Ignored;
         };
         let (height, block_id) = (header.height, header.compute_id());
-        let Some(rank) = slots.find_rank(*signer) else {
+        let Some(rank) = self.round.verify_rank(proposal) else {
             return Verdict::Invalid(BanCause::UnrankedProposer { height, view: *view, block_id });
         };
-        if !slots.ranks[rank].accepts_proposal(&block_id) {
+        if slots.ranks.get(&rank).is_some_and(|slot| !slot.accepts_proposal(&block_id)) {
             return Verdict::Ignored;
         }
         let payload = compute_proposal_payload(&self.env.chain_id, header.height, *view, &block_id);
@@ -121,11 +163,10 @@ impl Replica {
             self.handle_missing_record(SafetyRecord::Proposal(height, *view));
         }
         if let Some(selection) = &mut self.round.selection {
-            selection.slots.ranks[rank].proposals.push((block_id, proposal.clone()));
+            let slot = selection.slots.add_proposal(rank, block_id, proposal.clone());
             // Every node sees the equivocation, and a few reports of it are enough.
             if selection.vote_roles.collectors.is_primary(self.env.local_id) {
-                let evidence = selection.slots.ranks[rank].build_evidence();
-                self.env.actions.extend(evidence.map(Action::ReportEvidence));
+                self.env.actions.extend(slot.build_evidence().map(Action::ReportEvidence));
             }
         }
         Verdict::Accepted

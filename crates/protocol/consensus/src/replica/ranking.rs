@@ -3,8 +3,8 @@
 use dervanta_types::BlockId;
 
 use super::Replica;
-use crate::Justification;
 use crate::notary::Candidate;
+use crate::{Justification, Rank};
 
 /// The proposals whose turn has come, until the view has a notarization.
 #[derive(Default)]
@@ -23,9 +23,12 @@ impl Replica {
         let mut is_held_back = false;
         for candidate in self.list_candidates() {
             let Candidate { rank, block_id, .. } = candidate;
-            let hold_deadline = schedule.get_hold_deadline(rank);
-            let turn_time =
-                if candidate.is_preferred() { schedule.get_turn_time(rank) } else { hold_deadline };
+            let hold_deadline = schedule.get_hold_deadline(rank.index);
+            let turn_time = if candidate.is_preferred() {
+                schedule.get_turn_time(rank.index)
+            } else {
+                hold_deadline
+            };
             if !self.env.clock.has_reached(turn_time) || !self.is_block_signable(&block_id) {
                 continue;
             }
@@ -42,12 +45,12 @@ impl Replica {
 
     /// Returns whether a better rank is about to be notarized, so that a proposal of `rank` is not
     /// worth making, relaying or fetching.
-    pub(super) fn is_rank_superseded(&mut self, ranking: &Ranking, rank: usize) -> bool {
+    pub(super) fn is_rank_superseded(&mut self, ranking: &Ranking, rank: Rank) -> bool {
         let Some(slots) = self.round.get_slots() else { return false };
         ranking.eligible_candidates.first().is_some_and(|best| {
             best.is_preferred()
                 && best.rank < rank
-                && !self.env.clock.has_reached(slots.schedule.get_hold_deadline(best.rank))
+                && !self.env.clock.has_reached(slots.schedule.get_hold_deadline(best.rank.index))
         })
     }
 
@@ -58,7 +61,7 @@ impl Replica {
         let inclusion_list =
             std::cell::LazyCell::new(|| self.lanes.build_inclusion_list(schedule.inclusion_cutoff));
         let mut candidates = Vec::new();
-        for (rank, slot) in slots.ranks.iter().enumerate() {
+        for (&rank, slot) in &slots.ranks {
             let Some(&(block_id, ref proposal)) = slot.get_proposal() else { continue };
             let header = &proposal.header;
             let is_fresh = match self.find_justification(&block_id) {

@@ -114,8 +114,9 @@ impl Replica {
         let Some(slots) = round.get_slots().filter(|slots| slots.view == status.view) else {
             return artifacts;
         };
-        for (slot, &count) in slots.ranks.iter().zip(&status.proposal_counts) {
-            if slot.proposals.len() > usize::from(count) {
+        let proposal_counts = slots.count_proposals();
+        for (rank, slot) in &slots.ranks {
+            if proposal_counts[rank.index] > status.proposal_counts[rank.index] {
                 let proposals = slot.proposals.iter().map(|(_, proposal)| proposal.clone());
                 artifacts.extend(proposals.map(Artifact::Proposal));
             }

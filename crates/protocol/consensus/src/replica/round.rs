@@ -16,7 +16,8 @@ use crate::aggregator::Aggregator;
 use crate::collector::Collector;
 use crate::environment::Environment;
 use crate::proposer_batches::ProposerBatches;
-use crate::roles::{EARLY_RANK_COUNT, GroupRoles, VoteRoles, rank_proposers};
+use crate::ranks::rank_proposers;
+use crate::roles::{GroupRoles, VoteRoles};
 use crate::shares::ShareCollector;
 use crate::slots::Slots;
 use crate::timing::{ViewDelay, ViewSchedule};
@@ -46,7 +47,7 @@ pub(super) struct Selection {
     pub vote_roles: VoteRoles,
     /// The current view.
     pub slots: Slots,
-    randomness: Hash,
+    pub randomness: Hash,
 }
 
 pub(super) struct Round {
@@ -232,8 +233,13 @@ impl Round {
         let awaits_signature = self.context.needs_state_signature && view.get_previous().is_none();
         let entry_time = now + env.timing.network_delay * 3 / 2 * u32::from(awaits_signature);
         let schedule = ViewSchedule::new(&env.timing, view, entry_time, round_end, delay);
-        let ranking = rank_proposers(randomness, view, self.context.validators.get_ids());
-        let proposers = ranking.iter().copied().take(EARLY_RANK_COUNT).collect();
+        let ranking = rank_proposers(
+            randomness,
+            view,
+            self.context.validators.get_ids(),
+            &self.context.role_candidates,
+        );
+        let proposers = ranking.clone();
         env.send_lane_request(LaneRequest::SetProposers { height: self.height, proposers });
         Slots::new(view, schedule, ranking, carried_id)
     }

@@ -60,8 +60,9 @@ impl Replica {
         } else if let Some(slots) = self.round.get_slots()
             && slots.notarizations.is_empty()
         {
-            let ranks = (0..slots.ranks.len()).filter(|&rank| slots.notary.has_signed(rank));
-            let proposals = ranks.filter_map(|rank| slots.ranks[rank].get_proposal());
+            let signed_slots =
+                slots.ranks.iter().filter(|(rank, _)| slots.notary.has_signed(**rank));
+            let proposals = signed_slots.filter_map(|(_, slot)| slot.get_proposal());
             let block_ids = proposals.map(|&(block_id, _)| block_id).chain(slots.carried_id);
             subjects.extend(block_ids.map(|id| Subject::Notarization(height, slots.view, id)));
         }

@@ -40,7 +40,7 @@ impl Replica {
         if let Some(best) = ranking.eligible_candidates.first() {
             self.store_block(best.block_id);
             block_ids.extend(
-                (is_early && best.rank == 0 && best.is_preferred()).then_some(best.block_id),
+                (is_early && best.rank.index == 0 && best.is_preferred()).then_some(best.block_id),
             );
         }
         for block_id in block_ids {

@@ -18,3 +18,4 @@ mod stall;
 mod subscriptions;
 mod support;
 mod surcharges;
+mod tickets;

@@ -22,9 +22,26 @@ fn run_until_proposal(host: &mut Host) -> Arc<Header> {
 
 #[test]
 fn early_ranks_propose_together_and_later_ones_in_turn() {
-    let timestamps_ms = [0, 1, 4, 5, 6]
-        .map(|rank| run_until_proposal(&mut Host::new(get_proposer(rank))).timestamp_ms);
-    assert_eq!(timestamps_ms, [5000, 5200, 5200, 5700, 6200]);
+    let timestamps_ms =
+        [0, 1, 4].map(|rank| run_until_proposal(&mut Host::new(get_proposer(rank))).timestamp_ms);
+    assert_eq!(timestamps_ms, [5000, 5200, 5200]);
+    let private_ranks = list_private_ranks(get_randomness());
+    assert!((8..32).contains(&private_ranks.len()));
+    for (rank, _) in private_ranks {
+        let header = run_until_proposal(&mut Host::new(rank.proposer));
+        assert_eq!(header.timestamp_ms, 5700 + 500 * (rank.index as u64 - 5));
+    }
+}
+
+#[test]
+fn public_ranks_skip_a_validator_that_is_not_live_and_private_ones_do_not() {
+    let (best_rank, _) = list_private_ranks(get_randomness())[0];
+    let candidates = RoleCandidates::new(vec![get_proposer(0), best_rank.proposer], Vec::new());
+    let timestamps_ms = [get_proposer(1), best_rank.proposer].map(|id| {
+        let mut host = Host::start_with(id, |context| context.role_candidates = candidates.clone());
+        run_until_proposal(&mut host).timestamp_ms
+    });
+    assert_eq!(timestamps_ms, [5000, 5700 + 500 * (best_rank.index as u64 - 5)]);
 }
 
 #[test]

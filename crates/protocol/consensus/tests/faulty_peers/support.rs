@@ -1,6 +1,6 @@
 //! A replica at height 1.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use dervanta_consensus::*;
@@ -103,9 +103,37 @@ pub fn get_randomness() -> Hash {
     compute_randomness(&CHAIN_ID, Some(&compute_beacon(Height(1))))
 }
 
-/// Returns the validator that has `rank` in view 0.
+/// Returns the validator that has the best rank but `rank` in view 0.
 pub fn get_proposer(rank: usize) -> ValidatorId {
-    rank_proposers(&get_randomness(), View(0), &list_validators())[rank]
+    list_proposers(get_randomness())[rank].0
+}
+
+pub fn sign_ticket(holder: ValidatorId, randomness: Hash, role: TicketRole) -> Ticket {
+    static CONTEXT: LazyLock<HeightContext> = LazyLock::new(|| create_context(ValidatorId(0)));
+    TicketInput { randomness, role }.sign_ticket(&CONTEXT, &get_secret(holder))
+}
+
+/// Returns the private ranks of view 0, the best first.
+pub fn list_private_ranks(randomness: Hash) -> Vec<(Rank, Ticket)> {
+    let draw_rank = |id| {
+        let ticket = sign_ticket(id, randomness, TicketRole::Rank(View(0)));
+        Some((Rank::from_ticket(&ticket, id, VALIDATOR_COUNT as usize)?, ticket))
+    };
+    let mut ranks = Vec::from_iter(list_validators().into_iter().filter_map(draw_rank));
+    ranks.retain(|(rank, _)| !list_public_proposers(randomness).contains(&rank.proposer));
+    ranks.sort_by_key(|&(rank, _)| rank);
+    ranks
+}
+
+/// Returns the proposers of view 0 with their tickets, the best first.
+fn list_proposers(randomness: Hash) -> Vec<(ValidatorId, Option<Ticket>)> {
+    let holders = list_private_ranks(randomness).into_iter();
+    let holders = holders.map(|(rank, ticket)| (rank.proposer, Some(ticket)));
+    list_public_proposers(randomness).into_iter().map(|id| (id, None)).chain(holders).collect()
+}
+
+fn list_public_proposers(randomness: Hash) -> Vec<ValidatorId> {
+    rank_proposers(&randomness, View(0), &list_validators(), &Default::default())
 }
 
 pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
@@ -209,9 +237,19 @@ impl Host {
         rank: usize,
         edit_header: impl FnOnce(&mut Header),
     ) -> BlockId {
+        let beacon = compute_beacon(self.context.get_height());
+        let (signer, ticket) = list_proposers(compute_randomness(&CHAIN_ID, Some(&beacon)))[rank];
+        self.deliver_proposal_of(signer, ticket, edit_header)
+    }
+
+    /// Like [`Self::deliver_proposal`], for any `signer` and `ticket`.
+    pub fn deliver_proposal_of(
+        &mut self,
+        signer: ValidatorId,
+        ticket: Option<Ticket>,
+        edit_header: impl FnOnce(&mut Header),
+    ) -> BlockId {
         let (context, beacon) = (&self.context, compute_beacon(self.context.get_height()));
-        let randomness = compute_randomness(&CHAIN_ID, Some(&beacon));
-        let signer = rank_proposers(&randomness, View(0), &list_validators())[rank];
         let mut header = Header {
             version: context.version,
             height: context.get_height(),
@@ -235,6 +273,7 @@ impl Host {
             signer,
             header: Arc::new(header),
             signature,
+            ticket,
         }));
         block_id
     }

@@ -8,6 +8,7 @@ mod segments;
 mod sign_everything;
 mod signatures;
 mod splits;
+mod tickets;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Message, Proposal, Route, ViewSchedule, rank_proposers};
+use dervanta_consensus::{Artifact, Message, Proposal, Route, Ticket, ViewSchedule};
 use dervanta_types::{
     Batch, Entry, Header, Height, LaneBatchId, PROPOSAL_NAMESPACE, VALIDATOR_TRANSACTION_NAMESPACE,
     ValidatorId, ValidatorOperation, ValidatorTransaction, ValidatorTransactionBody, View,
@@ -12,6 +12,7 @@ use dervanta_types::{
 
 use super::environment::{Envelope, Environment};
 use super::segments::BatchHistory;
+use super::tickets::select_early_ticket;
 use crate::{Behaviour, create_invalid_batch};
 
 /// What the node sends instead of its proposal in one view.
@@ -106,14 +107,14 @@ impl Proposer {
         let (context, parent, height) =
             (&round.context, &round.context.parent, round.context.get_height());
         let Some(selection) = &round.selection else { return };
-        if self.has_plan(height, view) || !env.control.is_enabled(Behaviour::EarlyProposal) {
-            return;
-        }
+        let behaviour = [Behaviour::FalseTickets, Behaviour::EarlyProposal]
+            .into_iter()
+            .find(|&held| env.control.is_enabled(held));
+        let Some(behaviour) = behaviour.filter(|_| !self.has_plan(height, view)) else { return };
         self.plan = Some(Plan { height, view, proposals: Vec::new(), send_time: Duration::ZERO });
-        let ranking = rank_proposers(&selection.randomness, view, context.validators.get_ids());
-        if !ranking.contains(&env.local_id) {
+        let Some(ticket) = select_early_ticket(env, context, selection.randomness, view) else {
             return;
-        }
+        };
         let header = Header {
             version: context.version,
             height,
@@ -128,9 +129,9 @@ impl Proposer {
             batches: Vec::new(),
             lanes: Vec::new(),
         };
-        let artifact = Artifact::Proposal(sign_proposal(env, view, header));
+        let artifact = Artifact::Proposal(sign_proposal(env, view, header, ticket));
         env.send_message(&env.neighbours.clone(), Message::Artifact(Route::Row, artifact));
-        env.control.record_action(Behaviour::EarlyProposal);
+        env.control.record_action(behaviour);
     }
 
     fn has_plan(&self, height: Height, view: View) -> bool {
@@ -164,8 +165,10 @@ impl Proposer {
         } else {
             vec![header]
         };
-        let mut proposals: Vec<_> =
-            headers.into_iter().map(|header| sign_proposal(env, view, header)).collect();
+        let mut proposals: Vec<_> = headers
+            .into_iter()
+            .map(|header| sign_proposal(env, view, header, proposal.ticket))
+            .collect();
         if is_splitting {
             split_group(env, &std::mem::take(&mut proposals), Duration::ZERO);
         } else if has_late_body {
@@ -286,9 +289,14 @@ fn forge_timestamp(env: &mut Environment, header: &mut Header) {
     }
 }
 
-fn sign_proposal(env: &Environment, view: View, header: Header) -> Proposal {
+fn sign_proposal(
+    env: &Environment,
+    view: View,
+    header: Header,
+    ticket: Option<Ticket>,
+) -> Proposal {
     let payload =
         compute_proposal_payload(&env.chain_id, header.height, view, &header.compute_id());
     let signature = env.signer.sign_identity(PROPOSAL_NAMESPACE, &payload.0);
-    Proposal { view, signer: env.local_id, header: Arc::new(header), signature }
+    Proposal { view, signer: env.local_id, header: Arc::new(header), signature, ticket }
 }

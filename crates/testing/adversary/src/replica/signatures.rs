@@ -37,7 +37,11 @@ pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<
             *columns = (0..grid.iter_row(row).len()).collect();
             *signature = env.sample_invalid_signature();
         }
-        _ => {}
+        _ => return Some(envelope),
+    }
+    // The other peers do not ban the node, and so take its correct votes.
+    if control.is_enabled(Behaviour::StayLive) {
+        envelope.recipients.retain(|peer| !peer.0.is_multiple_of(3));
     }
     Some(envelope)
 }

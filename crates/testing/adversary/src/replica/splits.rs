@@ -103,7 +103,12 @@ impl ViewSplitter {
             return;
         };
         let validators = round.context.validators.get_ids();
-        let proposer = rank_proposers(&selection.randomness, self.view.1, validators)[0];
+        let proposer = rank_proposers(
+            &selection.randomness,
+            self.view.1,
+            validators,
+            &round.context.role_candidates,
+        )[0];
         for (.., block_id) in self.requests.extract_if(.., |(_, peer, _)| *peer == proposer) {
             self.is_requested = true;
             self.blocks.entry(block_id).or_default();

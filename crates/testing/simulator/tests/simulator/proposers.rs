@@ -4,9 +4,35 @@ use std::time::Duration;
 
 use dervanta_consensus::{Artifact, Message, Replica};
 use dervanta_simulator::{Behaviour, Fault, MessageClass, SimulationConfig};
-use dervanta_types::View;
+use dervanta_types::{ValidatorId, View};
 
 use crate::support::*;
+
+fn find_unranked_node(ranking: &[ValidatorId]) -> usize {
+    (0..).map(ValidatorId).find(|id| !ranking.contains(id)).unwrap().to_index()
+}
+
+/// The five public ranks and seven liars are 30% of the validators.
+#[test]
+fn correct_ticket_holder_ends_view_0_without_the_public_ranks() -> TestResult {
+    for (seed, behaviour) in
+        (0..8).zip([Behaviour::FalseTickets, Behaviour::Equivocate].into_iter().cycle())
+    {
+        let (mut simulation, current_height) = start_network(&SimulationConfig::new(seed, 40))?;
+        let height = current_height.get_next();
+        let ranking = simulation.get_membership().get_ranking(height, View(0));
+        let liars =
+            Vec::from_iter((0..).map(ValidatorId).filter(|id| !ranking.contains(id)).take(7));
+        run_to_height(&mut simulation, current_height)?;
+        liars.iter().for_each(|id| simulation.corrupt_node(id.to_index(), [behaviour].into()));
+        ranking.iter().for_each(|id| simulation.apply_fault(Fault::Crash(id.to_index())));
+        run_to_height(&mut simulation, height)?;
+        let block = simulation.get_final_block(height).unwrap();
+        assert_eq!(block.certificate.vote.view, View(0), "seed {seed}");
+        assert!(!liars.contains(&block.block.header.proposer), "seed {seed}");
+    }
+    Ok(())
+}
 
 #[test]
 fn worse_ranks_that_propose_early_cannot_censor() -> TestResult {
@@ -25,7 +51,7 @@ fn worse_ranks_that_propose_early_cannot_censor() -> TestResult {
         for id in &ranking[1..4] {
             simulation.corrupt_node(id.to_index(), [Behaviour::EarlyProposal].into());
         }
-        let id = simulation.submit_transaction(ranking[9].to_index()).unwrap();
+        let id = simulation.submit_transaction(find_unranked_node(&ranking)).unwrap();
         simulation.run_for(Duration::from_secs(2))?;
         assert!(signers.borrow().iter().all(|signer| ranking[1..4].contains(signer)));
         assert_eq!(signers.borrow().len(), 3, "seed {seed}");
@@ -52,7 +78,7 @@ fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
                 for id in &ranking[first_crashed_rank..first_crashed_rank + 3] {
                     simulation.apply_fault(Fault::Crash(id.to_index()));
                 }
-                let id = simulation.submit_transaction(ranking[9].to_index()).unwrap();
+                let id = simulation.submit_transaction(find_unranked_node(&ranking)).unwrap();
                 let duration = simulation.run_until(TIMEOUT, "a notarization", |state| {
                     let replicas = (0..10).filter_map(|index| state.get_replica(index));
                     replicas
