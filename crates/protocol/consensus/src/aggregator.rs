@@ -161,10 +161,12 @@ impl Aggregator {
             };
             let interval = env.timing.retry_interval * period;
             let attempt = tally.retry.poll_attempt(&mut env.clock, interval);
-            if has_grown || attempt.is_some() {
+            let attempt = attempt.or(has_grown.then(|| tally.retry.get_attempt()));
+            let recipients = collectors.list_due_ids(attempt);
+            if !recipients.is_empty() {
                 let columns = tally.verified_columns.clone();
                 env.send_message(
-                    &collectors.list_for_attempt(tally.retry.get_attempt()),
+                    &recipients,
                     Message::RowAggregate { vote: *vote, columns, signature },
                 );
             }

@@ -16,6 +16,9 @@ use crate::subscribers::Subscribers;
 use crate::timing::Timing;
 use crate::{Action, Artifact, EpochSeed, Message, ReplicaConfig, Route, ValidatorSigner};
 
+/// With 30% faulty, a broadcast through this many relays misses 0.5% of the columns.
+const RELAY_COUNT: usize = 6;
+
 pub(crate) struct Environment {
     pub chain_id: ChainId,
     pub parameters: Parameters,
@@ -233,15 +236,36 @@ impl Environment {
     }
 
     /// Broadcasts an artifact that only this node has. A faulty row peer would cut off its whole
-    /// column, so `relay_count` column peers repeat the broadcast from their own rows.
-    pub fn broadcast_artifact(&mut self, artifact: &Artifact, relay_count: usize) {
+    /// column, so several column peers repeat the broadcast from their own rows.
+    pub fn broadcast_artifact(&mut self, artifact: &Artifact) {
         let mut column_peers = self.filter_connected(&self.column_peers);
-        let relays = self.sample_peers(&column_peers, relay_count);
+        let relays = self.sample_peers(&column_peers, RELAY_COUNT);
         column_peers.retain(|peer| !relays.contains(peer));
         self.send_artifact(&self.filter_connected(&self.row_peers), Route::Column, artifact);
         self.send_artifact(&relays, Route::Row, artifact);
         self.send_artifact(&column_peers, Route::Leaf, artifact);
         self.push_to_subscribers(artifact);
+    }
+
+    /// Broadcasts what this node has combined. The primary collectors start in eight rows, while any
+    /// other collector may be the only one.
+    pub fn broadcast_result(&mut self, artifact: &Artifact, is_primary: bool) {
+        if is_primary {
+            self.relay_artifact(Route::Row, artifact)
+        } else {
+            self.broadcast_artifact(artifact)
+        }
+    }
+
+    /// Sends `message` to the connected members of the local row, the local one included.
+    pub fn send_to_row(&mut self, message: Message) {
+        let mut recipients = self.filter_connected(&self.row_peers);
+        recipients.push(self.local_id);
+        self.send_message(&recipients, message);
+    }
+
+    pub fn is_row_member(&self, id: ValidatorId) -> bool {
+        id == self.local_id || self.row_peers.contains(&id)
     }
 
     /// Cuts off `peer`, which sent something that no correct node sends.

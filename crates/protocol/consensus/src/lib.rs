@@ -35,6 +35,7 @@ mod sources;
 mod subscribers;
 mod ticket;
 mod timing;
+mod volunteers;
 
 pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest};
 
@@ -44,7 +45,9 @@ pub use context::{
 };
 pub use finality::{Finality, Justification};
 pub use interface::{Action, Input, ReplicaConfig};
-pub use message::{Artifact, HeightProof, Message, Notarization, Proposal, Route, Status, Subject};
+pub use message::{
+    Artifact, CollectorOffer, HeightProof, Message, Notarization, Proposal, Route, Status, Subject,
+};
 pub use overlay::Overlay;
 pub use ranks::{PUBLIC_RANK_COUNT, RANK_COUNT, Rank, rank_proposers};
 pub use replica::{HeldSignatures, Replica, RoundProgress, StepRoles};

@@ -41,6 +41,21 @@ pub struct Notarization {
     pub signature: BlsSignature,
 }
 
+/// A member's offer to collect the shares of its group, and the votes of that group's height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectorOffer {
+    /// Height in progress.
+    pub height: Height,
+    /// The height that selected the group: `height` or its parent's.
+    pub group_height: Height,
+    /// Unix time in units of two network delays.
+    pub period: u64,
+    /// The member.
+    pub collector: ValidatorId,
+    /// Its ticket for `period`.
+    pub ticket: Ticket,
+}
+
 /// What a group signs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
@@ -74,6 +89,8 @@ pub enum Artifact {
     Certificate(Certificate),
     /// A prepare certificate of view 0, with the signature that notarizes its block in that view.
     NotarizedCertificate(Certificate, BlsSignature),
+    /// A volunteer collector.
+    CollectorOffer(CollectorOffer),
 }
 
 impl Artifact {
@@ -164,6 +181,8 @@ pub enum Message {
     HeightProofRequest,
     /// Answers [`Message::HeightProofRequest`].
     HeightProof(Box<HeightProof>),
+    /// The sender aggregates the votes of its row, for four network delays.
+    AggregatorOffer,
     /// The sender's commit vote, which the recipient only keeps for a sample.
     SampleVote(Vote, BlsSignature),
     /// The commit votes of the sender's row at a sampled height, for a certifier.

@@ -9,7 +9,7 @@ use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
 use crate::{Grid, SigningGroup, ValidatorSet};
 
-const COLLECTOR_COUNT: usize = 8;
+pub(crate) const COLLECTOR_COUNT: usize = 8;
 const AGGREGATOR_COUNT: usize = 6;
 /// Retries add one of this many further sets of recipients. With 30% faulty, 32 collectors are all
 /// faulty with probability 2^-55, which is about the chance that a group cannot sign.
@@ -113,12 +113,14 @@ pub(crate) fn list_row_ids(
     positions.map(|position| validators[position]).collect()
 }
 
-/// The holders of a role: the epoch's primary ones, and then backups that the height's beacon
-/// samples, so that an attack on the known ones costs one retry.
+/// The holders of a role: the primary ones, backups that the height's beacon samples, and volunteers.
 #[derive(Debug, Clone)]
 pub struct Recipients {
     ids: Vec<ValidatorId>,
     primary_count: usize,
+    volunteer_ids: Vec<ValidatorId>,
+    /// The volunteers that the previous poll did not have.
+    new_volunteer_ids: Vec<ValidatorId>,
 }
 
 impl Recipients {
@@ -128,7 +130,25 @@ impl Recipients {
         backups.retain(|id| !ids.contains(id));
         ids.append(&mut backups);
         ids.truncate(total_count);
-        Self { ids, primary_count }
+        Self { ids, primary_count, volunteer_ids: Vec::new(), new_volunteer_ids: Vec::new() }
+    }
+
+    /// Replaces the volunteers, once in each poll.
+    pub(crate) fn set_volunteers(&mut self, mut ids: Vec<ValidatorId>) {
+        ids.retain(|&id| !self.is_primary(id));
+        self.new_volunteer_ids =
+            ids.iter().copied().filter(|id| !self.volunteer_ids.contains(id)).collect();
+        self.volunteer_ids = ids;
+    }
+
+    /// Returns who gets a message in this poll: the recipients of `attempt` and all volunteers, or
+    /// between two attempts only the new volunteers.
+    pub(crate) fn list_due_ids(&self, attempt: Option<usize>) -> Vec<ValidatorId> {
+        let Some(attempt) = attempt else { return self.new_volunteer_ids.clone() };
+        let mut ids = self.list_for_attempt(attempt);
+        ids.retain(|id| !self.volunteer_ids.contains(id));
+        ids.extend(&self.volunteer_ids);
+        ids
     }
 
     /// Returns the recipients of the first attempt.
@@ -162,9 +182,9 @@ impl Recipients {
         if self.is_primary(id) { 1 } else { BACKUP_SET_COUNT as u32 }
     }
 
-    /// Returns whether `id` receives any attempt.
+    /// Returns whether `id` receives any attempt, or is a volunteer.
     pub fn contains(&self, id: ValidatorId) -> bool {
-        self.ids.contains(&id)
+        self.ids.contains(&id) || self.volunteer_ids.contains(&id)
     }
 }
 
@@ -238,7 +258,8 @@ impl VoteRoles {
         }
     }
 
-    /// Returns whether the local validator is a collector, and `sender` an aggregator of its row.
+    /// Returns whether the local validator is a primary or backup collector, and `sender` is such an
+    /// aggregator of its row.
     pub fn accepts_aggregate(&self, sender: ValidatorId) -> bool {
         self.reporters.contains(&sender)
     }

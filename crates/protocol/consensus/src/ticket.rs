@@ -12,6 +12,8 @@ use crate::{HeightContext, ValidatorSigner};
 pub enum TicketRole {
     /// A private rank of this view.
     Rank(View),
+    /// A volunteer collector in this period of the wall clock.
+    Collector(u64),
 }
 
 /// What a ticket signs.

@@ -34,6 +34,12 @@ pub(crate) struct Timing {
     pub claim_timeout: Duration,
     /// Time between two sends of a vote, an aggregate or a share.
     pub retry_interval: Duration,
+    /// Time for which a share or vote is unanswered before a node volunteers, and between its draws.
+    pub volunteer_period: Duration,
+    /// Time for which a volunteer is a recipient.
+    pub offer_lifetime: Duration,
+    /// Time after an overdue share or vote for which a node keeps volunteering.
+    pub suspicion_duration: Duration,
     /// Time between two status messages.
     pub status_interval: Duration,
     /// Time for which an aggregator gathers votes into one pairing check.
@@ -55,6 +61,9 @@ impl Timing {
             confirmed_stall_timeout: 4 * network_delay,
             claim_timeout: stall_timeout.max(MIN_CLAIM_TIMEOUT),
             retry_interval: 3 * network_delay,
+            volunteer_period: 2 * network_delay,
+            offer_lifetime: 4 * network_delay,
+            suspicion_duration: 4 * round_interval + 40 * network_delay,
             status_interval: network_delay / 2,
             aggregation_interval: network_delay / 12,
             first_report_timeout: network_delay / 2,

@@ -24,6 +24,8 @@ pub enum BanCause {
     InvalidHeader { height: Height, block_id: BlockId },
     /// An invalid share of a group signature of this height.
     InvalidShare(Height),
+    /// A collector's offer without a member's qualifying ticket.
+    InvalidOffer(Height),
     /// An invalid beacon, notarization or state certificate of this height.
     InvalidGroupSignature(Height),
     /// An invalid signature of this vote.
@@ -74,6 +76,7 @@ impl BanCause {
         match self {
             Self::MalformedMessage(_) => "malformed_message",
             Self::WrongPriority { .. } => "wrong_priority",
+            Self::InvalidOffer(_) => "invalid_offer",
             Self::UnrankedProposer { .. } => "unranked_proposer",
             Self::InvalidProposal { .. } => "invalid_proposal",
             Self::InvalidHeader { .. } => "invalid_header",
@@ -131,6 +134,7 @@ impl BanCause {
                 BanFields { height: Some(height), index: Some(index), ..empty }
             }
             Self::InvalidShare(height)
+            | Self::InvalidOffer(height)
             | Self::InvalidGroupSignature(height)
             | Self::InvalidBlockOutline(height)
             | Self::MalformedSnapshotOffer(height)

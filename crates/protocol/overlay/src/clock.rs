@@ -80,13 +80,14 @@ impl Clock {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Retry {
     attempt_count: usize,
+    first_attempt_time: Option<Duration>,
     deadline: Duration,
 }
 
 impl Retry {
     /// Returns a schedule whose first attempt is at `deadline`. The default starts at once.
     pub fn start_at(deadline: Duration) -> Self {
-        Self { attempt_count: 0, deadline }
+        Self { deadline, ..Self::default() }
     }
 
     /// Returns the index of the attempt that is due, if any, and schedules the next.
@@ -95,8 +96,14 @@ impl Retry {
             return None;
         }
         self.deadline = clock.schedule_after(interval);
+        self.first_attempt_time.get_or_insert(clock.get_time());
         self.attempt_count += 1;
         Some(self.attempt_count - 1)
+    }
+
+    /// Returns the time of the first attempt, once it has been made.
+    pub fn get_first_attempt_time(&self) -> Option<Duration> {
+        self.first_attempt_time
     }
 
     /// Returns the index of the latest attempt.

@@ -98,6 +98,8 @@ impl PeerMessage {
             Message::Artifact(_, Artifact::Certificate(_) | Artifact::NotarizedCertificate(..)) => {
                 "certificate"
             }
+            Message::Artifact(_, Artifact::CollectorOffer(_)) => "collector_offer",
+            Message::AggregatorOffer => "aggregator_offer",
             Message::Share(..) => "share",
             Message::Vote(..) => "vote",
             Message::SampleVote(..) => "sample_vote",

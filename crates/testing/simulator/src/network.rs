@@ -90,6 +90,7 @@ impl MessageClass {
                 Artifact::Beacon(..) => Self::Beacon,
                 Artifact::State(..) => Self::StateCertificate,
                 Artifact::Proposal(_) => Self::Proposal,
+                Artifact::CollectorOffer(_) => Self::Repair,
                 Artifact::Notarization(_) => Self::Notarization,
                 Artifact::Certificate(certificate)
                 | Artifact::NotarizedCertificate(certificate, _) => {
@@ -108,6 +109,7 @@ impl MessageClass {
             | Message::Batch(_) => Self::Body,
             Message::Status(_)
             | Message::Subscribe
+            | Message::AggregatorOffer
             | Message::HeightProofRequest
             | Message::HeightProof(_)
             | Message::BlockRequest(_)

@@ -52,9 +52,16 @@ fn get_stage(message: &Message) -> Stage {
             Stage::View(vote.height, vote.view)
         }
         Message::SampleVote(vote, _) => Stage::Height(vote.height),
+        Message::Artifact(_, Artifact::CollectorOffer(held))
+            if held.group_height == held.height =>
+        {
+            Stage::View(held.height, View(0))
+        }
+        Message::Artifact(_, Artifact::CollectorOffer(held)) => Stage::Height(held.height),
         Message::Header(header) => Stage::View(header.height, View(0)),
         Message::Status(_)
         | Message::Subscribe
+        | Message::AggregatorOffer
         | Message::SampleSum { .. }
         | Message::HeightProofRequest
         | Message::HeightProof(_)
@@ -106,6 +113,11 @@ impl Replica {
             Message::SampleSum { vote, columns, signature } => {
                 self.handle_sample_sum(peer, vote, RowSum { columns, signature });
             }
+            Message::AggregatorOffer => {
+                if self.env.is_row_member(peer) {
+                    self.volunteers.add_aggregator(&self.env, peer);
+                }
+            }
             Message::Status(status) => self.handle_status(peer, &status),
             Message::Subscribe => self.handle_subscribe(peer),
             Message::HeightProofRequest => self.handle_proof_request(peer),
@@ -136,6 +148,7 @@ impl Replica {
         let route = if self.is_primary_collector(&artifact) { Route::Row } else { route };
         let verdict = match &artifact {
             Artifact::Proposal(proposal) => self.handle_proposal(peer, proposal),
+            Artifact::CollectorOffer(offer) => self.handle_collector_offer(offer),
             Artifact::Certificate(certificate) => self.handle_certificate(certificate, None),
             Artifact::NotarizedCertificate(certificate, notarization) => {
                 self.handle_certificate(certificate, Some(*notarization))
@@ -162,7 +175,7 @@ impl Replica {
         }
     }
 
-    fn is_primary_collector(&self, artifact: &Artifact) -> bool {
+    pub(super) fn is_primary_collector(&self, artifact: &Artifact) -> bool {
         let selection = self.round.selection.as_ref();
         let collectors = match artifact {
             Artifact::Beacon(height, _) if *height > self.round.height => {
@@ -173,7 +186,7 @@ impl Replica {
             Artifact::Certificate(_) | Artifact::NotarizedCertificate(..) => {
                 selection.map(|held| &held.vote_roles.collectors)
             }
-            Artifact::Proposal(_) => None,
+            Artifact::Proposal(_) | Artifact::CollectorOffer(_) => None,
         };
         collectors.is_some_and(|collectors| collectors.is_primary(self.env.local_id))
     }

@@ -17,6 +17,7 @@ mod repair;
 mod restart;
 mod round;
 mod signing;
+mod volunteering;
 mod voting;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ use crate::environment::Environment;
 use crate::fence::Fence;
 use crate::lane_store::LaneStore;
 use crate::safety::HeightSafety;
+use crate::volunteers::Volunteers;
 use crate::{
     Action, HeightContext, Input, Now, Overlay, ReplicaConfig, SafetyRecord, SafetyState, Subject,
     UNREGISTERED_ID, ViewSchedule,
@@ -60,6 +62,7 @@ pub struct Replica {
     deferred: DeferredMessages,
     /// Outlives the round, because the next beacon's share leaves before that height starts.
     share_retries: BTreeMap<Subject, Retry>,
+    volunteers: Volunteers,
     status_retry: Retry,
     link_retry: Retry,
 }
@@ -97,6 +100,7 @@ impl Replica {
             participation: Participation::default(),
             deferred: DeferredMessages::default(),
             share_retries: BTreeMap::new(),
+            volunteers: Volunteers::default(),
             status_retry: Retry::default(),
             link_retry: Retry::default(),
         };
@@ -185,6 +189,7 @@ impl Replica {
     /// The rules are ordered so that each sees the effects of those that can enable it.
     fn apply_rules(&mut self) {
         self.maintain_sources();
+        self.update_volunteers();
         self.report_split();
         self.collect_certificates();
         self.verify_reported_votes();
@@ -199,6 +204,7 @@ impl Replica {
             self.cast_votes(&ranking);
         }
         self.send_votes();
+        self.record_wait();
         self.send_aggregates();
         self.fetch_blocks(&ranking);
         self.prepare_execution(&ranking);

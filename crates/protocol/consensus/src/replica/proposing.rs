@@ -16,9 +16,6 @@ use crate::{
     Action, Artifact, PUBLIC_RANK_COUNT, Proposal, Rank, SafetyRecord, TicketInput, TicketRole,
 };
 
-/// With 30% faulty, a proposal misses 0.5% of the columns, which status messages then repair.
-const PROPOSAL_RELAY_COUNT: usize = 6;
-
 impl Round {
     /// Returns the local validator's rank. Its ticket is drawn only when the first private rank is
     /// due, so a view that is notarized before then needs none.
@@ -124,7 +121,7 @@ impl Replica {
         let ticket = self.round.get_slots().and_then(|slots| slots.own_ticket);
         let proposal =
             Proposal { view, signer: env.local_id, header: header.clone(), signature, ticket };
-        env.broadcast_artifact(&Artifact::Proposal(proposal.clone()), PROPOSAL_RELAY_COUNT);
+        env.broadcast_artifact(&Artifact::Proposal(proposal.clone()));
         self.round.blocks.entry(block_id).or_insert(PendingBlock::new(header, None));
         if let Some(selection) = &mut self.round.selection {
             selection.slots.add_proposal(rank, block_id, proposal);

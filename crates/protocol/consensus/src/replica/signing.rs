@@ -16,7 +16,7 @@ use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subje
 impl Round {
     /// Returns the group that signs `subject` and the message that it signs, unless the signature
     /// is known or of no use in the current view.
-    fn find_open_subject(
+    pub(super) fn find_open_subject(
         &self,
         env: &Environment,
         subject: Subject,
@@ -88,10 +88,11 @@ impl Replica {
             let delay = env.timing.network_delay * u32::from(may_be_behind);
             let retry = (self.share_retries.entry(subject))
                 .or_insert_with(|| Retry::start_at(env.clock.get_time() + delay));
-            if let Some(attempt) = retry.poll_attempt(&mut env.clock, env.timing.retry_interval)
+            let attempt = retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
+            let collectors = roles.collectors.list_due_ids(attempt);
+            if !collectors.is_empty()
                 && let Some(share) = roles.group.keys.sign_share(&message)
             {
-                let collectors = roles.collectors.list_for_attempt(attempt);
                 env.send_message(&collectors, Message::Share(subject, share));
             }
         }
@@ -122,7 +123,7 @@ impl Replica {
                 if self.round.find_open_subject(&self.env, result.subject).is_some() =>
             {
                 let artifact = self.accept_group_signature(result.subject, signature);
-                self.env.relay_artifact(Route::Row, &artifact);
+                self.env.broadcast_result(&artifact, self.is_primary_collector(&artifact));
             }
             Some(_) => {}
             // The same shares would fail again. The next share, even a repeat, starts another job.

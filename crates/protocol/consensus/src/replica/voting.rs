@@ -11,7 +11,7 @@ use super::dispatch::Verdict;
 use super::ranking::Ranking;
 use super::round::Round;
 use crate::safety::HeightSafety;
-use crate::{Artifact, Grid, Message, Notarization, Route, SafetyRecord};
+use crate::{Artifact, Grid, Message, Notarization, SafetyRecord};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -87,10 +87,9 @@ impl Replica {
                 continue;
             }
             let retry = round.vote_retries.entry(vote).or_default();
-            let aggregators = match retry.poll_attempt(&mut env.clock, env.timing.retry_interval) {
-                Some(attempt) => selection.vote_roles.aggregators.list_for_attempt(attempt),
-                None => reconnected_aggregators.iter().copied().collect(),
-            };
+            let attempt = retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
+            let mut aggregators = selection.vote_roles.aggregators.list_due_ids(attempt);
+            aggregators.extend(reconnected_aggregators.iter().filter(|_| attempt.is_none()));
             if !aggregators.is_empty() {
                 let message = vote.compute_message(&env.chain_id);
                 let signature = env.signer.sign_vote(round.context.parent.version, &message);
@@ -139,7 +138,9 @@ impl Replica {
         signature: BlsSignature,
     ) {
         if let Some(selection) = &self.round.selection
-            && selection.vote_roles.accepts_aggregate(peer)
+            && (selection.vote_roles.accepts_aggregate(peer)
+                || (selection.vote_roles.collectors.contains(self.env.local_id)
+                    && self.volunteers.expects_volunteers(&self.env)))
             && is_vote_needed(self.get_height_safety(), &vote)
         {
             let validators = &self.round.context.validators;
@@ -166,7 +167,7 @@ impl Replica {
             };
             let notarization = find_notarization(&certificate.vote).flatten();
             let artifact = Artifact::from_certificate(certificate.clone(), notarization);
-            self.env.relay_artifact(Route::Row, &artifact);
+            self.env.broadcast_result(&artifact, self.is_primary_collector(&artifact));
             self.accept_certificate(certificate, notarization);
         }
     }

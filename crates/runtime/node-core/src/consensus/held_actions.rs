@@ -95,7 +95,10 @@ fn needs_durable_log(action: &Action, local_id: ValidatorId) -> bool {
 fn is_independent_of_log(message: &Message, local_id: ValidatorId) -> bool {
     match message {
         Message::Artifact(_, Artifact::Proposal(proposal)) => proposal.signer != local_id,
-        Message::Artifact(_, Artifact::Notarization(_) | Artifact::State(..))
+        Message::Artifact(
+            _,
+            Artifact::Notarization(_) | Artifact::State(..) | Artifact::CollectorOffer(_),
+        )
         | Message::Share(Subject::State(_), _)
         | Message::HeaderRequest(_)
         | Message::BatchRequest(_) => true,

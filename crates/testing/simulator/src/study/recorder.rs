@@ -100,6 +100,7 @@ impl Recorder {
                 Subject::Notarization(notarization.height, notarization.view, notarization.block_id)
             }
             Artifact::Proposal(_)
+            | Artifact::CollectorOffer(_)
             | Artifact::Certificate(_)
             | Artifact::NotarizedCertificate(..) => return,
         };
