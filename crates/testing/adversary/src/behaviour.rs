@@ -137,12 +137,22 @@ fn parse_behaviour(name: &str) -> Result<Behaviour> {
 /// heights to have an effect.
 pub fn sample_behaviours(sampler: &mut Sampler) -> BTreeSet<Behaviour> {
     use Behaviour::{
-        FalseTickets, ForgeTransactions, FreeRide, HideVotes, InvalidShares, InvalidVotes, Random, StayLive,
+        FalseTickets, ForgeTransactions, FreeRide, HideVotes, InvalidShares, InvalidVotes, Random,
+        StayLive,
     };
     let mut candidates = Behaviour::value_variants().to_vec();
     candidates.retain(|behaviour| {
-        ![FalseTickets, ForgeTransactions, InvalidShares, InvalidVotes, Random, FreeRide, HideVotes, StayLive]
-            .contains(behaviour)
+        ![
+            FalseTickets,
+            ForgeTransactions,
+            InvalidShares,
+            InvalidVotes,
+            Random,
+            FreeRide,
+            HideVotes,
+            StayLive,
+        ]
+        .contains(behaviour)
     });
     let indices = sampler.sample_distinct(candidates.len() as u64, RANDOM_MIX_SIZE);
     indices.into_iter().map(|index| candidates[index as usize]).collect()

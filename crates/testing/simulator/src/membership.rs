@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use dervanta_consensus::{
-    HeightContext, Overlay, SigningGroup, ValidatorSet, ValidatorSigner, rank_proposers,
+    EpochSeed, GroupRoles, HeightContext, Overlay, SigningGroup, ValidatorSet, ValidatorSigner,
+    VoteRoles, rank_proposers,
 };
 use dervanta_context::describe_tip;
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
@@ -106,6 +107,25 @@ impl Membership {
             self.get_validators(height).get_ids(),
             &Default::default(),
         )
+    }
+
+    /// Returns the group of `height` with its collectors, among the candidates of `state`.
+    pub(crate) fn select_group_roles(&self, _state: &State, height: Height) -> GroupRoles {
+        let group = self.create_groups(ValidatorId(0))[self.get_group_index(height)].clone();
+        let (validators, randomness) = (self.get_validators(height), self.get_randomness(height));
+        let epoch = EpochSeed::new(&self.chain_id, &self.parameters, height);
+        GroupRoles::new(group, validators.get_ids().len(), epoch, &randomness)
+    }
+
+    /// Returns the path of the votes of `id` at `height`, which follows `state`.
+    pub(crate) fn select_vote_roles(
+        &self,
+        _state: &State,
+        height: Height,
+        id: ValidatorId,
+    ) -> VoteRoles {
+        let epoch = EpochSeed::new(&self.chain_id, &self.parameters, height);
+        VoteRoles::new(self.get_validators(height), id, epoch, &self.get_randomness(height))
     }
 
     pub(crate) fn get_group_index(&self, height: Height) -> usize {

@@ -6,7 +6,7 @@ use dervanta_types::Height;
 use rand::SeedableRng;
 use rand::seq::index;
 
-use super::{FAULTY_PERCENT, FIRST_HEIGHT, ProducerAttacker, Submission, Summary, Testbed};
+use super::{Attacker, FAULTY_PERCENT, FIRST_HEIGHT, Submission, Summary, Target, Testbed};
 use crate::{Corruption, Random, Settings, SimulationConfig, Violation};
 
 /// Time for the lanes to start and for their trees to form.
@@ -20,8 +20,8 @@ pub enum Minority {
     Crashed,
     /// They run these behaviours, which may be none.
     Adversary(Settings),
-    /// An attacker pauses up to that many producers, and at most 100, each 2 s after it is known.
-    ChosenProducers,
+    /// An attacker pauses up to that many of these, and at most 100, each 2 s after it is known.
+    Chosen(Vec<Target>),
     /// Half of them censor, and an attacker pauses as many of the correct producers.
     ChosenProducersAndCensors,
 }
@@ -86,16 +86,20 @@ impl LatencyStudy {
             Minority::Adversary(settings) => faulty_nodes.iter().for_each(|&index| {
                 testbed.simulation.corrupt_node(index, Corruption::Adversary(settings.clone()));
             }),
-            Minority::ChosenProducers | Minority::ChosenProducersAndCensors => {
-                let censor_count =
-                    if *minority == Minority::ChosenProducers { 0 } else { faulty_count / 2 };
+            Minority::Chosen(targets) => {
+                let victim_count = faulty_count.min(MAX_VICTIM_COUNT);
+                testbed.attacker = Some(Attacker::new(targets.clone(), victim_count, Vec::new()));
+            }
+            Minority::ChosenProducersAndCensors => {
+                let censor_count = faulty_count / 2;
                 let censors = faulty_nodes[..censor_count].to_vec();
                 for &index in &censors {
                     let settings = "censor".parse().expect("censor is a behaviour");
                     testbed.simulation.corrupt_node(index, Corruption::Adversary(settings));
                 }
                 let victim_count = (faulty_count - censor_count).min(MAX_VICTIM_COUNT);
-                testbed.attacker = Some(ProducerAttacker::new(victim_count, censors));
+                testbed.attacker =
+                    Some(Attacker::new(vec![Target::Producers], victim_count, censors));
             }
         }
         testbed.submissions.clear();

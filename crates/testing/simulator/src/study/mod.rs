@@ -13,7 +13,8 @@ use std::time::Duration;
 use dervanta_types::{FinalBlock, Height, MAX_EXPIRY_DISTANCE, TransactionId, View};
 use rand::seq::IndexedRandom;
 
-use self::attacker::ProducerAttacker;
+use self::attacker::Attacker;
+pub use self::attacker::Target;
 pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
 pub use self::latency::{LatencyReport, LatencyStudy, Minority};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
@@ -73,7 +74,7 @@ struct Testbed {
     /// Offered load for each round.
     block_megabytes: u8,
     submissions: BTreeMap<TransactionId, Submission>,
-    attacker: Option<ProducerAttacker>,
+    attacker: Option<Attacker>,
 }
 
 impl Testbed {
@@ -136,9 +137,9 @@ impl Testbed {
         let simulation = &mut self.simulation;
         let mut entry_nodes = self.entry_nodes.clone();
         if let Some(attacker) = &mut self.attacker {
-            attacker.pause_producers(simulation);
+            attacker.pause_victims(simulation);
             // A client submits again if its node does not answer.
-            entry_nodes.retain(|index| !attacker.chosen_nodes.contains(index));
+            entry_nodes.retain(|index| !attacker.chosen_nodes.contains_key(index));
         }
         if let Some(&entry_node) = entry_nodes.choose(&mut simulation.random)
             && let Some(id) = simulation.submit_transaction(entry_node)

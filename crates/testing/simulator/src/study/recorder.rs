@@ -7,7 +7,7 @@ use dervanta_consensus::{Action, Artifact, Message, SafetyRecord, Subject};
 use dervanta_lanes::Content;
 use dervanta_node_core::PeerMessage;
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{BlockId, Height, TermId, View, VoteKind};
+use dervanta_types::{BlockId, Height, TermId, ValidatorId, View, VoteKind};
 
 use crate::{MessageClass, NodeIndex};
 
@@ -22,6 +22,8 @@ pub struct Traffic {
 #[derive(Default)]
 pub struct Recorder {
     pub state_certificate_times: BTreeMap<(NodeIndex, Height), Duration>,
+    /// By the period and the collector of an offer.
+    pub offer_times: BTreeMap<(u64, ValidatorId), Duration>,
     pub commit_times: BTreeMap<(Height, NodeIndex), Duration>,
     /// Blocks that got a notarization share.
     pub signed_blocks: BTreeMap<(Height, View), BTreeSet<BlockId>>,
@@ -66,6 +68,11 @@ impl Recorder {
                 self.state_certificate_times
                     .entry((index, certificate.statement.height))
                     .or_insert(time);
+            }
+            Action::Send {
+                message: Message::Artifact(_, Artifact::CollectorOffer(offer)), ..
+            } => {
+                self.offer_times.entry((offer.period, offer.collector)).or_insert(time);
             }
             Action::Send { message: Message::Artifact(_, artifact), .. } => {
                 self.record_artifact(index, artifact)

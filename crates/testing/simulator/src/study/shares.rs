@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_consensus::{EpochSeed, GroupRoles};
 use dervanta_types::Height;
 
 use super::{FIRST_HEIGHT, Summary, Testbed};
@@ -44,12 +43,8 @@ pub fn measure_shares(
     let mut testbed = Testbed::new(seed, validator_count);
     let heights = FIRST_HEIGHT..FIRST_HEIGHT + height_count;
     for height in heights.clone().map(Height).filter(|_| are_collectors_down) {
-        let membership = testbed.simulation.get_membership();
-        let groups = membership.create_groups(testbed.simulation.nodes[0].id);
-        let group = groups[membership.get_group_index(height)].clone();
-        let epoch = EpochSeed::new(&membership.chain_id, &membership.parameters, height);
-        let roles =
-            GroupRoles::new(group, validator_count, epoch, &membership.get_randomness(height));
+        let simulation = &testbed.simulation;
+        let roles = simulation.get_membership().select_group_roles(simulation.get_state(), height);
         let collectors: Vec<_> =
             roles.collectors.get_primary_ids().iter().map(|id| id.to_index()).collect();
         testbed.crash_nodes(&collectors);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_simulator::study::{LatencyStudy, Minority};
+use dervanta_simulator::study::{LatencyStudy, Minority, Target};
 use dervanta_simulator::{Corruption, Fault, MessageClass, SimulationConfig};
 use dervanta_types::{Height, LANE_COUNT, View};
 
@@ -92,7 +92,9 @@ fn receipts_arrive_within_7_s_on_short_rounds_while_30_percent_split_views() -> 
 #[test]
 fn receipts_arrive_in_time_while_an_attacker_pauses_each_producer_after_2_s() -> TestResult {
     for (round_interval_ms, height_count, max_p99_s) in [(500, 20, 5), (5000, 5, 12)] {
-        for minority in [Minority::ChosenProducers, Minority::ChosenProducersAndCensors] {
+        for minority in
+            [Minority::Chosen(vec![Target::Producers]), Minority::ChosenProducersAndCensors]
+        {
             let round_interval = Duration::from_millis(round_interval_ms);
             let study = LatencyStudy {
                 round_interval,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::{Args, ValueEnum, value_parser};
 use dervanta_simulator::Violation;
 use dervanta_simulator::study::{
-    BacklogCause, LatencyStudy, Minority, Scenario, measure_backlog, measure_finality,
+    BacklogCause, LatencyStudy, Minority, Scenario, Target, measure_backlog, measure_finality,
     measure_shares,
 };
 use rayon::prelude::*;
@@ -39,8 +39,8 @@ pub struct Study {
     /// Round interval of `latency`.
     #[arg(long, default_value_t = 5000, value_parser = value_parser!(u64).range(100..=10_000))]
     round_interval_ms: u64,
-    /// What 30% of the nodes do in one row of `latency`: `crashed`, `chosen-producers`,
-    /// `chosen-producers-and-censors`, or comma-separated behaviours.
+    /// What 30% of the nodes do in one row of `latency`: `crashed`, comma-separated behaviours,
+    /// `chosen-producers-and-censors`, or `chosen-` and comma-separated classes of victims.
     #[arg(long, value_parser = parse_minority, default_values = ["none", "crashed", "censor", "withhold-batches"])]
     minority: Vec<(String, Minority)>,
     /// The 30% of `latency` all declare region 0.
@@ -54,8 +54,13 @@ pub struct Study {
 fn parse_minority(text: &str) -> Result<(String, Minority), String> {
     let minority = match text {
         "crashed" => Minority::Crashed,
-        "chosen-producers" => Minority::ChosenProducers,
         "chosen-producers-and-censors" => Minority::ChosenProducersAndCensors,
+        _ if text.starts_with("chosen-") => {
+            let names = text["chosen-".len()..].split(',');
+            Minority::Chosen(
+                names.map(|name| Target::from_str(name, false)).collect::<Result<_, _>>()?,
+            )
+        }
         _ => Minority::Adversary(text.parse().map_err(|error| format!("{error}"))?),
     };
     Ok((text.to_owned(), minority))
