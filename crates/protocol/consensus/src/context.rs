@@ -169,6 +169,8 @@ pub struct HeightContext {
     pub validators: Arc<ValidatorSet>,
     /// The candidates for the roles of the parent's height, such as `parent_group`'s collectors.
     pub parent_role_candidates: RoleCandidates,
+    /// The randomness that seeds the roles of this height's epoch, and that of the next epoch.
+    pub epoch_randomness: [Option<Hash>; 2],
     /// The candidates for the roles of this height.
     pub role_candidates: RoleCandidates,
     /// The sample that accepts participation certificates.
@@ -203,6 +205,7 @@ impl HeightContext {
             parent_validators: validators.clone(),
             parent_group: group.clone(),
             validators,
+            epoch_randomness: [None; 2],
             parent_role_candidates: RoleCandidates::default(),
             role_candidates: RoleCandidates::default(),
             open_sample: None,

@@ -8,13 +8,13 @@ use dervanta_lanes::LaneRequest;
 use dervanta_overlay::{
     BAN_DURATION, BanCause, Clock, RequestBudget, TokenBucket, is_guest, list_line_peers,
 };
-use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
+use dervanta_types::{ChainId, Parameters, ValidatorId};
 
 use crate::response_budget::{PeerClass, ResponseBudget};
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;
-use crate::{Action, Artifact, EpochSeed, Message, ReplicaConfig, Route, ValidatorSigner};
+use crate::{Action, Artifact, Message, ReplicaConfig, Route, ValidatorSigner};
 
 /// With 30% faulty, a broadcast through this many relays misses 0.5% of the columns.
 const RELAY_COUNT: usize = 6;
@@ -204,10 +204,6 @@ impl Environment {
         if !recipients.is_empty() {
             self.actions.push(Action::Send { recipients, message });
         }
-    }
-
-    pub fn compute_epoch_seed(&self, height: Height) -> EpochSeed {
-        EpochSeed::new(&self.chain_id, &self.parameters, height)
     }
 
     pub fn send_lane_request(&mut self, request: LaneRequest) {

@@ -51,7 +51,7 @@ pub use message::{
 pub use overlay::Overlay;
 pub use ranks::{PUBLIC_RANK_COUNT, RANK_COUNT, Rank, rank_proposers};
 pub use replica::{HeldSignatures, Replica, RoundProgress, StepRoles};
-pub use roles::{EpochSeed, GroupRoles, Recipients, VoteRoles};
+pub use roles::{GroupRoles, Recipients, VoteRoles};
 pub use safety::{SafetyRecord, SafetyState};
 pub use shares::{CombineJob, CombineResult};
 pub use ticket::{Ticket, TicketInput, TicketRole};

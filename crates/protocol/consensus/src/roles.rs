@@ -1,15 +1,22 @@
-//! The roles of a height: proposers, share collectors, vote aggregators and vote collectors.
+//! The roles that combine signatures: share collectors, vote aggregators and vote collectors.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use dervanta_crypto::{Hash, Sampler};
+use dervanta_overlay::SECTOR_COUNT;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
+use dervanta_types::{
+    ChainId, Parameters, RoleCandidates, ValidatorId, compute_randomness, select_group_index,
+};
 
-use crate::{Grid, SigningGroup, ValidatorSet};
+use crate::{Grid, HeightContext, SigningGroup, ValidatorSet};
 
-pub(crate) const COLLECTOR_COUNT: usize = 8;
+pub(crate) const COLLECTOR_COUNT: usize = SECTOR_COUNT;
+/// Validators of each sector from which the heights of an epoch select a vote collector. Every
+/// primary aggregator keeps a link to each.
+const SECTOR_POOL_SIZE: usize = 16;
 const AGGREGATOR_COUNT: usize = 6;
 /// Retries add one of this many further sets of recipients. With 30% faulty, 32 collectors are all
 /// faulty with probability 2^-55, which is about the chance that a group cannot sign.
@@ -24,79 +31,128 @@ pub(crate) fn sample_validators(
     indices.into_iter().map(|index| population[index as usize]).collect()
 }
 
-/// Selects the primary collectors and aggregators of one epoch.
+/// The validators of one height, with those that may hold a primary role.
+#[derive(Clone, Copy)]
+pub(crate) struct Population<'a> {
+    /// The validators, in position order.
+    pub ids: &'a [ValidatorId],
+    /// Those that are capable.
+    pub candidates: &'a RoleCandidates,
+}
+
+/// A validator, and its position if it is in the set.
+type Entrant = (ValidatorId, Option<usize>);
+
+impl Population<'_> {
+    /// Returns the `sector_quota` capable `entrants` of each sector that have the best priority under
+    /// `seed`. The best remaining ones fill any gap, the capable ones first.
+    fn select_by_sector(
+        self,
+        seed: Hash,
+        entrants: impl IntoIterator<Item = Entrant>,
+        sector_quota: usize,
+    ) -> Vec<Entrant> {
+        let (grid, total_count) = (Grid::new(self.ids.len()), SECTOR_COUNT * sector_quota);
+        let add_priority =
+            |entrant: Entrant| Reverse((compute_priority(&seed, entrant.0), entrant));
+        let mut queue: BinaryHeap<_> = entrants.into_iter().map(add_priority).collect();
+        let (mut selected, mut remaining, mut counts) = (Vec::new(), Vec::new(), [0; SECTOR_COUNT]);
+        while selected.len() < total_count
+            && let Some(Reverse((_, entrant @ (id, position)))) = queue.pop()
+        {
+            match position.map(|position| &mut counts[grid.get_sector(position)]) {
+                Some(count) if *count < sector_quota && self.candidates.is_capable(id) => {
+                    *count += 1;
+                    selected.push(entrant);
+                }
+                _ => remaining.push(entrant),
+            }
+        }
+        remaining.sort_by_cached_key(|&(id, _)| !self.candidates.is_capable(id));
+        selected.into_iter().chain(remaining).take(total_count).collect()
+    }
+}
+
+/// Selects the primary aggregators of one epoch, and the pool of its vote collectors.
 ///
-/// It depends on no beacon, so their links are open before they are needed. It ranks validator IDs,
-/// so no join, exit or change of position improves another validator's rank.
+/// Its beacon precedes the epoch by a whole epoch, so their links are open before they are needed.
+/// It ranks validator IDs, so no change of position improves another validator's priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct EpochSeed(Hash);
+pub(crate) struct EpochSeed(Hash);
 
 impl EpochSeed {
-    /// Returns the seed of the epoch of `height`.
-    pub fn new(chain_id: &ChainId, parameters: &Parameters, height: Height) -> Self {
-        Self(hash_value("dervanta/epoch-roles", &(chain_id, height.0 / parameters.epoch_length)))
+    /// Returns the seed of the epoch of the height of `context`.
+    pub fn new(chain_id: &ChainId, context: &HeightContext) -> Self {
+        Self::list_seeds(chain_id, context)[0]
     }
 
-    /// Groups of one class rank their members alike. In a small set a validator is in many groups,
-    /// which thus share collectors and links. In a large set the classes spread the inbound links.
-    fn select_share_collectors(
-        self,
-        group: &SigningGroup,
-        validator_count: usize,
-    ) -> Vec<ValidatorId> {
-        let class_count = (validator_count / (2 * group.members.len())).max(1);
-        let role = ("share-collectors", group.id.to_index() % class_count);
-        self.select_validators(role, &group.members, COLLECTOR_COUNT)
+    /// Returns the seeds of the epoch of `context`, and of the next.
+    pub(crate) fn list_seeds(chain_id: &ChainId, context: &HeightContext) -> [Self; 2] {
+        let epoch = context.get_height().0 / context.parameters.epoch_length;
+        std::array::from_fn(|offset| {
+            let input = (chain_id, epoch + offset as u64, context.epoch_randomness[offset]);
+            Self(hash_value("dervanta/epoch-roles", &input))
+        })
     }
 
-    fn select_vote_collectors(self, validators: &[ValidatorId]) -> Vec<ValidatorId> {
-        self.select_validators(("vote-collectors", 0), validators, COLLECTOR_COUNT)
+    /// Returns the validators from which each height selects its primary vote collectors.
+    fn select_collector_pool(self, population: Population<'_>) -> Vec<Entrant> {
+        let entrants = population.ids.iter().copied().zip((0..).map(Some));
+        population.select_by_sector(
+            hash_value("dervanta/collector-pool", &self.0),
+            entrants,
+            SECTOR_POOL_SIZE,
+        )
     }
 
     pub(crate) fn select_aggregators(self, row_ids: &[ValidatorId]) -> Vec<ValidatorId> {
-        self.select_validators(("vote-aggregators", 0), row_ids, AGGREGATOR_COUNT)
+        let (seed, mut ids) = (hash_value("dervanta/aggregators", &self.0), row_ids.to_vec());
+        ids.sort_unstable_by_key(|&id| compute_priority(&seed, id));
+        ids.truncate(AGGREGATOR_COUNT);
+        ids
     }
 
-    fn select_validators(
-        self,
-        role: (&str, usize),
-        population: &[ValidatorId],
-        count: usize,
-    ) -> Vec<ValidatorId> {
-        let seed = hash_value("dervanta/role", &(self.0, role));
-        let seed = u64::from_le_bytes(*seed.0.first_chunk().expect("a hash has 32 bytes"));
-        let mut ranked_ids: Vec<_> =
-            population.iter().map(|&id| (compute_priority(seed, id), id)).collect();
-        if count < ranked_ids.len() {
-            ranked_ids.select_nth_unstable(count);
-            ranked_ids.truncate(count);
-        }
-        ranked_ids.sort_unstable();
-        ranked_ids.into_iter().map(|(_, id)| id).collect()
-    }
-
-    /// Returns the collectors to which `local_id` sends in this epoch while nothing times out.
+    /// Returns the pool of vote collectors if `local_id` is a primary aggregator in this epoch.
     pub(crate) fn list_collector_links(
         self,
         local_id: ValidatorId,
-        validators: &[ValidatorId],
-        groups: &[Arc<SigningGroup>],
-    ) -> BTreeSet<ValidatorId> {
-        let own_groups = groups.iter().filter(|group| group.members.contains(&local_id));
-        let mut collectors: BTreeSet<_> = own_groups
-            .flat_map(|group| self.select_share_collectors(group, validators.len()))
-            .collect();
-        let position = validators.iter().position(|&id| id == local_id);
-        if self.select_aggregators(&list_row_ids(validators, position)).contains(&local_id) {
-            collectors.extend(self.select_vote_collectors(validators));
+        population: Population<'_>,
+    ) -> Vec<ValidatorId> {
+        let position = population.ids.iter().position(|&id| id == local_id);
+        if !self.select_aggregators(&list_row_ids(population.ids, position)).contains(&local_id) {
+            return Vec::new();
         }
-        collectors
+        list_ids(self.select_collector_pool(population))
     }
+}
+
+fn list_ids(entrants: Vec<Entrant>) -> Vec<ValidatorId> {
+    entrants.into_iter().map(|(id, _)| id).collect()
+}
+
+/// Returns the primary share collectors of `group`. They serve while it is active, so what they
+/// learn about its faulty members stays useful.
+///
+/// Groups of one generation and class rank their members alike. In a small set a validator is in
+/// many groups, which thus share collectors and links. In a large set the classes spread the links.
+pub(crate) fn select_share_collectors(
+    group: &SigningGroup,
+    parameters: &Parameters,
+    validators: &ValidatorSet,
+    candidates: &RoleCandidates,
+) -> Vec<ValidatorId> {
+    let (ids, index) = (validators.get_ids(), group.id.to_index());
+    let class = index % (ids.len() / (2 * group.members.len())).max(1);
+    let generation = index / parameters.group_count as usize;
+    let seed = hash_value("dervanta/group-roles", &(generation, class));
+    let entrants = group.members.iter().map(|&id| (id, validators.get_position(id)));
+    list_ids(Population { ids, candidates }.select_by_sector(seed, entrants, 1))
 }
 
 /// Returns output `id` of SplitMix64. Each height ranks every validator, which would take
 /// milliseconds with a cryptographic hash, and nobody chooses either input.
-fn compute_priority(seed: u64, id: ValidatorId) -> u64 {
+fn compute_priority(seed: &Hash, id: ValidatorId) -> u64 {
+    let seed = u64::from_le_bytes(*seed.0.first_chunk().expect("a hash has 32 bytes"));
     let value = seed.wrapping_add(u64::from(id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -199,19 +255,41 @@ pub struct GroupRoles {
 }
 
 impl GroupRoles {
-    /// Assigns the collectors of `group`, which `randomness` selected at a height with
-    /// `validator_count` validators.
-    pub fn new(
+    /// Assigns the collectors of `group`, which `randomness` selected at a height with `validators`
+    /// and `candidates`.
+    fn new(
         group: Arc<SigningGroup>,
-        validator_count: usize,
-        epoch: EpochSeed,
+        parameters: &Parameters,
+        validators: &ValidatorSet,
+        candidates: &RoleCandidates,
         randomness: &Hash,
     ) -> Self {
-        let primary_ids = epoch.select_share_collectors(&group, validator_count);
+        let primary_ids = select_share_collectors(&group, parameters, validators, candidates);
         let seed = hash_value("dervanta/share-collectors", randomness);
         let collectors = Recipients::new(primary_ids, seed, &group.members);
         let member_indices = group.members.iter().copied().zip(0..).collect();
         Self { group, collectors, member_indices }
+    }
+
+    /// Returns the roles of the group that `randomness` selects at the height of `context`.
+    pub fn select_group(context: &HeightContext, randomness: &Hash) -> Self {
+        let HeightContext { active_groups, parameters, validators, role_candidates, .. } = context;
+        let group = active_groups[select_group_index(randomness, active_groups.len())].clone();
+        Self::new(group, parameters, validators, role_candidates, randomness)
+    }
+
+    /// Returns the roles of the group of the height before that of `context`.
+    pub fn select_parent_group(chain_id: &ChainId, context: &HeightContext) -> Self {
+        let randomness = compute_randomness(chain_id, context.parent.beacon.as_ref());
+        let (validators, candidates) =
+            (&context.parent_validators, &context.parent_role_candidates);
+        Self::new(
+            context.parent_group.clone(),
+            &context.parameters,
+            validators,
+            candidates,
+            &randomness,
+        )
     }
 
     /// Returns the member index of `id`, or `None` if it is not a member.
@@ -231,13 +309,15 @@ pub struct VoteRoles {
 }
 
 impl VoteRoles {
-    /// Assigns the roles of the height that has `randomness`.
+    /// Assigns the roles of the height of `context`, which has `randomness`.
     pub fn new(
-        validators: &ValidatorSet,
+        chain_id: &ChainId,
+        context: &HeightContext,
         local_id: ValidatorId,
-        epoch: EpochSeed,
         randomness: &Hash,
     ) -> Self {
+        let HeightContext { validators, role_candidates: candidates, .. } = context;
+        let epoch = EpochSeed::new(chain_id, context);
         let ids = validators.get_ids();
         let select_aggregators = |position: Option<usize>| {
             let row_ids = list_row_ids(ids, position);
@@ -245,7 +325,10 @@ impl VoteRoles {
             Recipients::new(epoch.select_aggregators(&row_ids), seed, &row_ids)
         };
         let collector_seed = hash_value("dervanta/vote-collectors", randomness);
-        let collectors = Recipients::new(epoch.select_vote_collectors(ids), collector_seed, ids);
+        let population = Population { ids, candidates };
+        let pool = epoch.select_collector_pool(population);
+        let primary_ids = list_ids(population.select_by_sector(collector_seed, pool, 1));
+        let collectors = Recipients::new(primary_ids, collector_seed, ids);
         // The first column has one cell in each row.
         let positions =
             Grid::new(ids.len()).iter_column(0).filter(|_| collectors.contains(local_id));

@@ -12,8 +12,8 @@ use dervanta_types::{Bitmap, Height, ValidatorId, Vote};
 
 use crate::aggregator::sum_row_votes;
 use crate::environment::Environment;
-use crate::roles::list_row_ids;
-use crate::{EpochSeed, Grid, ValidatorSet};
+use crate::roles::{EpochSeed, list_row_ids};
+use crate::{Grid, ValidatorSet};
 
 /// The validators that keep the commit votes of one row at one height.
 pub(crate) struct SampleAggregators {

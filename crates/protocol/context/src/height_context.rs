@@ -55,6 +55,7 @@ impl ContextBuilder {
             parent_validators,
             parent_group,
             validators,
+            epoch_randomness: membership.get_epoch_randomness(),
             parent_role_candidates: membership.get_tip_role_candidates(),
             role_candidates: membership.get_role_candidates(),
             open_sample: membership.get_open_sample().cloned(),

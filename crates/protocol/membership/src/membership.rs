@@ -165,6 +165,11 @@ impl Membership {
         self.state.extension.participation.role_candidates[0].clone()
     }
 
+    /// Returns the randomness that seeds the roles of the next height's epoch, and of the epoch after.
+    pub fn get_epoch_randomness(&self) -> [Option<Hash>; 2] {
+        self.state.extension.epoch_randomness
+    }
+
     /// Returns the sample that accepts participation certificates.
     pub fn get_open_sample(&self) -> Option<&OpenSample> {
         self.state.extension.participation.sample.as_ref().map(|sample| &sample.progress)

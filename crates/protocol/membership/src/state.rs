@@ -56,6 +56,8 @@ pub(crate) struct State {
 /// The part of the state that protocol version 4 added.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateExtension {
+    /// The randomness of the blocks that fixed the current and the next validator set.
+    pub epoch_randomness: [Option<Hash>; 2],
     pub participation: Participation,
     /// It has the rows of the registry. A row beyond the end has the default value.
     pub declarations: Table<DeclarationRecord>,
@@ -65,10 +67,16 @@ pub(crate) struct StateExtension {
 impl StateExtension {
     /// Returns the commitment to the whole state, whose other fields have `base_hash`.
     fn extend_hash(&self, base_hash: Hash) -> Hash {
-        let Self { participation, declarations, lane_silences } = self;
+        let Self { epoch_randomness, participation, declarations, lane_silences } = self;
         hash_value(
             "dervanta/membership-extension",
-            &(base_hash, participation.compute_hash(), declarations.get_root(), lane_silences),
+            &(
+                base_hash,
+                epoch_randomness,
+                participation.compute_hash(),
+                declarations.get_root(),
+                lane_silences,
+            ),
         )
     }
 }

@@ -76,6 +76,10 @@ pub enum Fault {
     RestartDuringWrite(NodeIndex, f64),
     /// Suspends a node's process while its clocks run.
     Pause(NodeIndex, Duration),
+    /// Like [`Fault::Pause`], until [`Fault::Resume`].
+    Suspend(NodeIndex),
+    /// Ends a [`Fault::Suspend`].
+    Resume(NodeIndex),
     /// Sets the error of a node's wall clock, in milliseconds.
     SetClockOffset(NodeIndex, i64),
     /// Replaces a node's data directory with its content at this height; 0 empties it.
@@ -164,6 +168,19 @@ impl Simulation {
             Fault::Pause(index, duration) => {
                 if let Some(process) = &mut self.nodes[index].process {
                     process.resume_time = process.resume_time.max(time + duration);
+                }
+            }
+            Fault::Suspend(index) => {
+                if let Some(process) = &mut self.nodes[index].process {
+                    process.resume_time = Duration::MAX;
+                }
+            }
+            Fault::Resume(index) => {
+                if let Some(process) = &mut self.nodes[index].process {
+                    process.resume_time = time;
+                }
+                for event in self.suspended_events.remove(&index).unwrap_or_default() {
+                    self.queue.push_event(Duration::ZERO, event);
                 }
             }
             Fault::SetClockOffset(index, offset_ms) => {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dervanta_consensus::{
-    EpochSeed, GroupRoles, HeightContext, Overlay, SigningGroup, ValidatorSet, ValidatorSigner,
-    VoteRoles, rank_proposers,
+    GroupRoles, HeightContext, Overlay, SigningGroup, ValidatorSet, ValidatorSigner, VoteRoles,
+    rank_proposers,
 };
 use dervanta_context::describe_tip;
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
@@ -110,22 +110,24 @@ impl Membership {
     }
 
     /// Returns the group of `height` with its collectors, among the candidates of `state`.
-    pub(crate) fn select_group_roles(&self, _state: &State, height: Height) -> GroupRoles {
-        let group = self.create_groups(ValidatorId(0))[self.get_group_index(height)].clone();
-        let (validators, randomness) = (self.get_validators(height), self.get_randomness(height));
-        let epoch = EpochSeed::new(&self.chain_id, &self.parameters, height);
-        GroupRoles::new(group, validators.get_ids().len(), epoch, &randomness)
+    pub fn select_group_roles(&self, state: &State, height: Height) -> GroupRoles {
+        GroupRoles::select_group(&self.predict_context(state, height), &self.get_randomness(height))
     }
 
     /// Returns the path of the votes of `id` at `height`, which follows `state`.
     pub(crate) fn select_vote_roles(
         &self,
-        _state: &State,
+        state: &State,
         height: Height,
         id: ValidatorId,
     ) -> VoteRoles {
-        let epoch = EpochSeed::new(&self.chain_id, &self.parameters, height);
-        VoteRoles::new(self.get_validators(height), id, epoch, &self.get_randomness(height))
+        let context = self.predict_context(state, height);
+        VoteRoles::new(&self.chain_id, &context, id, &self.get_randomness(height))
+    }
+
+    fn predict_context(&self, state: &State, height: Height) -> HeightContext {
+        let context = self.create_context(state, &self.create_groups(ValidatorId(0)));
+        HeightContext { validators: self.get_validators(height).clone(), ..context }
     }
 
     pub(crate) fn get_group_index(&self, height: Height) -> usize {
@@ -162,6 +164,7 @@ impl Membership {
             parent_validators: self.get_validators(parent_height).clone(),
             parent_group: groups[self.get_group_index(parent_height)].clone(),
             validators: self.get_validators(parent_height.get_next()).clone(),
+            epoch_randomness: state.membership.get_epoch_randomness(),
             parent_role_candidates: state.membership.get_tip_role_candidates(),
             role_candidates: state.membership.get_role_candidates(),
             open_sample: None,

@@ -61,6 +61,8 @@ pub struct Simulation {
     may_nodes_be_unbonded: bool,
     pub(crate) recorder: Option<Recorder>,
     pub(crate) queue: EventQueue<Event>,
+    /// The events that became due at each node since its [`Fault::Suspend`](crate::Fault::Suspend).
+    pub(crate) suspended_events: BTreeMap<NodeIndex, Vec<Event>>,
     pub(crate) checker: Checker,
     pub(crate) random: Random,
     pub(crate) write_fault_count: u64,
@@ -105,6 +107,7 @@ impl Simulation {
             recorder: None,
             queue: EventQueue::new(),
             checker: Checker::new(&keys, keys.select_inputs(ValidatorId(0), inputs), state),
+            suspended_events: BTreeMap::new(),
             event_count: 0,
             write_fault_count: 0,
             damaged_record_count: 0,

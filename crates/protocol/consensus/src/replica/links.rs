@@ -1,10 +1,11 @@
 //! Keeps the links to the collectors open, so that no share or aggregate waits for a dial.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use dervanta_types::Height;
-
 use super::Replica;
+use crate::HeightContext;
+use crate::roles::{EpochSeed, Population, select_share_collectors};
 
 /// Below the time after which the transport closes an idle connection.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -19,16 +20,22 @@ impl Replica {
         {
             return;
         }
-        let later_height =
-            Height(round.height.0 + LOOKAHEAD_MS.div_ceil(env.parameters.round_interval_ms));
-        let [epoch, later_epoch] =
-            [round.height, later_height].map(|height| env.compute_epoch_seed(height));
-        let (validators, groups) =
-            (round.context.validators.get_ids(), &round.context.active_groups);
-        let mut peers = epoch.list_collector_links(env.local_id, validators, groups);
-        if later_epoch != epoch {
-            let validators = &self.overlay.next_validators;
-            peers.extend(later_epoch.list_collector_links(env.local_id, validators, groups));
+        let epoch_length = env.parameters.epoch_length;
+        let remaining_height_count = epoch_length - round.height.0 % epoch_length;
+        let [epoch, later_epoch] = EpochSeed::list_seeds(&env.chain_id, &round.context);
+        let HeightContext { validators, active_groups, role_candidates: candidates, .. } =
+            &round.context;
+        let own_groups = active_groups.iter().filter(|group| group.members.contains(&env.local_id));
+        let mut peers: BTreeSet<_> = own_groups
+            .flat_map(|group| {
+                select_share_collectors(group, &env.parameters, validators, candidates)
+            })
+            .collect();
+        let population = Population { ids: validators.get_ids(), candidates };
+        peers.extend(epoch.list_collector_links(env.local_id, population));
+        if remaining_height_count <= LOOKAHEAD_MS.div_ceil(env.parameters.round_interval_ms) {
+            let population = Population { ids: &self.overlay.next_validators, candidates };
+            peers.extend(later_epoch.list_collector_links(env.local_id, population));
         }
         env.prepare_links(&Vec::from_iter(peers));
     }

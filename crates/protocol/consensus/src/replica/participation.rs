@@ -10,6 +10,7 @@ use dervanta_types::{Height, TransactionId, ValidatorId, ValidatorOperation, Vot
 
 use super::Replica;
 use crate::certifier::CertificateBuilder;
+use crate::roles::EpochSeed;
 use crate::sample_votes::{HeightVotes, RowSum};
 use crate::{Message, SafetyRecord};
 
@@ -48,7 +49,7 @@ impl Replica {
         let sampled_height = sample.map(|sample| sample.height);
         let oldest_height = Height(*env.parameters.get_sample_window(height).start());
         heights.retain(|&held, _| held >= oldest_height || Some(held) == sampled_height);
-        let epoch = env.compute_epoch_seed(height);
+        let epoch = EpochSeed::new(&env.chain_id, context);
         heights.insert(height, HeightVotes::new(height, context.validators.clone(), epoch));
 
         if duties.height != sampled_height {

@@ -9,7 +9,6 @@ use dervanta_lanes::LaneRequest;
 use dervanta_overlay::Retry;
 use dervanta_types::{
     Batch, Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
-    select_group_index,
 };
 
 use crate::aggregator::Aggregator;
@@ -95,7 +94,6 @@ impl Round {
         let height = context.get_height();
         let previous = previous.filter(|round| round.height.get_next() == height);
         let parent_block = previous.and_then(|round| round.final_block.as_ref());
-        let parent_randomness = compute_randomness(&env.chain_id, context.parent.beacon.as_ref());
         let mut proposer_batches = ProposerBatches::new(height, parent_block);
         let mut blocks = BTreeMap::new();
         for (&block_id, block) in safety.get_height(height).iter_blocks() {
@@ -110,12 +108,7 @@ impl Round {
             is_live: previous
                 .is_some_and(|round| round.final_block.is_some() && !round.is_final_block_fetched),
             neighbours_at_height: BTreeSet::new(),
-            parent_roles: GroupRoles::new(
-                context.parent_group.clone(),
-                context.parent_validators.get_ids().len(),
-                env.compute_epoch_seed(context.parent.statement.height),
-                &parent_randomness,
-            ),
+            parent_roles: GroupRoles::select_parent_group(&env.chain_id, &context),
             parent_header: parent_block.map(|block| block.header.clone()),
             context,
             state_signature: None,
@@ -164,11 +157,8 @@ impl Round {
         finality: &Finality,
     ) {
         let randomness = compute_randomness(&env.chain_id, Some(&beacon));
-        let groups = &self.context.active_groups;
-        let group = groups[select_group_index(&randomness, groups.len())].clone();
-        let (validators, epoch) = (&self.context.validators, env.compute_epoch_seed(self.height));
-        let group_roles = GroupRoles::new(group, validators.get_ids().len(), epoch, &randomness);
-        let vote_roles = VoteRoles::new(validators, env.local_id, epoch, &randomness);
+        let group_roles = GroupRoles::select_group(&self.context, &randomness);
+        let vote_roles = VoteRoles::new(&env.chain_id, &self.context, env.local_id, &randomness);
         if group_roles.get_member_index(env.local_id).is_some() {
             env.prepare_links(group_roles.collectors.get_primary_ids());
         }

@@ -16,6 +16,8 @@ pub const ROW_LENGTH: u32 = 40;
 const GROUP_SIZE: usize = 4;
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 
+static CONTEXT: LazyLock<HeightContext> = LazyLock::new(|| create_context(ValidatorId(0)));
+
 /// In each row, the keys of the first two columns cancel each other.
 fn get_secret(id: ValidatorId) -> Secret {
     match id.0 / ROW_LENGTH {
@@ -109,7 +111,6 @@ pub fn get_proposer(rank: usize) -> ValidatorId {
 }
 
 pub fn sign_ticket(holder: ValidatorId, randomness: Hash, role: TicketRole) -> Ticket {
-    static CONTEXT: LazyLock<HeightContext> = LazyLock::new(|| create_context(ValidatorId(0)));
     TicketInput { randomness, role }.sign_ticket(&CONTEXT, &get_secret(holder))
 }
 
@@ -137,13 +138,7 @@ fn list_public_proposers(randomness: Hash) -> Vec<ValidatorId> {
 }
 
 pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
-    let validators = ValidatorSet::new(list_validators().into(), Box::new(SetKeys(Vec::new())));
-    VoteRoles::new(
-        &validators,
-        id,
-        EpochSeed::new(&CHAIN_ID, &Parameters::default(), Height(1)),
-        &get_randomness(),
-    )
+    VoteRoles::new(&CHAIN_ID, &CONTEXT, id, &get_randomness())
 }
 
 pub struct Host {

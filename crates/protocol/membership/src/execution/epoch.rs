@@ -30,6 +30,10 @@ impl BlockExecution<'_> {
     pub(super) fn finish_epoch(&mut self) {
         self.state.validator_sets.rotate_left(1);
         self.state.set_regions.rotate_left(1);
+        if self.state.has_extension() {
+            let [_, current] = self.state.extension.epoch_randomness;
+            self.state.extension.epoch_randomness = [current, Some(self.randomness)];
+        }
         self.apply_fixed_changes();
 
         let validator_set = self.state.validator_sets[1].to_vec();

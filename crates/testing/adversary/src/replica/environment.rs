@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::{
-    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, ValidatorSigner,
-    ViewSchedule, VoteRoles,
+    Artifact, GroupRoles, HeightContext, Message, ReplicaConfig, ValidatorSigner, ViewSchedule,
+    VoteRoles,
 };
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_overlay::Clock;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{ChainId, Height, ValidatorId, compute_randomness, select_group_index};
+use dervanta_types::{ChainId, Height, ValidatorId, compute_randomness};
 
 use crate::behaviour::Behaviour;
 use crate::control::Control;
@@ -87,13 +87,9 @@ impl Environment {
             return;
         };
         let randomness = compute_randomness(&self.chain_id, Some(&beacon));
-        let groups = &context.active_groups;
-        let group = groups[select_group_index(&randomness, groups.len())].clone();
-        self.control.set_group_members(&group.members);
-        let epoch = EpochSeed::new(&self.chain_id, &context.parameters, height);
-        let group_roles =
-            GroupRoles::new(group, context.validators.get_ids().len(), epoch, &randomness);
-        let vote_roles = VoteRoles::new(&context.validators, self.local_id, epoch, &randomness);
+        let group_roles = GroupRoles::select_group(&context, &randomness);
+        self.control.set_group_members(&group_roles.group.members);
+        let vote_roles = VoteRoles::new(&self.chain_id, &context, self.local_id, &randomness);
         self.insert_round(context, Some(Selection { beacon, randomness, group_roles, vote_roles }));
     }
 
@@ -150,12 +146,7 @@ impl Environment {
     }
 
     fn insert_round(&mut self, context: HeightContext, selection: Option<Selection>) {
-        let randomness = compute_randomness(&self.chain_id, context.parent.beacon.as_ref());
-        let epoch =
-            EpochSeed::new(&self.chain_id, &context.parameters, context.parent.statement.height);
-        let validator_count = context.parent_validators.get_ids().len();
-        let parent_roles =
-            GroupRoles::new(context.parent_group.clone(), validator_count, epoch, &randomness);
+        let parent_roles = GroupRoles::select_parent_group(&self.chain_id, &context);
         let height = context.get_height();
         self.rounds.insert(height, Arc::new(Round { context, parent_roles, selection }));
     }

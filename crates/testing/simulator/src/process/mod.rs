@@ -58,6 +58,10 @@ impl Simulation {
             EventKind::ConsensusInput => process.resume_time.max(process.input_resume_time),
             _ => process.resume_time,
         };
+        if resume_time == Duration::MAX {
+            self.suspended_events.entry(index).or_default().push(event);
+            return Ok(());
+        }
         if time < resume_time {
             self.queue.push_event(resume_time - time, event);
             return Ok(());

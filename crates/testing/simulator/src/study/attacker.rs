@@ -13,8 +13,6 @@ use crate::{Fault, NodeIndex, Simulation};
 const REACTION_TIME: Duration = Duration::from_secs(2);
 /// A validator that has selected itself has lost its role by the end of a pause of this duration.
 const VOLUNTEER_PAUSE_DURATION: Duration = Duration::from_millis(1200);
-/// A victim resumes this long after the attacker has released it.
-const RELEASE_DELAY: Duration = Duration::from_millis(30);
 
 /// A class of victims.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -69,6 +67,7 @@ pub(super) struct Attacker {
     max_victim_count: usize,
     /// The faulty nodes, which it does not pause.
     allied_nodes: Vec<NodeIndex>,
+    victims: BTreeSet<NodeIndex>,
     roles: BTreeMap<Height, PublicRoles>,
     /// When each term's producer became known.
     term_times: BTreeMap<TermId, Duration>,
@@ -82,8 +81,8 @@ impl Attacker {
         max_victim_count: usize,
         allied_nodes: Vec<NodeIndex>,
     ) -> Self {
-        let (roles, term_times, chosen_nodes) = Default::default();
-        Self { targets, max_victim_count, allied_nodes, roles, term_times, chosen_nodes }
+        let (victims, roles, term_times, chosen_nodes) = Default::default();
+        Self { targets, max_victim_count, allied_nodes, victims, roles, term_times, chosen_nodes }
     }
 
     pub fn pause_victims(&mut self, simulation: &mut Simulation) {
@@ -102,10 +101,20 @@ impl Attacker {
                 *time = known_time.min(*time);
                 if *time + REACTION_TIME <= now {
                     victims.insert(index);
-                    simulation.apply_fault(Fault::Pause(index, RELEASE_DELAY));
                 }
             }
         }
+        self.replace_victims(simulation, victims);
+    }
+
+    pub fn replace_victims(&mut self, simulation: &mut Simulation, victims: BTreeSet<NodeIndex>) {
+        (&self.victims - &victims)
+            .into_iter()
+            .for_each(|index| simulation.apply_fault(Fault::Resume(index)));
+        (&victims - &self.victims)
+            .into_iter()
+            .for_each(|index| simulation.apply_fault(Fault::Suspend(index)));
+        self.victims = victims;
     }
 
     /// Returns the holders of `target`, each with a time by which it was known.

@@ -109,7 +109,14 @@ impl LatencyStudy {
         let traffic = std::mem::take(&mut testbed.get_recorder().body_traffic);
         let submissions = std::mem::take(&mut testbed.submissions);
         let submissions = testbed.run_until_included(submissions)?;
-        let has_attacker = testbed.attacker.take().is_some();
+        let has_attacker = testbed.attacker.is_some();
+        // The state of the last block is certified under the attack too.
+        if has_attacker {
+            testbed.run_to_height(testbed.simulation.get_final_height().0 + 1)?;
+        }
+        if let Some(mut attacker) = testbed.attacker.take() {
+            attacker.replace_victims(&mut testbed.simulation, Default::default());
+        }
         testbed.run_to_height(testbed.simulation.get_final_height().0 + 1)?;
 
         let recorder = std::mem::take(testbed.get_recorder());

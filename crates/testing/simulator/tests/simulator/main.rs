@@ -13,3 +13,4 @@ mod seeds;
 mod slow_disks;
 mod studies;
 mod support;
+mod victims;

@@ -13,7 +13,11 @@ const STALL_DURATION: Duration = Duration::from_secs(60);
 #[test]
 fn node_with_a_stalled_disk_relays_and_follows_the_votes_but_sends_none() -> TestResult {
     let (mut simulation, height) = start_network(&SimulationConfig::new(0, 10))?;
-    let index = simulation.get_membership().get_ranking(height, View(0))[3].to_index();
+    // In a grid of one row, only a share collector relays a notarization.
+    let membership = simulation.get_membership();
+    let collectors = membership.select_group_roles(simulation.get_state(), height).collectors;
+    let mut ranking = membership.get_ranking(height, View(0)).into_iter().skip(1);
+    let index = ranking.find(|&id| collectors.is_primary(id)).unwrap().to_index();
     let sent_kinds = observe_messages(&mut simulation, move |envelope| {
         (envelope.sender == index).then(|| envelope.payload.get_kind())
     });

@@ -1,0 +1,97 @@
+//! The offers of collectors and aggregators that select themselves.
+
+use std::time::Duration;
+
+use dervanta_consensus::{Action, Artifact, CollectorOffer, Message, TicketRole};
+use dervanta_test_keys::get_pairing_count;
+use dervanta_types::{Height, ValidatorId};
+
+use crate::support::*;
+
+const MEMBER_ID: ValidatorId = ValidatorId(2);
+/// The period at the round's end.
+const PERIOD: u64 = 5;
+
+fn create_offer(collector: ValidatorId, period: u64) -> CollectorOffer {
+    let ticket = sign_ticket(collector, get_randomness(), TicketRole::Collector(period));
+    CollectorOffer { height: Height(1), group_height: Height(1), period, collector, ticket }
+}
+
+/// Returns a validator at the round's end, which has just sent its prepare vote.
+fn start_voter(id: ValidatorId) -> Host {
+    let mut host = Host::new(id);
+    host.poll_after(ROUND_INTERVAL);
+    host.deliver_proposal(0, |_| {});
+    assert_eq!(host.poll_votes(Duration::ZERO).len(), 1);
+    host
+}
+
+fn is_collector_offer(message: &Message) -> bool {
+    matches!(message, Message::Artifact(_, Artifact::CollectorOffer(_)))
+}
+
+fn list_recipients(
+    host: &mut Host,
+    delay_ms: u64,
+    is_match: fn(&Message) -> bool,
+) -> Vec<ValidatorId> {
+    let messages = host.poll_messages(Duration::from_millis(delay_ms), is_match);
+    messages.into_iter().map(|(peer, _)| peer).collect()
+}
+
+#[test]
+fn member_volunteers_after_a_timeout_and_then_at_the_next_seal_time() {
+    let mut host = start_voter(MEMBER_ID);
+    assert_eq!(list_recipients(&mut host, 999, is_collector_offer), []);
+    assert_ne!(list_recipients(&mut host, 1, is_collector_offer), []);
+    host.start_next_height();
+    let is_next_offer = |message: &Message| matches!(message, Message::Artifact(_, Artifact::CollectorOffer(offer)) if offer.group_height == Height(2));
+    // Without a final fence, the seal time is 2,500 ms after the beacon.
+    assert_eq!(list_recipients(&mut host, 2499, is_next_offer), []);
+    assert_ne!(list_recipients(&mut host, 1, is_next_offer), []);
+}
+
+#[test]
+fn aggregator_sends_its_sum_to_a_volunteer_at_once_and_checks_the_ticket_once() {
+    let mut host = start_voter(get_vote_roles(ValidatorId(10)).aggregators.get_primary_ids()[0]);
+    let is_sum = |message: &Message| matches!(message, Message::RowAggregate { .. });
+    assert!(!list_recipients(&mut host, 300, is_sum).contains(&MEMBER_ID));
+    let initial_count = get_pairing_count();
+    for expected_ids in [&[MEMBER_ID][..], &[]] {
+        host.deliver_artifact(Artifact::CollectorOffer(create_offer(MEMBER_ID, PERIOD)));
+        host.deliver_artifact(Artifact::CollectorOffer(create_offer(ValidatorId(3), PERIOD + 3)));
+        assert_eq!(list_recipients(&mut host, 0, is_sum), expected_ids);
+    }
+    assert_eq!(get_pairing_count() - initial_count, 1);
+}
+
+#[test]
+fn offer_without_a_members_ticket_for_its_period_bans_the_sender() {
+    let offer = create_offer(MEMBER_ID, PERIOD);
+    for offer in [
+        create_offer(ValidatorId(100), PERIOD),
+        CollectorOffer { period: PERIOD + 1, ..offer },
+        CollectorOffer { collector: ValidatorId(3), ..offer },
+        CollectorOffer { group_height: Height(0), ..offer },
+        CollectorOffer { group_height: Height(2), ..offer },
+    ] {
+        let mut host = start_voter(find_plain_voter());
+        host.deliver_artifact(Artifact::CollectorOffer(offer));
+        let actions = host.poll_after(Duration::ZERO);
+        assert!(actions.iter().any(|action| matches!(action, Action::BanPeer { .. })), "{offer:?}");
+    }
+}
+
+#[test]
+fn volunteer_aggregator_gets_a_vote_only_once_it_is_overdue() {
+    let local_id = find_plain_voter();
+    let (mut host, roles) = (start_voter(local_id), get_vote_roles(local_id));
+    let row_peer =
+        list_row_peers(local_id).into_iter().find(|&id| !roles.aggregators.contains(id)).unwrap();
+    for peer in [row_peer, list_distant_peers(local_id)[0]] {
+        host.deliver_message(peer, Message::AggregatorOffer);
+    }
+    let is_vote = |message: &Message| matches!(message, Message::Vote(..));
+    assert_eq!(list_recipients(&mut host, 999, is_vote), []);
+    assert_eq!(list_recipients(&mut host, 1, is_vote), [row_peer]);
+}
