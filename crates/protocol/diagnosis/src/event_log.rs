@@ -75,6 +75,7 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
             height,
             view = diagnosis.view.0,
             reason = get_label(diagnosis.reason),
+            missing_role = get_label(diagnosis.missing_role),
             shortfalls = format_shortfalls(diagnosis),
             group = shortfall.and_then(|shortfall| shortfall.group_id).map(|id| id.0),
             required_count = shortfall.map(|shortfall| shortfall.required_count),

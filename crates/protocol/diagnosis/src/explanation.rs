@@ -55,7 +55,11 @@ fn describe_state(diagnosis: &DiagnosisResponse) -> String {
             let shortfalls = diagnosis.shortfalls.iter().map(describe_shortfall);
             let sentences = [start, describe_reason(diagnosis)].into_iter().chain(shortfalls);
             let notice = diagnosis.querying.then(|| "A new count is in progress.".to_owned());
-            sentences.chain(notice).collect::<Vec<_>>().join(" ")
+            sentences
+                .chain(diagnosis.missing_role.and_then(describe_missing_role))
+                .chain(notice)
+                .collect::<Vec<_>>()
+                .join(" ")
         }
     }
 }
@@ -103,6 +107,19 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         Some(PauseReason::Skip) => "skip votes",
     };
     format!("Height {height} waits for {subject} in view {view}.")
+}
+
+/// A shortfall already names absent members and voters.
+fn describe_missing_role(role: MissingRole) -> Option<String> {
+    let sentence = match role {
+        MissingRole::Proposers => "Proposers are missing: no rank of this view has proposed.",
+        MissingRole::Aggregators => {
+            "Aggregators are missing: whole rows of running validators are unreported."
+        }
+        MissingRole::Collectors => "Collectors are missing: none of those asked has answered.",
+        MissingRole::Members | MissingRole::Voters | MissingRole::Other => return None,
+    };
+    Some(sentence.to_owned())
 }
 
 fn describe_shortfall(shortfall: &Shortfall) -> String {
@@ -160,9 +177,17 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
             "Most neighbours are unreachable. Compare with a node elsewhere: if that one advances, \
              repair this machine's network, and otherwise restart the absent validators."
         }
+        _ if matches!(
+            diagnosis.missing_role,
+            Some(MissingRole::Aggregators | MissingRole::Collectors)
+        ) =>
+        {
+            "Keep this node running; other validators volunteer for that role. If this lasts, check \
+             the validators' clocks, and whether their peer ports are under attack."
+        }
         (_, Some(PauseReason::Proposal)) => {
-            "Keep this node running. If this lasts for several views, check the validators' \
-             clocks, and whether they vote."
+            "Keep this node running; each view has new proposers. If this lasts for several views, \
+             check whether the validators vote, and their clocks."
         }
         (_, Some(PauseReason::Beacon | PauseReason::Notarization)) => {
             "Keep this node running. The chain resumes once enough of the group's absent members \

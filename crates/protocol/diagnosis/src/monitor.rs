@@ -255,6 +255,13 @@ impl Monitor {
         };
         diagnosis.shortfalls = steps.iter().map(describe_step).collect();
         diagnosis.reason = Some(reason);
+        diagnosis.missing_role = match reason {
+            PauseReason::Proposal => (!progress.is_view_new).then_some(MissingRole::Proposers),
+            _ => stall
+                .last_query
+                .as_ref()
+                .and_then(|query| query.find_missing_role(reason, progress.view)),
+        };
         diagnosis.querying = stall.open_query.is_some();
         self.stall = Some(stall);
         DiagnosisUpdate { diagnosis, needs_query: is_allowed && !is_demanded, messages }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use dervanta_consensus::StepRoles;
 use dervanta_crypto::Sampler;
-use dervanta_types::api::{MAX_ABSENT_VALIDATOR_COUNT, PauseReason, Tally};
+use dervanta_overlay::Grid;
+use dervanta_types::api::{MAX_ABSENT_VALIDATOR_COUNT, MissingRole, PauseReason, Tally};
 use dervanta_types::{Bitmap, Height, ValidatorId, View};
 
 use super::link_scores::LinkScores;
@@ -180,20 +181,54 @@ impl Query {
         })
     }
 
+    /// Returns the role that `step` lacks as of `view`, if the answers show one.
+    pub fn find_missing_role(&self, step: PauseReason, view: View) -> Option<MissingRole> {
+        let (_, roles) = self.steps.iter().find(|(asked_step, _)| *asked_step == step)?;
+        let is_running = |id: &ValidatorId| self.is_asked(id) && !self.has_stopped(id, roles);
+        let asked_count = roles.signers.iter().filter(|id| self.is_asked(id)).count();
+        let running_count = roles.signers.iter().filter(|id| is_running(id)).count();
+        let signer_role =
+            if roles.group_id.is_some() { MissingRole::Members } else { MissingRole::Voters };
+        let has_signers = running_count * roles.signers.len() >= roles.required_count * asked_count;
+        if roles.collectors.iter().all(|id| !self.reports.contains_key(id)) {
+            return match has_signers {
+                true => (!roles.collectors.is_empty()).then_some(MissingRole::Collectors),
+                false => Some(signer_role),
+            };
+        }
+        let missing_count = self.compute_tally(step, view)?.missing_count as usize;
+        let seen_ids =
+            self.partition_signers(&self.sort_answers(step, roles, view), roles).seen_ids;
+        let grid = Grid::new(roles.signers.len());
+        let iter_row = |row| grid.iter_row(row).map(|position| &roles.signers[position]);
+        let unreported_count: usize = (grid.iter_column(0))
+            .filter(|&row| {
+                iter_row(row).any(is_running) && !iter_row(row).any(|id| seen_ids.contains(id))
+            })
+            .map(|row| iter_row(row).filter(|id| !self.has_stopped(id, roles)).count())
+            .sum();
+        let lacks_rows =
+            roles.group_id.is_none() && has_signers && unreported_count >= missing_count;
+        (missing_count > 0).then_some(if lacks_rows {
+            MissingRole::Aggregators
+        } else {
+            signer_role
+        })
+    }
+
     /// A signer is absent if it was asked and has not answered, is suspended, or is a voter that
     /// cannot vote.
-    fn partition_signers(&self, answers: &[(u32, &Bitmap)], roles: &StepRoles) -> SignerPartition {
+    fn has_stopped(&self, id: &ValidatorId, roles: &StepRoles) -> bool {
         let is_vote = roles.group_id.is_none();
-        let has_stopped = |id: &ValidatorId| {
-            self.pending_peers.contains(id)
-                || self
-                    .reports
-                    .get(id)
-                    .is_some_and(|report| report.is_suspended() || (is_vote && !report.can_vote()))
-        };
+        self.pending_peers.contains(id)
+            || (self.reports.get(id))
+                .is_some_and(|report| report.is_suspended() || (is_vote && !report.can_vote()))
+    }
+
+    fn partition_signers(&self, answers: &[(u32, &Bitmap)], roles: &StepRoles) -> SignerPartition {
         let seen_ids: BTreeSet<_> = (combine_answers(answers, roles).iter_positions())
             .map(|position| roles.signers[position])
-            .filter(|id| !has_stopped(id))
+            .filter(|id| !self.has_stopped(id, roles))
             .collect();
         let absent_ids =
             roles.signers.iter().copied().filter(|id| !seen_ids.contains(id)).collect();

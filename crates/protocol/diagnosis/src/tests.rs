@@ -176,6 +176,39 @@ fn complete_vote_query(get_report: impl Fn(u32) -> CollectorReport) -> Query {
 }
 
 #[test]
+fn names_the_missing_role() {
+    use MissingRole::{Aggregators, Collectors, Members, Voters};
+    type Predicate = fn(u32) -> bool;
+    // The 300 signers have 17 rows, and validators 0 to 15 are the collectors.
+    let cases: [(_, Predicate, Predicate, _); 7] = [
+        (None, |_| true, |_| true, None),
+        (None, |id| id >= 16, |_| true, Some(Collectors)),
+        (None, |id| id >= 200, |_| true, Some(Voters)),
+        (None, |_| true, |id| id % 17 < 9, Some(Aggregators)),
+        (None, |id| id % 17 < 9, |id| id % 17 < 9, Some(Voters)),
+        (None, |_| true, |id| id < 150, Some(Voters)),
+        (Some(GroupId(0)), |_| true, |id| id % 17 < 9, Some(Members)),
+    ];
+    for (index, (group_id, is_running, is_seen, expected_role)) in cases.into_iter().enumerate() {
+        let step = if group_id.is_some() { PauseReason::Beacon } else { PauseReason::Skip };
+        let steps = vec![(step, create_roles(group_id, 0..16))];
+        let mut query = Query::new(HEIGHT, View(0), steps, [].into(), Duration::ZERO);
+        let [beacon, skip] = [(); 2].map(|()| (0..300).filter(|&id| is_seen(id as u32)).collect());
+        let signatures = HeldSignatures { beacon, skip, ..HeldSignatures::default() };
+        let report = CollectorReport { signatures, ..create_report(0, 0) };
+        let mut sampler = Sampler::new(Hash::ZERO);
+        while let QueryPoll::Send { recipients, .. } =
+            query.poll_batch(Duration::ZERO, &mut sampler)
+        {
+            for id in recipients.into_iter().filter(|id| is_running(id.0)) {
+                query.add_report(id, report.clone());
+            }
+        }
+        assert_eq!(query.find_missing_role(step, View(0)), expected_role, "case {index}");
+    }
+}
+
+#[test]
 fn waiting_step_is_the_first_that_lacks_no_signer_of_a_later_step() {
     for (signer_counts, expected_step) in [
         ([200, 200, 200], PauseReason::Commit),

@@ -25,6 +25,8 @@ pub struct DiagnosisResponse {
     pub view: View,
     /// The step that the height waits for; set in the state `paused`.
     pub reason: Option<PauseReason>,
+    /// The role whose holders do not act in the step of `reason`, once that is known.
+    pub missing_role: Option<MissingRole>,
     /// The signatures that the height lacks: those of `reason`, then overdue skip votes.
     pub shortfalls: Vec<Shortfall>,
     /// Whether a query to the collectors is under way, so that a tally is old or absent.
@@ -89,6 +91,25 @@ pub enum PauseReason {
     LocalWork,
     /// This node needs a checkpoint, and so sees no step. It counts the validators that can vote.
     CheckpointRequired,
+    /// Any value that a later release has added.
+    #[serde(other)]
+    Other,
+}
+
+/// A role that too few validators perform.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MissingRole {
+    /// No public or private rank has proposed.
+    Proposers,
+    /// Too few members of the group sign.
+    Members,
+    /// Too few validators vote.
+    Voters,
+    /// Enough validators run, but collectors lack the votes of whole rows.
+    Aggregators,
+    /// None of the asked collectors answers.
+    Collectors,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,
