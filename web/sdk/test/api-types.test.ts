@@ -46,7 +46,7 @@ test.each<[string, Parser<unknown>, (variant: object) => object]>([
   };
   const names = listNames(schemas[schemaName] ?? {});
   expect(names.length).toBeGreaterThan(1);
-  // The SDK refuses market operations, as market.test.ts checks.
-  const unsupportedNames = schemaName === 'Operation' ? ['market'] : [];
+  // The SDK refuses market operations and scoped keys, as market.test.ts checks.
+  const unsupportedNames = names.filter((name) => ['market', 'scoped_key'].includes(name));
   expect([...names, 'added_later'].filter(isUnknown)).toEqual([...unsupportedNames, 'added_later']);
 });

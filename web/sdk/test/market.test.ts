@@ -27,13 +27,22 @@ const signer = new Signer(account, key);
 const mintItem = () => createRecord(signer, { type: 'mint_item', name: 'Sword' });
 let salt = 0;
 
-/** Signs `operation`, with a precondition for the first version of any `item`. */
-async function signOperation(operation: Integers, item?: number) {
-  const { height } = await client.getAccount(account);
-  const extensions = item === undefined ? [0] : [1, 3, 1, 1, item, 1, 0];
+function encodeIntegers(values: Integers): number[] {
   const bytes: number[] = [];
-  for (const value of [account, height + 60, salt++, 2_000, ...operation, ...extensions])
-    writeVarint(value, bytes);
+  for (const value of values) writeVarint(value, bytes);
+  return bytes;
+}
+
+/** Returns the extensions with a precondition for the first version of `item`. */
+const requireNewItem = (item: number) => encodeIntegers([1, 3, 1, 1, item, 1, 0]);
+
+/** `suffixBytes` follow `operation` in the body, and end with its extensions. */
+async function signOperation(operation: Integers, suffixBytes: number[]) {
+  const { height } = await client.getAccount(account);
+  const bytes = [
+    ...encodeIntegers([account, height + 60, salt++, 2_000, ...operation]),
+    ...suffixBytes,
+  ];
   const id = hashParts('dervanta/transaction-id/2', devnet.chainId, Uint8Array.from(bytes));
   const signature = await key.signMessage(
     concatBytes(encodeDomain('dervanta/transaction'), hexToBytes(id)),
@@ -41,8 +50,8 @@ async function signOperation(operation: Integers, item?: number) {
   return { id, transaction: `02${bytesToHex(Uint8Array.from(bytes))}${signature}` };
 }
 
-async function executeOperation(operation: Integers, item?: number) {
-  const { id, transaction } = await signOperation(operation, item);
+async function executeOperation(operation: Integers, suffixBytes = [0]) {
+  const { id, transaction } = await signOperation(operation, suffixBytes);
   const path = `${devnet.directory}/${id}.json`;
   await writeFile(path, JSON.stringify({ version: 1, chain_id: devnet.chainId, transaction }));
   await runCli('transaction', 'send', path);
@@ -65,8 +74,11 @@ test('a market operation has a verified receipt, and is neither decoded nor revi
 
 test('items verify beside one with a listing and one in a prize table', async () => {
   const [listed, prize, plain] = [await mintItem(), await mintItem(), await mintItem()];
-  await executeOperation([MARKET, 5, listed, 1, 200, 1, NEVER_MS, 1, 3, 50_000], listed);
-  await executeOperation([MARKET, 7, 0, 0, 0, 5, 1, 1, 2, prize], prize);
+  await executeOperation(
+    [MARKET, 5, listed, 1, 200, 1, NEVER_MS, 1, 3, 50_000],
+    requireNewItem(listed),
+  );
+  await executeOperation([MARKET, 7, 0, 0, 0, 5, 1, 1, 2, prize], requireNewItem(prize));
   const commission = { recipient: 3, sharePpm: 50_000 };
   const expected = [
     { price: null, listing: { asset: 1, price: 200n, expiryTimeMs: NEVER_MS, commission } },
@@ -99,4 +111,20 @@ test('a draw with an asset and fixed odds is refused, and does not break its lis
   await expect(runCli('draw', 'odds', String(draw))).rejects.toThrow('sells tickets for asset 1');
   await executeOperation([MARKET, 4, draw, 9, 1, 90]);
   expect(await runCli('draw', 'verify', String(draw))).toMatch(/prize.asset.amount +50/);
+});
+
+test('a transfer by a scoped key applies, and is not shown as one by the account key', async () => {
+  // The permission `transfer`, a budget of 50 coins, account 2, the version 0 and no extension.
+  const suffix = [
+    ...hexToBytes(key.publicKey),
+    ...encodeIntegers([NEVER_MS, 1, 0, 1, 0, 0, 50, 1, 2, 0, 0]),
+  ];
+  expect((await executeOperation([MARKET, 13], suffix)).created).toEqual({ type: 'grant', id: 0 });
+  const { id, height, transaction } = await executeOperation(
+    [1, 2, 5],
+    [1, 4, 0, ...hexToBytes(key.publicKey)],
+  );
+  expect(() => decodeTransaction(transaction)).toThrow('expected one of');
+  const entries = await collectElements(client.unverified.listBlockTransactions(height));
+  expect(entries).toContainEqual({ kind: 'other', height, id });
 });

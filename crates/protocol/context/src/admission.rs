@@ -79,7 +79,7 @@ fn create_account_admission(
         | Operation::CreateDrawWithRules { .. }
         | Operation::BuyTicketsWithTotal { .. } => (Payer::PLAIN_CLASS, fee, 0),
     };
-    let payer = Payer { class, index: payer.0, group_id: None };
+    let payer = Payer { class, index: transaction.body.get_queue_index(), group_id: None };
     let needs_verification = matches!(class, BOND_CLASS | ACCOUNT_EVIDENCE_CLASS);
     Admission { payer, cost, allowance: balance, priority, needs_verification }
 }

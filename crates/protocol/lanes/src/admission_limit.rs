@@ -41,7 +41,7 @@ impl AdmissionLimit {
     /// Subtracts `transaction`, and returns whether its class or its payer had any bytes left.
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
         let (sender_index, weight) =
-            (transaction.body.get_payer().0, transaction.body.get_weight());
+            (transaction.body.get_queue_index(), transaction.body.get_weight());
         let mut class = get_class(&self.heavy_senders, sender_index, weight);
         let charge_bytes = |free_bytes: &mut usize| {
             std::mem::replace(free_bytes, free_bytes.saturating_sub(weight)) > 0

@@ -1,8 +1,9 @@
 //! The conditions under which the next block executes a transaction, and its fee there.
 
 use dervanta_types::{
-    AccountId, Amount, Cosigner, DrawId, FormError, Height, Operation, Parameters, Prices,
-    ProtocolVersion, Transaction, TransactionBody, TransactionId, Usage, measure_purchase,
+    AccountId, Amount, BudgetKind, Cosigner, DrawId, FormError, GrantId, Height, Operation,
+    Parameters, Prices, ProtocolVersion, Transaction, TransactionBody, TransactionId, Usage,
+    measure_purchase,
 };
 
 use crate::Ledger;
@@ -22,6 +23,8 @@ pub enum Refusal {
     ReplaySetFull(Height),
     #[error("sender {0} does not exist")]
     UnknownSender(AccountId),
+    #[error("account {sender} has no valid grant {grant} for the signing key")]
+    InvalidGrant { sender: AccountId, grant: GrantId },
     #[error("max_fee {max_fee} is below the fee {fee}")]
     FeeTooLow { max_fee: Amount, fee: Amount },
     #[error("balance {balance} of account {payer} does not cover the fee {fee}")]
@@ -37,7 +40,8 @@ pub struct Charge {
     pub payer: AccountId,
     /// The fee at the next block's prices.
     pub fee: Amount,
-    /// The payer's balance, which must cover the fees of all its transactions that are not final.
+    /// The payer's balance, or a lower budget of the paying grant. It must cover the fees of all
+    /// transactions of the [queue](TransactionBody::get_queue_index) that are not final.
     pub balance: Amount,
 }
 
@@ -155,7 +159,14 @@ impl Ledger {
         for signer in body.iter_signers().filter_map(Cosigner::get_account) {
             self.accounts.check_existence(signer).map_err(|_| Refusal::UnknownSender(signer))?;
         }
-        let balance = self.accounts.get_row(payer.0).ok_or(Refusal::UnknownSender(payer))?;
+        let mut balance = self.accounts.get_row(payer.0).ok_or(Refusal::UnknownSender(payer))?;
+        if let Some(key) = body.get_scoped_key() {
+            let grant = (self.find_grant(body.sender, key))
+                .ok_or(Refusal::InvalidGrant { sender: body.sender, grant: key.grant })?;
+            if payer == body.sender {
+                balance = balance.min(grant.terms.get_budget(BudgetKind::COINS));
+            }
+        }
         let base_fee = parameters.get_base_prices().compute_fee(&usage);
         Ok(Offer { payer, usage, max_fee: body.max_fee.unwrap_or(base_fee), balance })
     }

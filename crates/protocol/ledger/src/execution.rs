@@ -176,6 +176,7 @@ impl Ledger {
             self.pay_refunds(refunded.draw, &refunded.purchases);
         }
         self.refund_expired_offers(context.closing_time_ms);
+        self.remove_expired_grants(context.closing_time_ms);
         results.settled_draws.sort_by_key(|settled| settled.draw);
         self.draws.report_version_1_draws(&mut scope.cancellation_budget, &mut results);
         results.finished_draws.sort_by_key(|finished| finished.draw_id);
@@ -315,6 +316,7 @@ impl Ledger {
         let BlockContext { version, height, .. } = *scope.context;
         if self.get_key_records().has_stale_signer(body, check_height)
             || body.get_min_version() > version
+            || self.lacks_grant(body, scope.context)
             || exceeds_sequence_validity(body, version, height)
         {
             return None;
@@ -346,7 +348,8 @@ impl Ledger {
                 let fee = self.prices.compute_inclusion_fee(&offer.usage);
                 let fee = fee.min(offer.max_fee).min(offer.balance);
                 self.debit_coins(offer.payer, fee, BalanceCause::Fee, Counterparty::Protocol)
-                    .expect("fee is at most the balance");
+                    .and_then(|()| self.debit_fee_budget(body, fee))
+                    .expect("fee is at most the balance and the budget");
                 (Outcome::Failed(failure), fee)
             }
         };
@@ -378,7 +381,9 @@ impl Ledger {
             self.check_preconditions(body)?;
         }
         scope.ordered_records.clear();
-        let created = if body.get_group_operations().is_empty() {
+        let created = if let Some(key) = body.get_scoped_key() {
+            self.apply_scoped_operation(scope, body, key.grant)?
+        } else if body.get_group_operations().is_empty() {
             self.apply_operation(scope, body, body.sender, &body.operation)?
         } else {
             scope.group_operation_count += body.count_budgeted_operations();
@@ -410,9 +415,12 @@ impl Ledger {
 /// Returns whether `body` needs a write set of the market, whose cost any other transaction avoids.
 #[inline]
 fn can_write_market(body: &TransactionBody) -> bool {
-    (body.iter_operations()).any(|operation| {
-        operation.uses_market() || matches!(operation, Operation::CancelDraw { .. })
-    })
+    use Operation::{CancelDraw, ChangeKey, RecoverAccount};
+
+    body.uses_market()
+        || body.iter_operations().any(|operation| {
+            matches!(operation, CancelDraw { .. } | ChangeKey { .. } | RecoverAccount { .. })
+        })
 }
 
 #[cfg(test)]

@@ -43,6 +43,7 @@ impl Ledger {
         }
         self.accounts
             .edit_keys(account, |keys| (keys.public_key, keys.change.height) = (key, height));
+        self.end_grants(account);
         Ok(())
     }
 

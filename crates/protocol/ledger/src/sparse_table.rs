@@ -5,9 +5,10 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::{MerkleRoot, hash_leaf};
 use dervanta_types::encoding::encode;
 use dervanta_types::{
-    AccountChannels, AccountId, CHANNEL_STATE_BYTES, KeyHistory, LeafProof, Record, RecordProof,
+    AccountChannels, AccountId, CHANNEL_STATE_BYTES, KeyHistory, LeafProof, RecordProof,
 };
 use imbl::OrdMap;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::tree::{FANOUT, LeafUpdate, Tree};
@@ -18,7 +19,7 @@ pub(crate) const SPARSE_LEAF_COUNT: u64 = 1 << u32::BITS;
 pub(crate) type SparseLeaf<R> = Option<Arc<R>>;
 
 /// The default is the record of an account with an empty leaf.
-pub(crate) trait SparseRecord: Record + Clone + Default + DeserializeOwned {
+pub(crate) trait SparseRecord: Serialize + Clone + Default + DeserializeOwned {
     /// Returns the record's part of the size of the state.
     fn get_state_bytes(&self) -> u64;
 }

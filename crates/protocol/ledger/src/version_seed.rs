@@ -21,6 +21,14 @@ impl VersionSeed {
         self.derive_version("dervanta/recovery-version", account.0.into(), old_version)
     }
 
+    pub fn derive_grant_version(
+        self,
+        account: AccountId,
+        old_version: RecordVersion,
+    ) -> RecordVersion {
+        self.derive_version("dervanta/grant-version", account.0.into(), old_version)
+    }
+
     fn derive_version(self, domain: &str, id: u64, old_version: RecordVersion) -> RecordVersion {
         RecordVersion::from_hash(&hash_value(domain, &(self.0, id, old_version)).0)
     }

@@ -30,6 +30,10 @@ impl RootKind {
     pub const SETTLED_PLAYS: Self = Self(16);
     /// Each [`Offer`](crate::Offer).
     pub const OFFERS: Self = Self(17);
+    /// Each [`Grant`](crate::Grant).
+    pub const GRANTS: Self = Self(18);
+    /// The [`AccountGrants`](crate::AccountGrants) of each account.
+    pub const ACCOUNT_GRANTS: Self = Self(19);
 
     /// Returns the root of this tree, which is empty unless `roots` lists it.
     pub fn find_root(self, roots: &[ExtensionRoot]) -> MerkleRoot {

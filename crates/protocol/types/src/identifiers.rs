@@ -122,6 +122,10 @@ define_index!(
     OfferId, u64
 );
 define_index!(
+    /// Index of a grant, in order of creation. It is below 2^31.
+    GrantId, u32
+);
+define_index!(
     /// Index of a validator, in order of registration. It never changes, unlike the validator's
     /// position in an epoch's set.
     ValidatorId, u32

@@ -59,6 +59,15 @@ impl MarketRecord for Offer {
     const ROOT_KIND: RootKind = RootKind::OFFERS;
 }
 
+impl MarketRecord for Grant {
+    const ROOT_KIND: RootKind = RootKind::GRANTS;
+}
+
+/// Its index is the account's ID. An absent record equals the default.
+impl MarketRecord for AccountGrants {
+    const ROOT_KIND: RootKind = RootKind::ACCOUNT_GRANTS;
+}
+
 /// Returns the balance of the holding with `key`, or `None` if the state has no such holding. A state
 /// without any holding needs no `proof`.
 pub fn verify_holding(

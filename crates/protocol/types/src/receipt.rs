@@ -7,8 +7,8 @@ use utoipa::ToSchema;
 
 use crate::encoding::append_encoding;
 use crate::{
-    AccountId, Amount, AssetId, CollectionId, DrawId, DrawRecord, DrawStatus, Height, ItemId,
-    OfferId, Purchase, RetiredIds, TableId, TransactionId, ValidatorId, hash_leaf_value,
+    AccountId, Amount, AssetId, CollectionId, DrawId, DrawRecord, DrawStatus, GrantId, Height,
+    ItemId, OfferId, Purchase, RetiredIds, TableId, TransactionId, ValidatorId, hash_leaf_value,
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
@@ -134,6 +134,14 @@ pub enum Failure {
     NotBidder,
     #[error("the offer does not buy this item")]
     ItemNotCovered,
+    #[error("the sender has no such grant")]
+    UnknownGrant,
+    #[error("the account has the maximum number of grants; revoke one first")]
+    GrantLimitExceeded,
+    #[error("the grant does not permit this kind of operation, or its counterparty")]
+    NotPermitted,
+    #[error("the operation or its fee exceeds a remaining budget of the grant")]
+    BudgetExceeded,
 }
 
 /// What an applied transaction created.
@@ -173,6 +181,8 @@ pub enum Created {
     },
     /// A new offer.
     Offer(OfferId),
+    /// A new grant.
+    Grant(GrantId),
 }
 
 /// The outcome of an included transaction.

@@ -142,6 +142,9 @@ impl RoyaltyGuard {
             | MarketOperation::BuyTickets { .. }
             | MarketOperation::CloseTable { .. }
             | MarketOperation::CreateOffer(_)
+            | MarketOperation::CreateGrant { .. }
+            | MarketOperation::RevokeGrant { .. }
+            | MarketOperation::RevokeAllGrants
             | MarketOperation::CancelOffer { .. } => {}
         }
     }

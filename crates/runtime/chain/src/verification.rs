@@ -43,7 +43,7 @@ impl<'a> SignedEntry<'a> {
                     let payload = SignerPayload::new(&id, index as u8 + 1);
                     cosigners.push((public_key, payload, cosignatures.get(index)?));
                 }
-                state.ledger.get_public_key(body.sender)?
+                body.select_sender_key(state.ledger.get_public_key(body.sender)?)
             }
             Entry::Validator(transaction) => {
                 state.membership.get_validator(transaction.body.validator)?.identity_key

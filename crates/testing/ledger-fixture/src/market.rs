@@ -3,7 +3,7 @@
 use dervanta_crypto::Hash;
 use dervanta_types::*;
 
-use crate::fixture::{Fixture, ROUND_INTERVAL_MS};
+use crate::fixture::{Fixture, ROUND_INTERVAL_MS, derive_key};
 
 pub fn build_asset(supply_cap: Option<u64>) -> Operation {
     let (name, supply_cap) = ("gold".to_owned(), supply_cap.map(Amount));
@@ -131,6 +131,37 @@ pub fn build_acceptance(offer: u64, item: u64, asset: u32, proceeds: u64) -> Ope
 
 pub fn build_offer_cancellation(offer: u64) -> Operation {
     MarketOperation::CancelOffer { offer: OfferId(offer) }.into()
+}
+
+/// The grant has every permission, and expires at `expiry_height`.
+pub fn build_grant_terms(
+    budgets: &[(BudgetKind, u64)],
+    counterparties: &[u32],
+    expiry_height: u64,
+) -> GrantTerms {
+    use Permission::*;
+
+    GrantTerms {
+        public_key: derive_key(2),
+        expiry_time_ms: expiry_height * ROUND_INTERVAL_MS,
+        permissions: vec![Transfer, TransferItem, Sell, Buy, BuyTickets, Play, Burn, Mint],
+        budgets: budgets
+            .iter()
+            .map(|&(kind, amount)| Budget { kind, amount: Amount(amount) })
+            .collect(),
+        counterparties: counterparties.iter().copied().map(AccountId).collect(),
+    }
+}
+
+pub fn build_grant(terms: GrantTerms, version: RecordVersion) -> Operation {
+    MarketOperation::CreateGrant { terms, version }.into()
+}
+
+/// Makes the key of [`build_grant_terms`] the first signer.
+pub fn add_scoped_key(mut transaction: Transaction, grant: u32) -> Transaction {
+    let key = ScopedKey { grant: GrantId(grant), public_key: derive_key(2) };
+    transaction.body.set_extension(TransactionExtension::ScopedKey(key.into()));
+    transaction
 }
 
 impl Fixture {

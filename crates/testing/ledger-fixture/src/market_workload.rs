@@ -39,6 +39,11 @@ impl MarketWorkload {
                 group = group.add_operation(signer, operation);
             }
             transaction = group.build();
+        } else if let grant = generator.sample_grant()
+            && ledger.get_grant(grant).is_some_and(|grant| grant.account.0 == sender)
+            && operation.get_grant_usage(AccountId(sender)).is_some()
+        {
+            transaction = add_scoped_key(transaction, grant.0);
         }
         transaction.body.expiry = ledger.get_height().get_next();
         transaction.body.salt = generator.sample_below(1 << SALT_BIT_COUNT);
@@ -75,7 +80,7 @@ impl Generator<'_> {
         let (collection, draw) = (self.sample_collection(), self.sample_recent(summary.draw_count));
         let [table, offer] = [RootKind::TABLES, RootKind::OFFERS]
             .map(|kind| self.sample_recent(kind.find_root(&ledger.list_roots()).leaf_count));
-        Some(match self.sample_below(40) {
+        Some(match self.sample_below(41) {
             0 => (issuer, build_asset([None, Some(3_000), Some(300)][amount as usize % 3])),
             1..=4 => {
                 let amount = if excess > 0 { u64::MAX - 5_000 } else { 10 * amount };
@@ -138,6 +143,22 @@ impl Generator<'_> {
             32 | 33 => self.generate_acceptance(offer, item, excess)?,
             34 => (ledger.get_offer(OfferId(offer))?.bidder.0, build_offer_cancellation(offer)),
             35 | 36 => (account, self.generate_draw(expiry_height)),
+            40 => (
+                account,
+                match amount {
+                    0..3 => MarketOperation::RevokeAllGrants.into(),
+                    3..8 => MarketOperation::RevokeGrant { grant: self.sample_grant() }.into(),
+                    _ => {
+                        let budgets = [
+                            (BudgetKind::COINS, 10 * amount),
+                            (BudgetKind::Spending(AssetId(1)), 50),
+                            (BudgetKind::Items, 2),
+                        ];
+                        let version = ledger.get_account_grants(AccountId(account)).version;
+                        build_grant(build_grant_terms(&budgets, &[issuer], expiry_height), version)
+                    }
+                },
+            ),
             _ => {
                 let record = ledger.get_draw(DrawId(draw))?;
                 if amount < 5 {
@@ -214,6 +235,13 @@ impl Generator<'_> {
     /// Returns one of the newest of `record_count` IDs, or the next one.
     fn sample_recent(&mut self, record_count: u64) -> u64 {
         record_count.saturating_sub(self.sample_below(RECENT_RECORD_COUNT))
+    }
+
+    fn sample_grant(&mut self) -> GrantId {
+        GrantId(
+            self.sample_recent(RootKind::GRANTS.find_root(&self.ledger.list_roots()).leaf_count)
+                as u32,
+        )
     }
 
     fn sample_collection(&mut self) -> u64 {

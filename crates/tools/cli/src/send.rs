@@ -155,7 +155,9 @@ impl ResendOptions {
         // Bytes of another chain, such as the one before a relaunch, expire here under another ID.
         if signed_chain_id.is_none() && matches!(outcome, SendOutcome::Expired) {
             let (sender, id) = (transaction.body.sender, transaction.body.compute_id(&chain_id));
-            let key = client.get_account(sender).await?.value.public_key;
+            let key = transaction
+                .body
+                .select_sender_key(client.get_account(sender).await?.value.public_key);
             ensure!(
                 verify_signature(&key, TRANSACTION_NAMESPACE, &id.0, &transaction.signature),
                 "the signature is not that of account {sender}'s current key on chain {chain_id}, so \

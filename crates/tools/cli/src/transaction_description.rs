@@ -29,7 +29,7 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
     });
     let addresses: Map<_, _> =
         accounts.iter().map(|id| (id.to_string(), id.format_address(chain_id).into())).collect();
-    let fields = json!({
+    let mut fields = json!({
         "id": body.compute_id(chain_id),
         "chain_id": chain_id,
         "expiry": body.expiry,
@@ -42,5 +42,8 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
         "signers": Vec::from_iter(body.iter_signers()),
         "missing_signers": list_missing_signers(transaction),
     });
+    if let Some(key) = body.get_scoped_key() {
+        fields["scoped_key"] = json!(key);
+    }
     merge_objects(fields, describe_close_times(body))
 }

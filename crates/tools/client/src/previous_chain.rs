@@ -67,7 +67,12 @@ impl Client {
         let Verified { height, value: account } = self.get_account(body.sender).await?;
         let is_signed_for = |chain_id: &ChainId| {
             let id = body.compute_id(chain_id);
-            verify_signature(&account.public_key, TRANSACTION_NAMESPACE, &id.0, signature)
+            verify_signature(
+                &body.select_sender_key(account.public_key),
+                TRANSACTION_NAMESPACE,
+                &id.0,
+                signature,
+            )
         };
         if is_signed_for(&self.get_chain_id()) {
             return Ok(None);

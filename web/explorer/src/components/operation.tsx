@@ -63,6 +63,10 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   unknown_offer: 'The offer does not exist, or is filled or refunded',
   not_bidder: 'The sender did not create the offer',
   item_not_covered: 'The offer does not buy this item',
+  unknown_grant: 'The sender has no such grant',
+  grant_limit_exceeded: 'The account has the maximum number of grants',
+  not_permitted: 'The grant does not permit this operation',
+  budget_exceeded: 'The operation exceeds a budget of the grant',
 };
 
 /** Describes every step of `body`. One step of a trade alone would read like a gift. */
@@ -269,6 +273,7 @@ export function OutcomeDetail({
     case 'asset':
     case 'table':
     case 'offer':
+    case 'grant':
       return <>{`Created ${created.type} ${formatNumber(created.id)}.`}</>;
     case 'plays':
       return <>Bought plays, which the next block settles.</>;

@@ -69,6 +69,10 @@ const FAILURES = [
   'unknown_offer',
   'not_bidder',
   'item_not_covered',
+  'unknown_grant',
+  'grant_limit_exceeded',
+  'not_permitted',
+  'budget_exceeded',
 ] as const;
 
 /** Reason that an included transaction had no effect beyond its fee. */
@@ -87,7 +91,8 @@ export type Created =
   | { type: 'asset'; id: number }
   | { type: 'table'; id: number }
   | { type: 'plays'; playIndex: number }
-  | { type: 'offer'; id: number };
+  | { type: 'offer'; id: number }
+  | { type: 'grant'; id: number };
 
 /** The outcome of an included transaction. */
 export type Outcome = { type: 'applied'; created: Created } | { type: 'failed'; failure: Failure };
@@ -105,6 +110,7 @@ const CREATED = defineVariant<Created>({
   table: ID,
   plays: defineRecord({ playIndex: U32 }),
   offer: ID,
+  grant: ID,
 });
 
 export const OUTCOME = defineVariant<Outcome>({

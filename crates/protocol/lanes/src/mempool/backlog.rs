@@ -133,7 +133,7 @@ impl Backlog {
             .max(SPACE_UNIT_BYTES as usize);
         for transaction in batch.iter_entries().filter_map(|entry| entry.into_transaction()) {
             let (sender_index, weight) =
-                (transaction.body.get_payer().0, transaction.body.get_weight());
+                (transaction.body.get_queue_index(), transaction.body.get_weight());
             let class = get_class(&self.heavy_senders, sender_index, weight);
             self.usage.total_bytes += weight as f64;
             if let Some(light_bytes) = self.usage.light_bytes.get_mut(class) {

@@ -4,6 +4,7 @@ use dervanta_types::encoding::append_encoding;
 use dervanta_types::*;
 
 use crate::shared_table::SharedRecord;
+use crate::sparse_table::SparseRecord;
 use crate::table::Layout;
 use crate::tree::FANOUT;
 
@@ -30,6 +31,21 @@ impl SharedRecord for SettledPlay {}
 impl SharedRecord for Offer {
     fn get_state_bytes(&self) -> u64 {
         OFFER_STATE_BYTES
+    }
+}
+
+impl SharedRecord for Grant {
+    /// The complement of an ID is a queue index, which must differ from that of every account.
+    const MAX_COUNT: u64 = 1 << 31;
+
+    fn get_state_bytes(&self) -> u64 {
+        self.terms.get_record_bytes()
+    }
+}
+
+impl SparseRecord for AccountGrants {
+    fn get_state_bytes(&self) -> u64 {
+        if *self == Self::default() { 0 } else { ACCOUNT_GRANTS_STATE_BYTES }
     }
 }
 

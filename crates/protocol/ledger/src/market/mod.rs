@@ -1,4 +1,4 @@
-//! The trees of the assets, holdings, prize tables, plays and offers.
+//! The trees of the assets, holdings, prize tables, plays, offers and grants.
 
 mod holdings;
 mod layouts;
@@ -8,6 +8,7 @@ use imbl::{OrdMap, OrdSet};
 
 use self::layouts::HoldingLayout;
 use crate::shared_table::SharedTable;
+use crate::sparse_table::SparseTable;
 use crate::table::Table;
 
 /// The trees of the market, and what is derived from them.
@@ -19,6 +20,8 @@ pub(crate) struct Market {
     pub pending_plays: SharedTable<PendingPlay>,
     pub settled_plays: SharedTable<SettledPlay>,
     pub offers: SharedTable<Offer>,
+    pub grants: SharedTable<Grant>,
+    pub account_grants: SparseTable<AccountGrants>,
     pub indices: Indices,
 }
 
@@ -32,7 +35,10 @@ pub(crate) struct Indices {
     pub closing_tables: OrdSet<TableId>,
     /// Each offer with its expiry time.
     pub offer_expiries: OrdSet<(u64, OfferId)>,
+    pub grant_expiries: OrdSet<(u64, GrantId)>,
 }
+
+type Savepoint = (Indices, SparseTable<AccountGrants>);
 
 impl Market {
     pub fn list_roots(&self) -> impl Iterator<Item = ExtensionRoot> {
@@ -43,37 +49,49 @@ impl Market {
             (RootKind::PENDING_PLAYS, self.pending_plays.get_root()),
             (RootKind::SETTLED_PLAYS, self.settled_plays.get_root()),
             (RootKind::OFFERS, self.offers.get_root()),
+            (RootKind::GRANTS, self.grants.get_root()),
         ];
-        let roots = roots.into_iter().map(|(kind, root)| ExtensionRoot { kind, root });
+        let sparse_root = (!self.account_grants.is_empty())
+            .then(|| (RootKind::ACCOUNT_GRANTS, self.account_grants.get_root()));
+        let roots =
+            roots.into_iter().chain(sparse_root).map(|(kind, root)| ExtensionRoot { kind, root });
         roots.filter(|entry| entry.root.leaf_count > 0)
     }
 
     /// Plays stay for two blocks, and their weight bounds them, so they do not count.
     pub fn get_state_bytes(&self) -> u64 {
         self.assets.get_state_bytes()
-            + self.holdings.get_state_bytes()
+            + self.get_metered_bytes()
+            + self.grants.get_state_bytes()
             + self.tables.get_state_bytes()
             + self.offers.get_state_bytes()
     }
 
+    /// Returns the size of the records that an operation creates only if they do not exist yet.
+    pub fn get_metered_bytes(&self) -> u64 {
+        self.holdings.get_state_bytes() + self.account_grants.get_state_bytes()
+    }
+
     /// Starts an inner write set, and returns the argument of [`Self::end_write_set`].
-    pub fn begin_write_set(&mut self) -> Indices {
+    pub fn begin_write_set(&mut self) -> Savepoint {
         self.assets.begin_write_set();
         self.holdings.begin_write_set();
         self.tables.begin_write_set();
         self.pending_plays.begin_write_set();
         self.offers.begin_write_set();
-        self.indices.clone()
+        self.grants.begin_write_set();
+        (self.indices.clone(), self.account_grants.clone())
     }
 
-    pub fn end_write_set(&mut self, savepoint: Indices, is_kept: bool) {
+    pub fn end_write_set(&mut self, savepoint: Savepoint, is_kept: bool) {
         self.assets.end_write_set(is_kept);
         self.holdings.end_write_set(is_kept);
         self.tables.end_write_set(is_kept);
         self.pending_plays.end_write_set(is_kept);
         self.offers.end_write_set(is_kept);
+        self.grants.end_write_set(is_kept);
         if !is_kept {
-            self.indices = savepoint;
+            (self.indices, self.account_grants) = savepoint;
         }
     }
 
@@ -84,6 +102,8 @@ impl Market {
         self.pending_plays.commit_changes();
         self.settled_plays.commit_changes();
         self.offers.commit_changes();
+        self.grants.commit_changes();
+        self.account_grants.commit_changes();
     }
 
     /// Derives the indices from the trees, after a snapshot has supplied those.
@@ -95,6 +115,9 @@ impl Market {
         }
         for (index, offer) in self.offers.iter_records() {
             indices.offer_expiries.insert((offer.terms.expiry_time_ms, OfferId(index)));
+        }
+        for (index, grant) in self.grants.iter_records() {
+            indices.grant_expiries.insert((grant.terms.expiry_time_ms, GrantId(index as u32)));
         }
         self.indices = indices;
     }
@@ -138,4 +161,14 @@ pub(crate) fn list_reservations(table: &PrizeTable) -> Vec<(PrizeSource, u64)> {
             .map(|(source, unit_count)| (source, unit_count.saturating_mul(table.pending_count)))
             .collect(),
     }
+}
+
+/// Returns the first `max_count` IDs of `expiries` whose time is at most `time_ms`.
+pub(crate) fn list_expired_ids<Id: Copy + Ord>(
+    expiries: &OrdSet<(u64, Id)>,
+    time_ms: u64,
+    max_count: usize,
+) -> Vec<Id> {
+    let entries = expiries.iter().take(max_count);
+    entries.map_while(|&(expiry_time_ms, id)| (expiry_time_ms <= time_ms).then_some(id)).collect()
 }

@@ -7,7 +7,7 @@ use crate::balances::Counterparty;
 use crate::execution::BlockScope;
 
 impl Ledger {
-    /// Runs `apply`, and charges for the holdings that it creates and the bytes that it adds to
+    /// Runs `apply`, and charges for the metered records that it creates and the bytes that it adds to
     /// `scope.meter`.
     ///
     /// A charge at the end of a group could fail after a bulk operation, and leave that unpaid.
@@ -16,11 +16,11 @@ impl Ledger {
         scope: &mut BlockScope,
         apply: impl FnOnce(&mut Self, &mut BlockScope) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let (paid_bytes, holding_bytes) =
-            (scope.meter.state_bytes, self.market.holdings.get_state_bytes());
+        let (paid_bytes, initial_bytes) =
+            (scope.meter.state_bytes, self.market.get_metered_bytes());
         let result = apply(self, scope)?;
         let meter = &mut scope.meter;
-        meter.state_bytes += self.market.holdings.get_state_bytes() - holding_bytes;
+        meter.state_bytes += self.market.get_metered_bytes() - initial_bytes;
         if let new_bytes @ 1.. = meter.state_bytes - paid_bytes {
             let fee = Amount(self.prices.state_byte.0.saturating_mul(new_bytes));
             if fee.0 > meter.max_fee.0 - meter.fee.0 {

@@ -1,6 +1,7 @@
 //! The rules of `docs/spec/market.md`.
 
 mod assets;
+mod grants;
 mod invariants;
 mod metering;
 mod offers;

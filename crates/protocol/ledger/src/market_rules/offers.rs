@@ -5,6 +5,7 @@ use dervanta_types::*;
 use super::sales::{check_expiry, check_payment};
 use crate::balances::Counterparty;
 use crate::item_operations::SaleTerms;
+use crate::market::list_expired_ids;
 use crate::{BlockContext, Ledger};
 
 /// Maximum number of expired offers that one block refunds.
@@ -67,9 +68,8 @@ impl Ledger {
 
     /// The closing time never falls, so a false timestamp cannot remove an offer.
     pub(crate) fn refund_expired_offers(&mut self, closing_time_ms: u64) {
-        let entries = self.market.indices.offer_expiries.iter().take(MAX_OFFER_REFUND_COUNT);
-        let entries = entries.take_while(|&&(expiry_time_ms, _)| expiry_time_ms <= closing_time_ms);
-        for (_, id) in Vec::from_iter(entries.copied()) {
+        let expiries = &self.market.indices.offer_expiries;
+        for id in list_expired_ids(expiries, closing_time_ms, MAX_OFFER_REFUND_COUNT) {
             self.refund_offer(id, &self.get_offer(id).expect("an indexed offer is in the state"));
         }
     }

@@ -45,6 +45,14 @@ impl Ledger {
             AcceptOffer { offer, item, asset, proceeds } => {
                 self.accept_offer(sender, offer, item, (asset, proceeds), context)?;
             }
+            CreateGrant { ref terms, version } => {
+                return self.create_grant(sender, terms, version, context).map(Created::Grant);
+            }
+            RevokeGrant { grant } => self.revoke_grant(sender, grant)?,
+            RevokeAllGrants => {
+                self.end_grants(sender);
+                self.replace_grant_version(sender);
+            }
             CancelOffer { offer } => self.cancel_offer(sender, offer)?,
         }
         Ok(Created::Nothing)

@@ -44,6 +44,16 @@ impl Ledger {
         self.market.offers.get_record(id.0).as_deref().copied()
     }
 
+    /// Returns the grant `id`, if it is in the state. [`AccountGrants::min_grant`] may have ended it.
+    pub fn get_grant(&self, id: GrantId) -> Option<Grant> {
+        self.market.grants.get_record(id.0.into()).map(Arc::unwrap_or_clone)
+    }
+
+    /// Returns what applies to all grants of `account`.
+    pub fn get_account_grants(&self, account: AccountId) -> AccountGrants {
+        *self.market.account_grants.get_record(account)
+    }
+
     /// Returns the plays that the last block sold and the next one settles, by their index.
     pub fn iter_pending_plays(&self) -> impl Iterator<Item = PendingPlay> {
         self.market.pending_plays.iter_records().map(|(_, play)| *play)
@@ -78,6 +88,17 @@ impl Ledger {
     /// Proves the results of the purchase that the block before the last one gave `play_index`.
     pub fn prove_settled_play(&self, play_index: u32) -> Option<RecordProof<SettledPlay>> {
         self.market.settled_plays.prove_record(play_index)
+    }
+
+    /// Proves the leaf of the grant `id`, if it was ever created.
+    pub fn prove_grant(&self, id: GrantId) -> Option<RecordProof<Grant>> {
+        self.market.grants.prove_record(id.0)
+    }
+
+    /// Proves [`Self::get_account_grants`], unless no account has such a record.
+    pub fn prove_account_grants(&self, account: AccountId) -> Option<RecordProof<AccountGrants>> {
+        let table = &self.market.account_grants;
+        (!table.is_empty()).then(|| table.prove_record(account))
     }
 
     /// Proves the leaf of the offer `id`, if it was ever created. The leaf is empty once the offer

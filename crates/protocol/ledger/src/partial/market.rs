@@ -15,6 +15,8 @@ pub struct MarketRecords {
     pub holdings: BTreeMap<HoldingKey, Amount>,
     pub tables: BTreeMap<TableId, PrizeTable>,
     pub offers: BTreeMap<OfferId, Offer>,
+    pub grants: BTreeMap<GrantId, Grant>,
+    pub account_grants: BTreeMap<AccountId, AccountGrants>,
 }
 
 /// The numbers of IDs that a state's market has assigned.
@@ -24,26 +26,32 @@ pub struct MarketTotals {
     pub asset_count: u64,
     pub table_count: u64,
     pub offer_count: u64,
+    pub grant_count: u64,
 }
 
 impl MarketTotals {
     /// Reads the totals from the extension `roots` of a summary.
     pub fn from_roots(roots: &[ExtensionRoot]) -> Self {
-        let [asset_count, table_count, offer_count] =
-            [RootKind::ASSETS, RootKind::TABLES, RootKind::OFFERS]
+        let [asset_count, table_count, offer_count, grant_count] =
+            [RootKind::ASSETS, RootKind::TABLES, RootKind::OFFERS, RootKind::GRANTS]
                 .map(|kind| kind.find_root(roots).leaf_count);
-        Self { asset_count, table_count, offer_count }
+        Self { asset_count, table_count, offer_count, grant_count }
     }
 }
 
 impl Market {
     pub fn from_records(totals: &MarketTotals, records: &Records) -> Self {
-        let MarketRecords { assets, holdings, tables, offers } = &records.market;
+        let MarketRecords { assets, holdings, tables, offers, grants, account_grants } =
+            &records.market;
         let mut market = Self {
             tables: create_table(totals.table_count, tables, |id| id.0),
             offers: create_table(totals.offer_count, offers, |id| id.0),
+            grants: create_table(totals.grant_count, grants, |id| id.0.into()),
             ..Self::default()
         };
+        for (&account, &grants) in account_grants {
+            market.account_grants.edit_record(account, |record| *record = grants);
+        }
         // Records of different heights can hold the same units twice, or more than the supply.
         let (mut assets, mut supplies) = (assets.clone(), BTreeMap::new());
         for (&key, balance) in holdings {

@@ -192,6 +192,9 @@ impl PartialLedger {
         for signer in body.iter_signers().filter_map(Cosigner::get_account) {
             ledger.accounts.check_existence(signer)?;
         }
+        if ledger.lacks_grant(body, context) {
+            return Err(Failure::UnknownGrant);
+        }
         let (payer, usage) =
             (body.get_payer(), ledger.measure_usage(context.version, context.parameters, body));
         let balance = ledger.accounts.get_row(payer.0).unwrap_or_default();

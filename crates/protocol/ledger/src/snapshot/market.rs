@@ -6,7 +6,7 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::{ExtensionRoot, RootKind};
 
 use super::frames::{FRAME_LEVEL, read_array};
-use super::{LedgerSnapshotError, read_rows, write_table};
+use super::{LedgerSnapshotError, read_rows, read_sparse_table, write_sparse_table, write_table};
 use crate::invariants::CheckedRecord;
 use crate::market::Market;
 use crate::table::{Layout, Table};
@@ -17,7 +17,9 @@ pub(super) fn write_market(writer: &mut dyn Write, market: &Market) -> io::Resul
     write_counted_table(writer, &market.tables)?;
     write_counted_table(writer, &market.pending_plays)?;
     write_counted_table(writer, &market.settled_plays)?;
-    write_counted_table(writer, &market.offers)
+    write_counted_table(writer, &market.offers)?;
+    write_counted_table(writer, &market.grants)?;
+    write_sparse_table(writer, &market.account_grants)
 }
 
 pub(super) fn read_market(
@@ -31,6 +33,8 @@ pub(super) fn read_market(
         pending_plays: read_counted_table(reader, RootKind::PENDING_PLAYS.find_root(roots))?,
         settled_plays: read_counted_table(reader, RootKind::SETTLED_PLAYS.find_root(roots))?,
         offers: read_counted_table(reader, RootKind::OFFERS.find_root(roots))?,
+        grants: read_counted_table(reader, RootKind::GRANTS.find_root(roots))?,
+        account_grants: read_sparse_table(reader, &RootKind::ACCOUNT_GRANTS.find_root(roots))?,
         ..Market::default()
     };
     market.build_indices();

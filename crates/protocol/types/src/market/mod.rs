@@ -1,12 +1,14 @@
-//! The records of assets, listings, offers and prize tables. `docs/spec/market.md` specifies them.
+//! The records of assets, listings, offers, tables and grants. `docs/spec/market.md` specifies them.
 
 mod asset;
+mod grant;
 mod listing;
 mod offer;
 mod sampling;
 mod table;
 
 pub use self::asset::*;
+pub use self::grant::*;
 pub use self::listing::*;
 pub use self::offer::*;
 pub use self::sampling::*;

@@ -8,6 +8,11 @@ pub const HOLDING_STATE_BYTES: u64 = 64;
 pub const LISTING_STATE_BYTES: u64 = 24;
 /// Size of an [`Offer`] in the state.
 pub const OFFER_STATE_BYTES: u64 = 192;
+/// Size of an [`AccountGrants`] record in the state.
+pub const ACCOUNT_GRANTS_STATE_BYTES: u64 = 128;
+const GRANT_STATE_BYTES: u64 = 256;
+const BUDGET_STATE_BYTES: u64 = 24;
+const COUNTERPARTY_STATE_BYTES: u64 = 4;
 const ASSET_STATE_BYTES: u64 = 256;
 const TABLE_STATE_BYTES: u64 = 512;
 const OUTCOME_STATE_BYTES: u64 = 64;
@@ -16,6 +21,15 @@ impl AssetTerms {
     /// Returns the size of the asset's record in the state.
     pub fn get_record_bytes(&self) -> u64 {
         ASSET_STATE_BYTES + self.name.len() as u64
+    }
+}
+
+impl GrantTerms {
+    /// Returns the size of the grant's record in the state.
+    pub fn get_record_bytes(&self) -> u64 {
+        GRANT_STATE_BYTES
+            + BUDGET_STATE_BYTES * self.budgets.len() as u64
+            + COUNTERPARTY_STATE_BYTES * self.counterparties.len() as u64
     }
 }
 
@@ -49,6 +63,10 @@ impl MarketOperation {
                 let holding_bytes = HOLDING_STATE_BYTES * MAX_PRIZE_SOURCE_COUNT as u64;
                 (0, holding_bytes + ITEM_STATE_BYTES * u64::from(request.count))
             }
+            Self::CreateGrant { terms, .. } => {
+                (terms.get_record_bytes(), ACCOUNT_GRANTS_STATE_BYTES)
+            }
+            Self::RevokeGrant { .. } | Self::RevokeAllGrants => (0, ACCOUNT_GRANTS_STATE_BYTES),
             Self::CreateOffer(_) => (OFFER_STATE_BYTES, 0),
             Self::BurnAsset { .. } | Self::CloseTable { .. } | Self::CancelOffer { .. } => (0, 0),
         }

@@ -14,7 +14,7 @@ use super::{
 use crate::encoding::deserialize_bounded_list;
 use crate::{
     AccountId, Cosigner, GroupOperation, MAX_GROUP_LENGTH, MAX_MEMO_BYTES, MAX_SETTLEMENT_WEIGHT,
-    ProtocolVersion,
+    ProtocolVersion, ScopedKey,
 };
 
 /// An optional part of a transaction.
@@ -33,11 +33,13 @@ pub enum TransactionExtension {
         #[serde(deserialize_with = "deserialize_bounded_list::<MAX_PRECONDITION_COUNT, _, _>")]
         Vec<Precondition>,
     ),
+    /// The key that signs instead of the sender's. It needs protocol version 4.
+    ScopedKey(Box<ScopedKey>),
 }
 
 impl TransactionExtension {
     /// Number of variants.
-    pub(super) const COUNT: usize = 4;
+    pub(super) const COUNT: usize = 5;
 
     pub(super) fn get_index(&self) -> usize {
         match self {
@@ -45,13 +47,14 @@ impl TransactionExtension {
             Self::Memo(_) => 1,
             Self::Group(_) => 2,
             Self::Preconditions(_) => 3,
+            Self::ScopedKey(_) => 4,
         }
     }
 
     pub(super) fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::ListingSequence(_) | Self::Memo(_) | Self::Group(_) => ProtocolVersion::V2,
-            Self::Preconditions(_) => ProtocolVersion::V4,
+            Self::Preconditions(_) | Self::ScopedKey(_) => ProtocolVersion::V4,
         }
     }
 
@@ -63,6 +66,7 @@ impl TransactionExtension {
             }
             Self::Memo(_) | Self::Group(_) => Ok(()),
             Self::Preconditions(_) => body.check_preconditions(),
+            Self::ScopedKey(_) => body.check_scope(),
         }
     }
 }

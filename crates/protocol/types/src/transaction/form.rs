@@ -73,6 +73,10 @@ pub enum FormError {
     SettlementTooLarge,
     #[error("an operation with an asset, a table, an offer or fixed odds needs a max_fee")]
     MaxFeeRequired,
+    #[error(
+        "a scoped key signs one operation of a kind that a grant can permit, without a channel"
+    )]
+    OutsideScope,
     #[error("operation {operation_index}: {cause}")]
     InOperation { operation_index: usize, cause: Box<FormError> },
 }
@@ -187,7 +191,7 @@ fn check_document(document: &Document) -> Result<(), FormError> {
     check_maximum("the length of uri in bytes", document.uri.len() as u64, MAX_URI_BYTES as u64)
 }
 
-fn check_key(field: &'static str, key: &Ed25519PublicKey) -> Result<(), FormError> {
+pub(crate) fn check_key(field: &'static str, key: &Ed25519PublicKey) -> Result<(), FormError> {
     if is_weak_key(key) { Err(FormError::WeakKey(field)) } else { Ok(()) }
 }
 

@@ -23,6 +23,8 @@ impl MarketOperation {
             Self::AcceptOffer { offer, item, .. } => {
                 check_integer("offer", offer.0).and(check_integer("item", item.0))
             }
+            Self::CreateGrant { ref terms, .. } => terms.check_form(),
+            Self::RevokeGrant { .. } | Self::RevokeAllGrants => Ok(()),
             Self::CancelOffer { offer } => check_integer("offer", offer.0),
         }
     }
@@ -56,6 +58,28 @@ impl OfferTerms {
         check_count("quantity", self.quantity, max_quantity)?;
         check_integer("expiry_time_ms", self.expiry_time_ms)?;
         check_commission(self.commission)
+    }
+}
+
+impl GrantTerms {
+    fn check_form(&self) -> Result<(), FormError> {
+        let max_length = MAX_GRANT_LIST_LENGTH as u64;
+        check_key("public_key", &self.public_key)?;
+        check_integer("expiry_time_ms", self.expiry_time_ms)?;
+        check_count("the number of permissions", self.permissions.len() as u64, max_length)?;
+        check_maximum("the number of budgets", self.budgets.len() as u64, max_length)?;
+        check_maximum(
+            "the number of counterparties",
+            self.counterparties.len() as u64,
+            max_length,
+        )?;
+        if !self.budgets.is_sorted_by(|left, right| left.kind < right.kind) {
+            return Err(FormError::NotAscending("the kinds of budgets"));
+        }
+        self.budgets.iter().try_for_each(|budget| match budget.kind {
+            BudgetKind::Editions(collection) => check_integer("collection", collection.0),
+            BudgetKind::Spending(_) | BudgetKind::Items | BudgetKind::Minting(_) => Ok(()),
+        })
     }
 }
 

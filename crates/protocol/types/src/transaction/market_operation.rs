@@ -90,6 +90,20 @@ pub enum MarketOperation {
         /// An offer of the sender.
         offer: OfferId,
     },
+    /// Lets a scoped key sign for the sender.
+    CreateGrant {
+        /// What the key may do.
+        terms: GrantTerms,
+        /// Must equal the version of the sender's grants, which each revocation replaces.
+        version: RecordVersion,
+    },
+    /// Ends one grant, and every new grant that the sender has signed before.
+    RevokeGrant {
+        /// A grant of the sender.
+        grant: GrantId,
+    },
+    /// Ends every grant of the sender, also those that are only signed.
+    RevokeAllGrants,
 }
 
 /// A purchase of plays.
@@ -138,6 +152,9 @@ impl MarketOperation {
             | Self::Play(_)
             | Self::CloseTable { .. }
             | Self::CreateOffer(_)
+            | Self::CreateGrant { .. }
+            | Self::RevokeGrant { .. }
+            | Self::RevokeAllGrants
             | Self::CancelOffer { .. } => false,
         }
     }

@@ -8,12 +8,15 @@ use crate::{
 };
 
 impl MarketOperation {
-    /// Returns the IDs in order of encoding.
+    /// Returns the IDs in order of encoding. Those in a grant cannot be references.
     pub(crate) fn list_id_fields(&mut self) -> Vec<IdField<'_>> {
         use IdField::{Account, Asset, Collection, Draw, Item, Offer, Table};
 
         match self {
-            Self::CreateAsset(_) => Vec::new(),
+            Self::CreateAsset(_)
+            | Self::CreateGrant { .. }
+            | Self::RevokeGrant { .. }
+            | Self::RevokeAllGrants => Vec::new(),
             Self::MintAsset { asset, recipient, .. }
             | Self::TransferAsset { asset, recipient, .. } => {
                 vec![Asset(asset), Account(recipient)]
@@ -66,6 +69,9 @@ impl MarketOperation {
             | Self::Play(_)
             | Self::CloseTable { .. }
             | Self::AcceptOffer { .. }
+            | Self::CreateGrant { .. }
+            | Self::RevokeGrant { .. }
+            | Self::RevokeAllGrants
             | Self::CancelOffer { .. } => None,
         }
     }

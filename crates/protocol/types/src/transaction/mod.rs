@@ -10,6 +10,7 @@ mod market_reference;
 mod operation;
 mod precondition;
 mod reference;
+mod scope;
 mod wire;
 
 use dervanta_crypto::Ed25519Signature;
@@ -119,9 +120,9 @@ impl TransactionBody {
             .fold(format_version, Ord::max)
     }
 
-    /// Returns whether [`Operation::uses_market`] holds for any operation.
+    /// Returns whether [`Operation::uses_market`] holds for any operation, or a scoped key signs.
     pub fn uses_market(&self) -> bool {
-        self.iter_operations().any(Operation::uses_market)
+        self.iter_operations().any(Operation::uses_market) || self.get_scoped_key().is_some()
     }
 
     /// Returns the greatest distance from an including block to `expiry`.

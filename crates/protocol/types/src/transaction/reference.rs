@@ -53,7 +53,11 @@ impl Created {
             Self::Asset(id) => Some(RecordId::Asset(id)),
             Self::Table(id) => Some(RecordId::Table(id)),
             Self::Offer(id) => Some(RecordId::Offer(id)),
-            Self::Nothing | Self::Tickets { .. } | Self::Plays { .. } | Self::Validator(_) => None,
+            Self::Nothing
+            | Self::Tickets { .. }
+            | Self::Plays { .. }
+            | Self::Grant(_)
+            | Self::Validator(_) => None,
         }
     }
 }

@@ -225,7 +225,7 @@ impl Mempool {
         let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
             .map_err(|refusal| self.create_refusal_error(basis, &refusal))?;
         let Charge { payer, fee, balance } = charge;
-        let total_fee = pending.sum_fees(payer) + u128::from(fee.0);
+        let total_fee = pending.sum_fees(transaction.body.get_queue_index()) + u128::from(fee.0);
         if total_fee > balance.0.into() {
             let message = format!(
                 "balance {balance} of account {payer} does not cover the fees {total_fee} of its \
@@ -234,7 +234,7 @@ impl Mempool {
             return Err(basis.create_error(ErrorCode::InsufficientFee, message));
         }
 
-        if !pending.insert_transaction(id, transaction, charge, now_ms) {
+        if !pending.insert_transaction(id, transaction, fee, now_ms) {
             let message = format!(
                 "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
                  {MAX_PENDING_BYTES} pending bytes"
@@ -256,6 +256,7 @@ impl Mempool {
             Refusal::AlreadyDecided => ErrorCode::InvalidRequest,
             Refusal::ExpiryTooFar { .. } | Refusal::ReplaySetFull(_) => ErrorCode::ExpiryTooFar,
             Refusal::UnknownSender(_) => ErrorCode::UnknownSender,
+            Refusal::InvalidGrant { .. } => ErrorCode::InvalidSignature,
             Refusal::FeeTooLow { .. } => ErrorCode::FeeTooLow,
             Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientFee,
         };

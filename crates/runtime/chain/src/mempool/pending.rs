@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use dervanta_lanes::HoldPeriod;
-use dervanta_ledger::{Charge, Ledger};
+use dervanta_ledger::Ledger;
 use dervanta_state::State;
-use dervanta_types::{AccountId, Amount, BlockResults, Transaction, TransactionId};
+use dervanta_types::{Amount, BlockResults, Transaction, TransactionId};
 
 /// Maximum number of pending transactions.
 pub const MAX_PENDING_COUNT: usize = 65_536;
@@ -21,7 +21,8 @@ const INCLUDED_BYTES_FACTOR: usize = 3;
 
 /// The data path holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
-    payer: AccountId,
+    /// The queue index of the paying account or grant.
+    payer: u32,
     fee: Amount,
     period: HoldPeriod,
     weight: u32,
@@ -37,9 +38,9 @@ struct PayerTotal {
 #[derive(Default)]
 pub(crate) struct PendingSet {
     entries: HashMap<TransactionId, PendingEntry>,
-    payers: HashMap<AccountId, PayerTotal>,
+    payers: HashMap<u32, PayerTotal>,
     /// The size of each payer's entries that blocks have included. Each later block halves it.
-    included_bytes: HashMap<AccountId, usize>,
+    included_bytes: HashMap<u32, usize>,
     weight: usize,
 }
 
@@ -48,7 +49,7 @@ impl PendingSet {
         self.entries.contains_key(id)
     }
 
-    pub fn sum_fees(&self, payer: AccountId) -> u128 {
+    pub fn sum_fees(&self, payer: u32) -> u128 {
         self.payers.get(&payer).map_or(0, |total| total.fee)
     }
 
@@ -57,10 +58,10 @@ impl PendingSet {
         &mut self,
         id: TransactionId,
         transaction: &Transaction,
-        Charge { payer, fee, .. }: Charge,
+        fee: Amount,
         admission_ms: u64,
     ) -> bool {
-        let weight = transaction.body.get_weight();
+        let (payer, weight) = (transaction.body.get_queue_index(), transaction.body.get_weight());
         let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.weight);
         let earned_bytes = INCLUDED_BYTES_FACTOR * self.included_bytes.get(&payer).unwrap_or(&0);
         let eighth_count = match payer_bytes.saturating_sub(MAX_LIGHT_PAYER_BYTES) {
@@ -130,7 +131,9 @@ impl PendingSet {
 #[cfg(test)]
 mod tests {
     use dervanta_crypto::Ed25519Signature;
-    use dervanta_types::{Created, Height, Operation, Outcome, Receipt, TransactionBody};
+    use dervanta_types::{
+        AccountId, Created, Height, Operation, Outcome, Receipt, TransactionBody,
+    };
 
     use super::*;
 
@@ -140,13 +143,12 @@ mod tests {
         let operation = Operation::Transfer { recipient: payer, amount: fee };
         let body = TransactionBody::new(payer, expiry, 0, fee, operation);
         let transaction = Transaction::new(body, Ed25519Signature([0; 64]));
-        let charge = Charge { payer, fee, balance: Amount(u64::MAX) };
         let ids = (0..count).map(|index| {
             let mut id = [payer.0 as u8; 32];
             id[..8].copy_from_slice(&(index as u64).to_le_bytes());
             TransactionId(id)
         });
-        ids.filter(|&id| set.insert_transaction(id, &transaction, charge, 0)).collect()
+        ids.filter(|&id| set.insert_transaction(id, &transaction, fee, 0)).collect()
     }
 
     #[test]

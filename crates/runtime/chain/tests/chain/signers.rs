@@ -1,7 +1,7 @@
-//! Cosignatures, and signatures across a key change.
+//! Cosignatures, scoped keys, and signatures across a key change.
 
 use dervanta_lanes::EntryVerdict;
-use dervanta_types::api::ErrorCode::InvalidSignature;
+use dervanta_types::api::ErrorCode::{InsufficientFee, InvalidSignature};
 use dervanta_types::api::TransactionStatus::{Applied, Pending};
 use dervanta_types::*;
 
@@ -118,4 +118,45 @@ async fn sponsored_transaction_is_queued_for_its_payer() {
     let verdict = node.chain.verifier.check_entries(&[entry], Height(0))[0];
     let EntryVerdict::Valid(admission) = verdict else { panic!("the verdict is {verdict:?}") };
     assert_eq!((admission.payer.index, admission.cost), (2, 2));
+}
+
+#[tokio::test]
+async fn scoped_key_has_its_own_queue_and_its_revocation_invalidates_no_batch() {
+    let fixture = Fixture::new();
+    let (mut node, key) = (fixture.start_node().await, get_account_key(NEW_KEY_INDEX));
+    let terms = GrantTerms {
+        public_key: key.get_public_key(),
+        expiry_time_ms: 1 << 52,
+        permissions: vec![Permission::Transfer],
+        budgets: vec![Budget { kind: BudgetKind::COINS, amount: Amount(2) }],
+        counterparties: vec![AccountId(1)],
+    };
+    let transfers = [0, 1, 2].map(|salt| {
+        let operation = Operation::Transfer { recipient: AccountId(1), amount: Amount(0) };
+        let mut body = TransactionBody { salt, ..fixture.sign_operation(0, 9, operation).body };
+        let scoped_key = ScopedKey { grant: GrantId(0), public_key: terms.public_key };
+        body.set_extension(TransactionExtension::ScopedKey(scoped_key.into()));
+        body.sign(&fixture.genesis.chain_id, &key)
+    });
+    let entries = [(fixture.create_query(&transfers[2]).id, Entry::Account(transfers[2].clone()))];
+    let grant = MarketOperation::CreateGrant { terms, version: RecordVersion(0) };
+    node.commit_transactions(&[fixture.sign_operation(0, 9, grant.into())]);
+    let forged = transfers[0].body.clone().sign(&fixture.genesis.chain_id, &get_account_key(0));
+    assert!(!node.chain.verifier.verify_batch(&build_batch(&forged), Height(1)));
+    let verdict = node.chain.verifier.check_entries(&entries, Height(1))[0];
+    let EntryVerdict::Valid(admission) = verdict else { panic!("the verdict is {verdict:?}") };
+    assert_eq!((admission.payer.index, admission.allowance), (u32::MAX, 2));
+    assert_eq!(node.api.submit_transactions(&transfers[..2]).await, Ok(vec![Pending; 2]));
+    assert_eq!(node.api.submit_transactions(&transfers[2..]).await, Err((400, InsufficientFee)));
+
+    let block = [
+        transfers[0].clone(),
+        fixture.sign_operation(0, 9, MarketOperation::RevokeAllGrants.into()),
+    ];
+    assert_eq!(node.api.submit_transactions(&block).await, Ok(vec![Pending; 2]));
+    node.commit_transactions(&block);
+    assert_eq!(node.api.submit_transactions(&block).await, Ok(vec![Applied; 2]));
+    assert!(node.chain.verifier.verify_batch(&build_batch(&transfers[2]), Height(2)));
+    assert_eq!(node.chain.verifier.check_entries(&entries, Height(2)), [EntryVerdict::Unusable]);
+    assert_eq!(node.api.submit_transactions(&transfers[2..]).await, Err((400, InvalidSignature)));
 }

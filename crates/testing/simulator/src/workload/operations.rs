@@ -10,7 +10,7 @@ use crate::Random;
 /// Only these accounts trade, so that their operations conflict.
 const TRADER_COUNT: u32 = 3;
 
-/// Returns a sender with an operation on coins, items or draws.
+/// Returns a sender with an operation on coins, items, draws or the market.
 pub(super) fn create_operation(state: &State, random: &mut Random) -> (AccountId, Operation) {
     let summary = state.ledger.get_summary();
     let [sender, recipient] = [(); 2].map(|()| AccountId(random.random_range(0..TRADER_COUNT)));
@@ -27,10 +27,49 @@ pub(super) fn create_operation(state: &State, random: &mut Random) -> (AccountId
             let total = Amount(2 * u64::from(ticket_count));
             Operation::BuyTicketsWithTotal { draw, ticket_count, total }
         }
+        17.. => return create_market_operation(state, sender, recipient, ticket_count),
         13.. if summary.draw_count > 0 => Operation::BuyTickets { draw, ticket_count },
         _ => create_draw(state, random),
     };
     (sender, operation)
+}
+
+/// Creates an asset and a series that it pays for, and then mints, plays and closes those.
+fn create_market_operation(
+    state: &State,
+    sender: AccountId,
+    recipient: AccountId,
+    count: u32,
+) -> (AccountId, Operation) {
+    let (ledger, asset, name) = (&state.ledger, AssetId(1), "market".to_owned());
+    let Some(Asset { issuer, .. }) = ledger.get_asset(asset) else {
+        let terms = AssetTerms { name, decimals: 0, supply_cap: None };
+        return (sender, MarketOperation::CreateAsset(terms).into());
+    };
+    if ledger.get_holding(HoldingKey { account: issuer, asset }).is_none() {
+        let mint = MarketOperation::MintAsset { asset, amount: Amount(1_000), recipient: issuer };
+        return (issuer, mint.into());
+    }
+    let table =
+        TableId(RootKind::TABLES.find_root(&ledger.list_roots()).leaf_count.saturating_sub(1));
+    match ledger.get_table(table).filter(|record| record.status == TableStatus::Open) {
+        Some(record) if record.has_stock(count) => {
+            let total = Amount(count.into());
+            let request = PlayRequest { table, count, asset, total, recipient, min_stock: None };
+            (issuer, MarketOperation::Play(request).into())
+        }
+        Some(record) => (record.creator, MarketOperation::CloseTable { table }.into()),
+        None => {
+            let prizes = [
+                TablePrize::Nothing,
+                TablePrize::Amount { asset: AssetId::COIN, amount: Amount(5) },
+            ];
+            let outcomes = prizes.map(|prize| TableOutcome { weight: 2, prize }).to_vec();
+            let terms =
+                TableTerms { name, kind: TableKind::Series, asset, price: Amount(1), outcomes };
+            (sender, MarketOperation::CreateTable(terms).into())
+        }
+    }
 }
 
 fn create_draw(state: &State, random: &mut Random) -> Operation {

@@ -38,6 +38,9 @@ fn check_signatures(
     let id = transaction.body.compute_id(chain_id);
     for (signer_index, (signer, signature)) in (0..).zip(iter_signatures(transaction)) {
         let key = match signer {
+            Cosigner::Account(account) if signer_index == 0 => {
+                transaction.body.select_sender_key(get_account(records, account)?.public_key)
+            }
             Cosigner::Account(account) => get_account(records, account)?.public_key,
             Cosigner::Key(key) => key,
         };

@@ -2,6 +2,7 @@
 
 mod assets;
 mod draws;
+mod grants;
 mod odds;
 mod properties;
 mod sales;

@@ -71,6 +71,11 @@ fn read_records(ledger: &Ledger) -> Records {
         collect_records((0..totals.table_count).map(TableId), |id| ledger.get_table(id));
     market.offers =
         collect_records((0..totals.offer_count).map(OfferId), |id| ledger.get_offer(id));
+    market.grants =
+        collect_records((0..totals.grant_count as u32).map(GrantId), |id| ledger.get_grant(id));
+    market.account_grants = collect_records((0..ACCOUNT_COUNT).map(AccountId), |id| {
+        Some(ledger.get_account_grants(id))
+    });
     records
 }
 
@@ -111,7 +116,7 @@ fn conserves_every_asset() {
         }
         failures.extend(receipts.iter().filter_map(|receipt| get_failure(receipt.outcome)));
     });
-    assert_eq!(applied_kinds.len(), 13);
+    assert_eq!(applied_kinds.len(), 16);
     let market_failures = UnknownAsset as u8..=ItemNotCovered as u8;
     failures.retain(|&failure| market_failures.contains(&(failure as u8)));
     assert_eq!(failures.len(), market_failures.len());
@@ -254,7 +259,16 @@ fn proves_the_presence_and_absence_of_each_record() {
             let settled = ledger.iter_settled_plays().nth(index as usize);
             (settled.as_deref().cloned(), ledger.prove_settled_play(index as u32))
         });
+        check_proofs(ledger, |index| {
+            let id = GrantId(index as u32);
+            (ledger.get_grant(id), ledger.prove_grant(id))
+        });
         let roots = ledger.list_roots();
+        for id in (0..ACCOUNT_COUNT).map(AccountId) {
+            let proof = ledger.prove_account_grants(id);
+            let record = AccountGrants::verify_record(&roots, id.0.into(), proof.as_ref()).unwrap();
+            assert_eq!(record.copied().unwrap_or_default(), ledger.get_account_grants(id));
+        }
         let mut proofs =
             Vec::from_iter(iter_keys().map(|key| ledger.prove_holding(key)).chain([None]));
         proofs.dedup();
