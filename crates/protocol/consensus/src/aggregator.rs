@@ -61,13 +61,13 @@ impl Tally {
         };
         let (mut columns, mut sum, mut is_valid) = add_votes(&votes);
         if !is_valid {
-            votes.retain(|&position, signature| {
-                let is_valid = keys.verify_votes(&[position], &message, signature);
-                if !is_valid {
-                    env.ban_peer(validators.get_ids()[position], BanCause::InvalidVote(*vote));
-                }
-                is_valid
-            });
+            let sums =
+                Vec::from_iter(votes.iter().map(|(&position, &held)| (vec![position], held)));
+            for index in validators.find_invalid_sums(&message, &sums) {
+                let position = sums[index].0[0];
+                env.ban_peer(validators.get_ids()[position], BanCause::InvalidVote(*vote));
+                votes.remove(&position);
+            }
             (columns, sum, is_valid) = add_votes(&votes);
         }
         (self.verified_columns, self.verified_sum, self.is_sum_valid) = (columns, sum, is_valid);

@@ -58,10 +58,30 @@ impl Tally {
                 }
             }
             // Valid aggregates have an invalid sum only if the keys of a whole quorum cancel.
-            if !self.verify_largest_aggregates(env, validators, vote) {
+            if !self.ban_invalid_senders(env, validators, vote) {
                 return None;
             }
         }
+    }
+
+    /// Bisects the largest aggregates, and returns whether that has banned a sender. None counts as
+    /// verified afterwards, because the errors of two can cancel until one is replaced.
+    fn ban_invalid_senders(
+        &mut self,
+        env: &mut Environment,
+        validators: &ValidatorSet,
+        vote: Vote,
+    ) -> bool {
+        let unverified = self.iter_largest().filter(|(_, held)| !held.is_verified);
+        let (senders, sums): (Vec<ValidatorId>, Vec<_>) = unverified
+            .map(|(&sender, held)| (sender, (held.positions.clone(), held.signature)))
+            .unzip();
+        let mut has_banned = false;
+        for index in validators.find_invalid_sums(&vote.compute_message(&env.chain_id), &sums) {
+            env.ban_peer(senders[index], BanCause::InvalidRowAggregate(vote));
+            has_banned |= env.is_banned(senders[index]);
+        }
+        has_banned
     }
 
     /// A ban covers the sender's aggregates of every vote, so it costs one pairing in all.

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dervanta_crypto::bisection::find_invalid_items;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
@@ -58,9 +59,6 @@ pub trait GroupKeys: Send + Sync {
         message: &Hash,
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>>;
-
-    /// Does ahead of time whatever makes [`GroupKeys::find_invalid_shares`] faster.
-    fn prepare_share_checks(&self) {}
 }
 
 /// The validators of an epoch. A position is both a bit in a certificate and a cell of the grid.
@@ -95,6 +93,21 @@ impl ValidatorSet {
     /// Returns the number of votes in a certificate.
     pub fn get_quorum(&self) -> usize {
         compute_quorum(self.ids.len())
+    }
+
+    /// Returns the indices of the invalid ones among `sums`, which have disjoint positions. The
+    /// others have a valid total, although the errors of two may cancel in it.
+    pub(crate) fn find_invalid_sums(
+        &self,
+        message: &Hash,
+        sums: &[(Vec<usize>, BlsSignature)],
+    ) -> Vec<usize> {
+        find_invalid_items(sums, |run| {
+            let mut positions = Vec::from_iter(run.iter().flat_map(|sum| sum.0.iter().copied()));
+            positions.sort_unstable();
+            let total = self.keys.aggregate_votes(&Vec::from_iter(run.iter().map(|sum| sum.1)));
+            total.is_some_and(|total| self.keys.verify_votes(&positions, message, &total))
+        })
     }
 
     /// Returns whether a quorum of this set signed `certificate`.

@@ -43,8 +43,6 @@ pub(crate) struct Environment {
     next_neighbours: Vec<ValidatorId>,
     connected_peers: BTreeSet<ValidatorId>,
     ban_expiries: BTreeMap<ValidatorId, Duration>,
-    /// Until the newest ban for an invalid share expires, more such shares are likely.
-    share_ban_expiry: Duration,
     /// Number of batches that each registered peer announced and did not deliver in time, since
     /// it last was the first to answer a request.
     pub batch_timeout_counts: BTreeMap<ValidatorId, u32>,
@@ -77,7 +75,6 @@ impl Environment {
             next_neighbours: Vec::new(),
             connected_peers: BTreeSet::new(),
             ban_expiries: BTreeMap::new(),
-            share_ban_expiry: Duration::ZERO,
             batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
             proof_buckets: Default::default(),
@@ -269,15 +266,8 @@ impl Environment {
         if peer != self.local_id {
             let expiry = self.clock.get_time() + BAN_DURATION;
             self.ban_expiries.insert(peer, expiry);
-            if matches!(cause, BanCause::InvalidShare(_)) {
-                self.share_ban_expiry = expiry;
-            }
             self.actions.push(Action::BanPeer { peer, cause });
         }
-    }
-
-    pub fn expects_invalid_shares(&self) -> bool {
-        self.clock.get_time() < self.share_ban_expiry
     }
 
     pub fn is_banned(&self, peer: ValidatorId) -> bool {

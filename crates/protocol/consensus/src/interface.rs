@@ -12,8 +12,7 @@ use dervanta_types::{
 };
 
 use crate::{
-    CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, SigningGroup,
-    ValidatorSigner,
+    CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, ValidatorSigner,
 };
 
 /// What stays constant while a replica runs.
@@ -87,9 +86,6 @@ pub enum Action {
     SetNeighbours(Vec<ValidatorId>),
     /// Connects to peers that this height will need.
     PrepareLinks(Vec<ValidatorId>),
-    /// Calls [`prepare_share_checks`](crate::GroupKeys::prepare_share_checks) in the background,
-    /// for a group whose shares the node is about to collect. The host may ignore it.
-    PrepareShareChecks(Arc<SigningGroup>),
     /// Cuts off a peer that sent what no correct node sends.
     BanPeer {
         /// The peer.

@@ -1,7 +1,8 @@
 //! The share collector: gathers a threshold of shares and has the host combine them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{Bitmap, ValidatorId, compute_threshold};
@@ -32,33 +33,37 @@ pub struct CombineResult {
 }
 
 impl CombineJob {
-    /// Combines first and verifies once. Single shares are checked only if that fails.
+    /// Combines first and verifies once. If that fails, it checks shares until a threshold is valid.
     pub fn combine_shares(self) -> CombineResult {
-        let Self { subject, message, group, verified_shares, mut unverified_shares } = self;
-        let combine = |other_shares: &[(u16, BlsSignature)]| {
-            let shares = [&verified_shares, other_shares].concat();
-            let shares = shares.get(..compute_threshold(group.members.len()))?;
-            let signature = group.keys.recover_signature(shares)?;
+        let Self { subject, message, group, mut verified_shares, unverified_shares } = self;
+        let threshold = compute_threshold(group.members.len());
+        let combine = |shares: &[(u16, BlsSignature)]| {
+            let signature = group.keys.recover_signature(shares.get(..threshold)?)?;
             group.keys.verify_signature(&message, &signature).then_some(signature)
         };
+        let mut signature = combine(&[&verified_shares[..], &unverified_shares].concat());
         let (mut invalid_members, mut is_inconclusive) = (Vec::new(), false);
-        let signature = combine(&unverified_shares).or_else(|| {
-            let Some(members) = group.keys.find_invalid_shares(&message, &unverified_shares) else {
+        let mut remaining_shares = unverified_shares.into_iter();
+        while signature.is_none() && verified_shares.len() < threshold && remaining_shares.len() > 0
+        {
+            let shares =
+                Vec::from_iter(remaining_shares.by_ref().take(threshold - verified_shares.len()));
+            let Some(members) = group.keys.find_invalid_shares(&message, &shares) else {
                 is_inconclusive = true;
-                unverified_shares.clear();
-                return None;
+                break;
             };
-            invalid_members = members;
-            unverified_shares.retain(|(member, _)| !invalid_members.contains(member));
-            combine(&unverified_shares)
-        });
+            verified_shares.extend(shares.iter().filter(|(member, _)| !members.contains(member)));
+            invalid_members.extend(members);
+            signature = combine(&verified_shares);
+        }
         let get_sender = |&member: &u16| group.members[usize::from(member)];
         CombineResult {
             subject,
             signature,
             invalid_senders: invalid_members.iter().map(get_sender).collect(),
-            is_inconclusive,
-            valid_members: unverified_shares.iter().map(|&(member, _)| member).collect(),
+            is_inconclusive: is_inconclusive
+                || (signature.is_none() && verified_shares.len() >= threshold),
+            valid_members: verified_shares.iter().map(|&(member, _)| member).collect(),
         }
     }
 }
@@ -73,6 +78,8 @@ struct Share {
 struct Session {
     shares: BTreeMap<u16, Share>,
     is_combining: bool,
+    /// When the session first had a threshold of shares, those of suspects included.
+    threshold_time: Option<Duration>,
 }
 
 /// The shares that a collector holds for one height.
@@ -81,6 +88,8 @@ pub(crate) struct ShareCollector {
     sessions: BTreeMap<Subject, Session>,
     /// Number of blocks that each member has signed in the current view.
     notarization_counts: BTreeMap<ValidatorId, usize>,
+    /// Validators that have sent an invalid share in any group. They stay here after their ban.
+    suspects: BTreeSet<ValidatorId>,
 }
 
 impl ShareCollector {
@@ -105,24 +114,34 @@ impl ShareCollector {
         self.sessions.entry(subject).or_default().shares.insert(member_index, share);
     }
 
-    /// Returns a job if `subject` has a threshold of shares that no job has tried.
+    /// Returns a job if `subject` has a threshold of shares that no job has tried. The shares of
+    /// suspects come last, and count only if the others are still too few after `network_delay`.
     pub fn start_job(
         &mut self,
+        now: Duration,
+        network_delay: Duration,
         subject: Subject,
         group: &Arc<SigningGroup>,
         message: Hash,
     ) -> Option<CombineJob> {
         let session = self.sessions.get_mut(&subject)?;
-        if session.is_combining
-            || session.shares.len() < compute_threshold(group.members.len())
-            || session.shares.values().all(|share| share.is_verified)
-        {
+        let threshold = compute_threshold(group.members.len());
+        if session.is_combining || session.shares.len() < threshold {
+            return None;
+        }
+        let is_overdue = now >= *session.threshold_time.get_or_insert(now) + network_delay;
+        let (suspect_shares, mut shares): (Vec<_>, Vec<_>) =
+            session.shares.iter().partition(|(_, held)| self.suspects.contains(&held.sender));
+        if is_overdue {
+            shares.extend(suspect_shares);
+        }
+        if shares.len() < threshold || shares.iter().all(|(_, held)| held.is_verified) {
             return None;
         }
         session.is_combining = true;
         let select_shares = |is_verified| {
-            let shares = session.shares.iter().filter(|(_, held)| held.is_verified == is_verified);
-            shares.map(|(&member, share)| (member, share.signature)).collect()
+            let shares = shares.iter().filter(|(_, held)| held.is_verified == is_verified);
+            shares.map(|&(&member, share)| (member, share.signature)).collect()
         };
         Some(CombineJob {
             subject,
@@ -134,6 +153,7 @@ impl ShareCollector {
     }
 
     pub fn finish_job(&mut self, result: &CombineResult) {
+        self.suspects.extend(&result.invalid_senders);
         for session in self.sessions.values_mut() {
             session.shares.retain(|_, share| !result.invalid_senders.contains(&share.sender));
         }

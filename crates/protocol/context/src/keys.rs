@@ -1,10 +1,10 @@
 //! The real keys behind the consensus crate's key traits.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use dervanta_consensus::{GroupKeys, ValidatorKeys, ValidatorSigner};
 use dervanta_crypto::bls::{self, KeySet, VerifyingKey, VoteScheme};
-use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
+use dervanta_crypto::threshold::{find_invalid_shares, recover_signature};
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
 use dervanta_membership::{Group, Identity};
 use rayon::prelude::*;
@@ -64,13 +64,11 @@ impl ValidatorKeys for BlsValidatorKeys {
     }
 }
 
-/// The keys of a group. What only the search for invalid shares needs is derived only by a collector.
+/// The keys of a group.
 pub(crate) struct BlsGroupKeys {
     group_key: VerifyingKey,
     threshold: usize,
     member_keys: Option<Arc<MemberKeys>>,
-    member_count: usize,
-    share_keys: OnceLock<Vec<VerifyingKey>>,
 }
 
 impl BlsGroupKeys {
@@ -79,19 +77,7 @@ impl BlsGroupKeys {
             group_key: VerifyingKey::decode_trusted(&group.public_key).expect(KEYS_ARE_VALID),
             threshold: group.get_threshold(),
             member_keys,
-            member_count: group.members.len(),
-            share_keys: OnceLock::new(),
         }
-    }
-
-    /// Derives outside the cell, so that consensus never waits for the low-priority thread.
-    fn load_share_keys(&self) -> Option<&[VerifyingKey]> {
-        if self.share_keys.get().is_none() {
-            let coefficients = self.member_keys.as_ref()?.get_polynomial()?;
-            let polynomial = PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID);
-            _ = self.share_keys.set(polynomial.list_share_keys(self.member_count));
-        }
-        self.share_keys.get().map(Vec::as_slice)
     }
 }
 
@@ -113,14 +99,12 @@ impl GroupKeys for BlsGroupKeys {
         message: &Hash,
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>> {
-        let share_keys = self.load_share_keys()?;
-        let is_invalid = |&&(member_index, share): &&(u16, BlsSignature)| {
-            !share_keys[usize::from(member_index)].verify(&message.0, &share)
-        };
-        Some(shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect())
-    }
-
-    fn prepare_share_checks(&self) {
-        self.load_share_keys();
+        let share_keys = self.member_keys.as_ref()?.load_share_keys()?;
+        let chunks = shares.par_chunks(shares.len().div_ceil(rayon::current_num_threads()).max(1));
+        Some(
+            chunks
+                .flat_map_iter(|chunk| find_invalid_shares(share_keys, &message.0, chunk))
+                .collect(),
+        )
     }
 }

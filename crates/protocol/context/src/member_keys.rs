@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use dervanta_crypto::bls::VerifyingKey;
+use dervanta_crypto::threshold::PublicPolynomial;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash, bls};
 use dervanta_membership::{Group, Identity, Membership};
 use dervanta_types::{GroupId, ValidatorId};
@@ -20,6 +22,7 @@ pub struct MemberKeys {
     /// Set once the member's report is final, or it has checked the share against the polynomial.
     is_share_valid: AtomicBool,
     polynomial: OnceLock<Vec<BlsPublicKey>>,
+    share_keys: OnceLock<Vec<VerifyingKey>>,
 }
 
 impl MemberKeys {
@@ -29,8 +32,25 @@ impl MemberKeys {
         self.is_share_valid.load(Ordering::Relaxed).then(|| self.load_share().sign(&message.0))
     }
 
-    pub(crate) fn get_polynomial(&self) -> Option<&[BlsPublicKey]> {
-        self.polynomial.get().map(Vec::as_slice)
+    /// Returns the group.
+    pub fn get_group(&self) -> &Group {
+        &self.group
+    }
+
+    /// Returns the keys that verify the members' shares, or `None` until the polynomial is known.
+    /// It derives them outside the cell, so that consensus never waits for the low-priority thread.
+    pub fn load_share_keys(&self) -> Option<&[VerifyingKey]> {
+        if self.share_keys.get().is_none() {
+            let polynomial = PublicPolynomial::decode_trusted(self.polynomial.get()?)
+                .expect("the polynomial is a sum of decoded dealings");
+            self.set_share_keys(polynomial.list_share_keys(self.group.members.len()));
+        }
+        self.share_keys.get().map(Vec::as_slice)
+    }
+
+    /// Restores a result of [`Self::load_share_keys`].
+    pub fn set_share_keys(&self, share_keys: Vec<VerifyingKey>) {
+        _ = self.share_keys.set(share_keys);
     }
 
     /// Decrypts the share, and stores the group's `polynomial`.
@@ -77,8 +97,24 @@ impl MemberKeyCache {
             secret_share: OnceLock::new(),
             is_share_valid: entry.is_some_and(|entry| entry.has_reported(member_index)).into(),
             polynomial: OnceLock::new(),
+            share_keys: OnceLock::new(),
         };
         Some(self.groups.lock().entry(group.id).or_insert_with(|| Arc::new(keys)).clone())
+    }
+
+    /// Returns the keys of the groups whose share keys are not in memory.
+    pub fn list_without_share_keys(&self) -> Vec<Arc<MemberKeys>> {
+        self.groups
+            .lock()
+            .values()
+            .filter(|keys| keys.share_keys.get().is_none())
+            .cloned()
+            .collect()
+    }
+
+    /// Returns whether the cache has the keys of `group_id`.
+    pub fn contains_group(&self, group_id: GroupId) -> bool {
+        self.groups.lock().contains_key(&group_id)
     }
 
     /// Drops the keys of the groups that are neither in `membership` nor in use by consensus.

@@ -11,7 +11,7 @@ use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2};
 use crate::{BlsPublicKey, BlsSignature, CryptoError};
 
 /// Hash-to-curve domain separation tag of the basic scheme, which groups sign with.
-const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+pub(crate) const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /// Hash-to-curve domain separation tag of proofs of possession.
 const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -136,14 +136,16 @@ impl VerifyingKey {
     }
 
     fn verify_with_dst(&self, message: &[u8], dst: &[u8], signature: &BlsSignature) -> bool {
-        let Some(signature) = decompress_g1(signature) else { return false };
-        // The pairing ignores components outside G1, so without the subgroup check a message
-        // would have several valid signatures, and a beacon several values.
-        if bool::from(self.0.is_identity() | signature.is_identity() | !signature.is_torsion_free())
-        {
+        decode_signature(signature).is_some_and(|signature| {
+            self.verify_points(&hash_to_g1(message, dst).into(), &signature)
+        })
+    }
+
+    /// Performs the pairing check for a `signature` in G1.
+    pub(crate) fn verify_points(&self, message_point: &G1Affine, signature: &G1Affine) -> bool {
+        if bool::from(self.0.is_identity() | signature.is_identity()) {
             return false;
         }
-        let message_point = G1Affine::from(hash_to_g1(message, dst));
         let product = blst_fp12::miller_loop_n(
             &[*self.0.as_ref(), *(-G2Affine::generator()).as_ref()],
             &[*message_point.as_ref(), *signature.as_ref()],
@@ -153,7 +155,13 @@ impl VerifyingKey {
     }
 }
 
-fn hash_to_g1(message: &[u8], dst: &[u8]) -> G1Projective {
+/// The pairing ignores components outside G1, so without the subgroup check a message would have
+/// several valid signatures, and a beacon several values.
+pub(crate) fn decode_signature(signature: &BlsSignature) -> Option<G1Affine> {
+    decompress_g1(signature).filter(|point| point.is_torsion_free().into())
+}
+
+pub(crate) fn hash_to_g1(message: &[u8], dst: &[u8]) -> G1Projective {
     G1Projective::hash_to_curve(message, dst, &[])
 }
 

@@ -42,15 +42,18 @@ pub(crate) fn sum_g2<'a>(points: impl IntoIterator<Item = &'a G2Affine>) -> G2Pr
     sum
 }
 
-/// Returns the sum of `point * scalar` over `terms`, in variable time.
-pub(crate) fn sum_products_g1(terms: impl Iterator<Item = (G1Affine, Scalar)>) -> G1Projective {
+/// Returns the sum of `point * scalar` over `terms`, in variable time. Scalars are little-endian.
+pub(crate) fn sum_products_g1<const N: usize>(
+    terms: impl Iterator<Item = (G1Affine, [u8; N])>,
+) -> G1Projective {
     let (points, scalars): (Vec<_>, Vec<_>) = terms
         .filter(|(point, _)| !bool::from(point.is_identity()))
-        .map(|(point, scalar)| (*point.as_ref(), scalar.to_bytes_le()))
+        .map(|(point, scalar)| (*point.as_ref(), scalar))
         .unzip();
     let mut sum = G1Projective::identity();
     if !points.is_empty() {
-        *sum.as_mut() = points.mult(scalars.as_flattened(), Scalar::NUM_BITS as usize);
+        let bit_count = (8 * N).min(Scalar::NUM_BITS as usize);
+        *sum.as_mut() = points.mult(scalars.as_flattened(), bit_count);
     }
     sum
 }

@@ -1,5 +1,6 @@
 //! Hashing, signatures, threshold BLS and DKG mathematics.
 
+pub mod bisection;
 pub mod bls;
 mod curve;
 pub mod dkg;

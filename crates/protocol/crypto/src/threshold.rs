@@ -5,12 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use blstrs::{G2Affine, Scalar};
+use blstrs::{G1Affine, G2Affine, Scalar};
 use ff::{BatchInvert, Field};
 
-use crate::bls::VerifyingKey;
-use crate::curve::{decompress_g1, decompress_g2, evaluate_g2, sum_products_g1, tabulate_g2};
-use crate::{BlsPublicKey, BlsSignature, CryptoError};
+use crate::bisection::find_invalid_items;
+use crate::bls::{SIGNATURE_DST, VerifyingKey, decode_signature, hash_to_g1};
+use crate::curve::{
+    decompress_g1, decompress_g2, evaluate_g2, sum_products_g1, sum_weighted_g2, tabulate_g2,
+};
+use crate::{BlsPublicKey, BlsSignature, CryptoError, hash_parts};
 
 /// Returns the argument at which the polynomial yields the share of `member_index`.
 pub(crate) fn get_evaluation_point(member_index: u16) -> u64 {
@@ -20,7 +23,7 @@ pub(crate) fn get_evaluation_point(member_index: u16) -> u64 {
 /// Interpolates the group signature from the first `threshold` shares with distinct indices.
 ///
 /// Nothing is verified: one invalid share yields an invalid signature, so the caller verifies the
-/// result, and verifies single shares only if that fails.
+/// result, and calls [`find_invalid_shares`] only if that fails.
 pub fn recover_signature(
     shares: &[(u16, BlsSignature)],
     threshold: usize,
@@ -42,8 +45,56 @@ pub fn recover_signature(
         .collect::<Result<Vec<_>, _>>()?;
     let evaluation_points: Vec<_> =
         shares.iter().map(|(index, _)| get_evaluation_point(*index)).collect();
-    let terms = share_points.into_iter().zip(compute_lagrange_coefficients(&evaluation_points));
+    let coefficients = compute_lagrange_coefficients(&evaluation_points);
+    let terms = share_points.into_iter().zip(coefficients.iter().map(Scalar::to_bytes_le));
     Ok(BlsSignature(sum_products_g1(terms).to_compressed()))
+}
+
+struct WeightedShare {
+    member_index: u16,
+    key: VerifyingKey,
+    point: G1Affine,
+    weight: u128,
+}
+
+/// Returns the member indices of those `shares` that do not sign `message` under their key in
+/// `share_keys`.
+///
+/// Several shares take one pairing check. Their 128-bit weights are a hash of all the shares, so
+/// errors in two shares cannot be chosen to cancel.
+pub fn find_invalid_shares(
+    share_keys: &[VerifyingKey],
+    message: &[u8],
+    shares: &[(u16, BlsSignature)],
+) -> Vec<u16> {
+    let bytes =
+        shares.iter().flat_map(|(index, share)| index.to_le_bytes().into_iter().chain(share.0));
+    let seed = hash_parts("dervanta/shares/batch", &[message, &Vec::from_iter(bytes)]);
+    let (mut invalid_members, mut decoded_shares) = (Vec::new(), Vec::new());
+    for (index, &(member_index, share)) in shares.iter().enumerate() {
+        let Some((&key, point)) =
+            share_keys.get(usize::from(member_index)).zip(decode_signature(&share))
+        else {
+            invalid_members.push(member_index);
+            continue;
+        };
+        let digest = hash_parts("dervanta/shares/weight", &[&seed.0, &index.to_le_bytes()]);
+        let weight = u128::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"));
+        decoded_shares.push(WeightedShare { member_index, key, point, weight });
+    }
+    let message_point = hash_to_g1(message, SIGNATURE_DST).into();
+    let invalid_indices = find_invalid_items(&decoded_shares, |run| match run {
+        [share] => share.key.verify_points(&message_point, &share.point),
+        _ => {
+            let key = sum_weighted_g2(run.iter().map(|share| (share.key.0, share.weight)));
+            let sum =
+                sum_products_g1(run.iter().map(|share| (share.point, share.weight.to_le_bytes())));
+            VerifyingKey(key.into()).verify_points(&message_point, &sum.into())
+        }
+    });
+    invalid_members
+        .extend(invalid_indices.into_iter().map(|index| decoded_shares[index].member_index));
+    invalid_members
 }
 
 /// Returns the Lagrange basis at zero for distinct, non-zero `points`.

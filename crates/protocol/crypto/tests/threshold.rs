@@ -3,7 +3,7 @@
 mod common;
 
 use common::*;
-use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
+use dervanta_crypto::threshold::{PublicPolynomial, find_invalid_shares, recover_signature};
 use dervanta_crypto::{BlsSignature, CryptoError, Hash, Sampler};
 
 fn generate_keys(member_count: u16, threshold: u16) -> GroupKeys {
@@ -70,4 +70,14 @@ fn polynomial_round_trips_through_its_encoding() {
     assert_eq!(polynomial.get_group_key(), combined.group_key);
     assert_eq!(PublicPolynomial::decode_trusted(&polynomial.encode()), Ok(polynomial));
     assert_eq!(PublicPolynomial::decode_trusted(&[]), Err(CryptoError::ZeroThreshold));
+}
+
+#[test]
+fn finds_malformed_shares_and_invalid_shares_whose_sum_is_valid() {
+    let keys = generate_keys(40, 21);
+    let (share_keys, mut shares) = (keys.polynomial.list_share_keys(40), keys.sign_shares(0..40));
+    assert!(find_invalid_shares(&share_keys, MESSAGE, &shares).is_empty());
+    (shares[20].1, shares[21].1) = (shares[21].1, shares[20].1);
+    shares[3].1 = BlsSignature([1; 48]);
+    assert_eq!(find_invalid_shares(&share_keys, MESSAGE, &shares), [3, 20, 21]);
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::SigningGroup;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::Membership;
 use dervanta_network::{Peer, PeerId};
@@ -129,12 +128,10 @@ pub enum ExecutorInput {
     RoundTrip(ValidatorId, Option<Duration>),
 }
 
-/// An event for key setup. A host may drop all but the newest `State` and `CollectedGroup`.
+/// An event for key setup. A host may drop all but the newest `State`.
 pub enum KeySetupInput {
     /// The newest final state.
     State(Box<Membership>),
-    /// A group whose shares the node is about to collect.
-    CollectedGroup(Arc<SigningGroup>),
     /// The answer of a peer to a request for a dealing.
     Dealing(ValidatorId, Option<Arc<Dealing>>),
 }

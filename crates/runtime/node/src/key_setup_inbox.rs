@@ -1,10 +1,9 @@
-//! The key-setup thread's input: the newest state and group, and one response from each peer.
+//! The key-setup thread's input: the newest state, and one response from each peer.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::SigningGroup;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::Membership;
 use dervanta_node_core::KeySetupInput;
@@ -15,8 +14,6 @@ use parking_lot::{Condvar, Mutex};
 struct Updates {
     membership: Option<Box<Membership>>,
     dealings: Vec<(ValidatorId, Arc<Dealing>)>,
-    /// A group whose shares the node is about to collect.
-    collected_group: Option<Arc<SigningGroup>>,
 }
 
 #[derive(Default)]
@@ -36,7 +33,6 @@ impl KeySetupInbox {
         let Content { updates, awaited_peers } = &mut *self.content.lock();
         match input {
             KeySetupInput::State(membership) => updates.membership = Some(membership),
-            KeySetupInput::CollectedGroup(group) => updates.collected_group = Some(group),
             KeySetupInput::Dealing(peer, dealing) if awaited_peers.remove(&peer) => {
                 updates.dealings.extend(dealing.map(|dealing| (peer, dealing)));
             }
@@ -52,18 +48,13 @@ impl KeySetupInbox {
     /// Returns the inputs since the last call, after waiting up to `timeout` if there are none.
     pub fn wait_for_inputs(&self, timeout: Duration) -> impl Iterator<Item = KeySetupInput> {
         let mut content = self.content.lock();
-        let Updates { membership, dealings, collected_group } = &content.updates;
-        if membership.is_none() && dealings.is_empty() && collected_group.is_none() {
+        let Updates { membership, dealings } = &content.updates;
+        if membership.is_none() && dealings.is_empty() {
             self.is_not_empty.wait_for(&mut content, timeout);
         }
-        let Updates { membership, dealings, collected_group } =
-            std::mem::take(&mut content.updates);
-        (collected_group.map(KeySetupInput::CollectedGroup).into_iter())
-            .chain(membership.map(KeySetupInput::State))
-            .chain(
-                dealings
-                    .into_iter()
-                    .map(|(peer, dealing)| KeySetupInput::Dealing(peer, Some(dealing))),
-            )
+        let Updates { membership, dealings } = std::mem::take(&mut content.updates);
+        membership.map(KeySetupInput::State).into_iter().chain(
+            dealings.into_iter().map(|(peer, dealing)| KeySetupInput::Dealing(peer, Some(dealing))),
+        )
     }
 }

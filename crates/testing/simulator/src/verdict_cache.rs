@@ -171,8 +171,4 @@ impl GroupKeys for CachedGroupKeys {
     ) -> Option<Vec<u16>> {
         self.group.keys.find_invalid_shares(message, shares)
     }
-
-    fn prepare_share_checks(&self) {
-        self.group.keys.prepare_share_checks();
-    }
 }

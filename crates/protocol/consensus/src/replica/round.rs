@@ -20,7 +20,7 @@ use crate::roles::{GroupRoles, VoteRoles};
 use crate::shares::ShareCollector;
 use crate::slots::Slots;
 use crate::timing::{ViewDelay, ViewSchedule};
-use crate::{Action, Finality, HeightContext, SafetyState, Subject};
+use crate::{Finality, HeightContext, SafetyState, Subject};
 
 /// A valid header, and the state of its body.
 pub(super) struct PendingBlock {
@@ -161,9 +161,6 @@ impl Round {
         let vote_roles = VoteRoles::new(&env.chain_id, &self.context, env.local_id, &randomness);
         if group_roles.get_member_index(env.local_id).is_some() {
             env.prepare_links(group_roles.collectors.get_primary_ids());
-        }
-        if group_roles.collectors.is_primary(env.local_id) && env.expects_invalid_shares() {
-            env.actions.push(Action::PrepareShareChecks(group_roles.group.clone()));
         }
         if vote_roles.aggregators.is_primary(env.local_id) {
             env.prepare_links(vote_roles.collectors.get_primary_ids());

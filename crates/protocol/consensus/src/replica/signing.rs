@@ -152,7 +152,8 @@ impl Replica {
             return;
         };
         let group = roles.group.clone();
-        let job = self.round.share_collector.start_job(subject, &group, message);
+        let (now, delay) = (self.env.clock.get_time(), self.env.timing.network_delay);
+        let job = self.round.share_collector.start_job(now, delay, subject, &group, message);
         self.env.actions.extend(job.map(Action::CombineShares));
     }
 

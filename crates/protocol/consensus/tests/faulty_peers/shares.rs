@@ -41,13 +41,18 @@ impl GroupKeys for LateKeys {
 
 /// Delivers a share of beacon 2 from each member. That of member 1 is invalid.
 fn deliver_shares(host: &mut Host) {
-    let message = compute_next_beacon_message();
-    for (sender, signer) in [(0, 0), (1, 0), (2, 2), (3, 3)] {
+    deliver_signed_shares(host, Height(2), &[(0, 0), (1, 0), (2, 2), (3, 3)]);
+}
+
+/// Delivers shares of the beacon of `height`. Each pair is a sender and the actual signer.
+fn deliver_signed_shares(host: &mut Host, height: Height, pairs: &[(u32, u16)]) {
+    let message = (3..=height.0).fold(compute_next_beacon_message(), |previous, height| {
+        let beacon = create_group_secret().compute_signature(&previous);
+        compute_beacon_message(&CHAIN_ID, Height(height), Some(&beacon))
+    });
+    for &(sender, signer) in pairs {
         let share = create_group_secret().compute_share(signer, &message);
-        host.deliver_message(
-            ValidatorId(sender),
-            Message::Share(Subject::Beacon(Height(2)), share),
-        );
+        host.deliver_message(ValidatorId(sender), Message::Share(Subject::Beacon(height), share));
     }
 }
 
@@ -87,18 +92,31 @@ fn collector_judges_no_share_until_the_polynomial_arrives() {
     assert_eq!(run_jobs(&mut host), (true, vec![ValidatorId(1)]));
 }
 
-#[test]
-fn collector_derives_share_keys_in_advance_only_while_it_bans_a_sender_of_invalid_shares() {
-    let is_prepared_at_next_height = |host: &mut Host| {
-        host.start_next_height();
-        let actions = host.poll_after(Duration::ZERO);
-        actions.iter().any(|action| matches!(action, Action::PrepareShareChecks(_)))
-    };
-    assert!(!is_prepared_at_next_height(&mut Host::new(ValidatorId(0))));
+/// Returns a collector at height 2 whose ban of member 1 has expired.
+fn start_with_suspect() -> Host {
     let mut host = Host::new(ValidatorId(0));
     deliver_shares(&mut host);
-    run_jobs(&mut host);
-    assert!(is_prepared_at_next_height(&mut host));
-    host.poll_after(Duration::from_secs(600));
-    assert!(!is_prepared_at_next_height(&mut host));
+    assert_eq!(run_jobs(&mut host), (true, vec![ValidatorId(1)]));
+    host.finish_execution();
+    host.poll_after(Duration::from_secs(601));
+    host
+}
+
+#[test]
+fn collector_prefers_later_shares_to_that_of_a_known_invalid_sender() {
+    let mut host = start_with_suspect();
+    deliver_signed_shares(&mut host, Height(3), &[(1, 0), (0, 0), (2, 2)]);
+    assert_eq!(run_jobs(&mut host), (false, vec![]));
+    deliver_signed_shares(&mut host, Height(3), &[(3, 3)]);
+    assert_eq!(run_jobs(&mut host), (true, vec![]));
+}
+
+#[test]
+fn collector_uses_a_known_invalid_sender_at_a_retry() {
+    let mut host = start_with_suspect();
+    deliver_signed_shares(&mut host, Height(3), &[(1, 1), (0, 0), (2, 2)]);
+    assert_eq!(run_jobs(&mut host), (false, vec![]));
+    host.poll_after(Duration::from_secs(1));
+    deliver_signed_shares(&mut host, Height(3), &[(2, 2)]);
+    assert_eq!(run_jobs(&mut host), (true, vec![]));
 }

@@ -79,7 +79,6 @@ fn needs_durable_log(action: &Action, local_id: ValidatorId) -> bool {
         | Action::ServeBlock { .. }
         | Action::SetNeighbours(_)
         | Action::PrepareLinks(_)
-        | Action::PrepareShareChecks(_)
         | Action::BanPeer { .. }
         | Action::AppendSafetyRecord(_)
         | Action::SyncSafetyLog

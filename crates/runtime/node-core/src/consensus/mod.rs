@@ -17,7 +17,7 @@ use dervanta_types::{FinalBlock, ValidatorId};
 use tracing::{info, warn};
 
 use self::held_actions::HeldActions;
-use crate::interface::{ConsensusInput, ExecutorInput, Host, KeySetupInput, LinkOwner, Output};
+use crate::interface::{ConsensusInput, ExecutorInput, Host, LinkOwner, Output};
 use crate::jobs::Job;
 use crate::publication::Publication;
 use crate::safety_log::{LogTracker, SafetyLogCommand};
@@ -242,9 +242,6 @@ impl ConsensusDriver {
                 Output::SetLinks(LinkOwner::Replica, peers)
             }
             Action::PrepareLinks(peers) => Output::PrepareLinks(peers),
-            Action::PrepareShareChecks(group) => {
-                Output::KeySetup(KeySetupInput::CollectedGroup(group))
-            }
             Action::BanPeer { peer, cause } => Output::BanPeer(peer, cause),
             Action::AppendSafetyRecord(record) => {
                 self.log_tracker.track_record(&record, self.held_actions.get_next_sequence());

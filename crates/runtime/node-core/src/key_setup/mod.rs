@@ -1,5 +1,6 @@
 //! The key-setup component: feeds the [`KeySetupDriver`] and sends its requests.
 
+mod share_keys;
 mod store;
 
 use std::collections::BTreeSet;
@@ -15,7 +16,9 @@ use dervanta_membership::participant::Participant;
 use dervanta_sync::{SyncMessage, SyncRequest};
 use dervanta_types::ValidatorId;
 
+use self::share_keys::ShareKeyLoader;
 pub(crate) use self::store::FileStore;
+use self::store::ShareKeyStore;
 use crate::interface::{Host, KeySetupInput};
 use crate::wire::PeerMessage;
 
@@ -24,6 +27,8 @@ pub struct KeySetupWorker {
     chain: Arc<Chain>,
     host: Arc<dyn Host>,
     driver: KeySetupDriver<FileStore>,
+    member_keys: Arc<MemberKeyCache>,
+    share_key_loader: ShareKeyLoader,
     start_time: Duration,
 }
 
@@ -39,8 +44,11 @@ impl KeySetupWorker {
         let state = chain.head.read_state();
         let participant =
             Participant::new(state.chain_id, identity, store, state.membership.clone());
-        let driver = KeySetupDriver::new(state.chain_id, participant, member_keys, seed);
-        Self { start_time: chain.head.get_clock().get_monotonic_time(), chain, host, driver }
+        let driver = KeySetupDriver::new(state.chain_id, participant, member_keys.clone(), seed);
+        let share_key_loader =
+            ShareKeyLoader::new(ShareKeyStore::new(chain.stored.get_directory()));
+        let start_time = chain.head.get_clock().get_monotonic_time();
+        Self { chain, host, driver, member_keys, share_key_loader, start_time }
     }
 
     /// Applies `input`.
@@ -49,7 +57,6 @@ impl KeySetupWorker {
             KeySetupInput::State(membership) => {
                 self.driver.set_state(self.get_uptime(), *membership)
             }
-            KeySetupInput::CollectedGroup(group) => group.keys.prepare_share_checks(),
             KeySetupInput::Dealing(peer, Some(dealing)) => {
                 self.driver.handle_dealing(peer, &dealing)
             }
@@ -76,7 +83,11 @@ impl KeySetupWorker {
             let message = PeerMessage::Sync(SyncMessage::Request(SyncRequest::Dealing(id)));
             self.host.send_message(vec![peer], message);
         }
-        if is_busy { Duration::ZERO } else { POLL_INTERVAL }
+        if is_busy {
+            return Duration::ZERO;
+        }
+        self.share_key_loader.load_missing_keys(self.get_uptime(), &self.member_keys);
+        POLL_INTERVAL
     }
 
     /// Returns the number of DKGs whose dealings the node has checked in full.

@@ -1,10 +1,12 @@
-//! The dealings and polynomials of the local validator's groups, as `groups/<group_id>/<file>`.
+//! The dealings and polynomials of the local validator's groups, as `groups/<group_id>/<file>`, and
+//! their share keys, as `share-keys/<group_id>/keys`.
 //!
 //! Every read is checked against a hash, and what is lost is fetched or computed again. Writes are
 //! durable, because all members can lose power together, and the state holds only the hashes.
 
 use std::sync::Arc;
 
+use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_membership::Group;
@@ -18,6 +20,7 @@ use tracing::warn;
 
 const FORMAT_VERSION: u8 = 1;
 const POLYNOMIAL_FILE_NAME: &str = "polynomial";
+const SHARE_KEYS_FILE_NAME: &str = "keys";
 
 /// The files of the groups in a data directory.
 #[derive(Clone)]
@@ -82,6 +85,36 @@ impl GroupStore for FileStore {
                 warn!(%path, %error, "cannot delete a group's files");
             }
         }
+    }
+}
+
+/// The share keys in a data directory. Unlike dealings, they also exist for the groups of genesis.
+pub struct ShareKeyStore(FileStore);
+
+impl ShareKeyStore {
+    /// Returns the store in `data_directory`.
+    pub fn new(data_directory: impl Into<StoragePath>) -> Self {
+        Self(FileStore { directory: data_directory.into().join("share-keys") })
+    }
+
+    pub fn read_keys(&self, group: &Group) -> Option<Vec<VerifyingKey>> {
+        let (checksum, keys): (Hash, Vec<_>) = self.0.read_file(group.id, SHARE_KEYS_FILE_NAME)?;
+        let keys = (checksum == Self::compute_checksum(group, &keys)).then_some(keys)?;
+        keys.iter().map(|key| VerifyingKey::decode_trusted(key).ok()).collect()
+    }
+
+    pub fn write_keys(&self, group: &Group, keys: &[VerifyingKey]) {
+        let keys = Vec::from_iter(keys.iter().map(VerifyingKey::encode));
+        let content = (Self::compute_checksum(group, &keys), keys);
+        self.0.write_file(group.id, SHARE_KEYS_FILE_NAME, &content);
+    }
+
+    pub fn retain_groups(&self, is_needed: impl Fn(GroupId) -> bool) {
+        self.0.retain_groups(is_needed);
+    }
+
+    fn compute_checksum(group: &Group, keys: &[BlsPublicKey]) -> Hash {
+        hash_value("dervanta/share-keys-file", &(&group.public_key, keys))
     }
 }
 
