@@ -17,7 +17,7 @@ use crate::{
     PeerId,
     frame::Ping,
     shared::{PingRequest, Shared},
-    uplink::compute_burst_rate,
+    uplink::{compute_burst_rate, compute_extra_delay},
 };
 
 /// A stall of either node only adds to a round trip, so the lowest of this many pings counts.
@@ -93,7 +93,7 @@ async fn measure_burst_rate(shared: &Arc<Shared>) -> Option<u64> {
     let pings = round_trips.await.into_iter().map(|(peer, round_trip)| {
         let ping = Ping { padding_bytes: BURST_PING_BYTES, ..Ping::default() };
         let measurement = send_ping(Arc::clone(shared), peer, ping);
-        async move { Some(measurement.await?.saturating_sub(round_trip)) }
+        async move { Some(compute_extra_delay(measurement.await?, round_trip)) }
     });
     let extra_delays = join_measurements(pings).await;
     (extra_delays.len() >= MIN_BURST_PEER_COUNT)

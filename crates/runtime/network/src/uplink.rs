@@ -24,6 +24,7 @@ const MAX_BURST_BYTES_PER_SECOND: u64 = 6_250_000;
 /// A lower rate counts after this many bursts, if the three fastest agree within a quarter.
 const MIN_BURST_COUNT: usize = 5;
 const MAX_BURST_COUNT: usize = 8;
+const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(64);
 
 /// What the kernel reports about one connection.
 #[derive(Clone, Copy, Debug, Default)]
@@ -192,6 +193,20 @@ impl UplinkEstimator {
     }
 }
 
+/// Returns the part of a padded ping's `duration` that it has waited for the uplink.
+///
+/// After a loss, the congestion window can add whole round trips. A long one is omitted, because it
+/// exceeds the queue of a burst.
+pub(crate) fn compute_extra_delay(duration: Duration, round_trip: Duration) -> Duration {
+    let delay = duration.saturating_sub(round_trip);
+    let is_window_limited = round_trip >= MIN_LONG_ROUND_TRIP;
+    if is_window_limited {
+        delay.saturating_sub(round_trip * delay.div_duration_f64(round_trip) as u32)
+    } else {
+        delay
+    }
+}
+
 /// Returns a lower bound on the rate, from the `extra_delays` of simultaneous pings of `ping_bytes`.
 ///
 /// Within the `k`-th lowest delay, the uplink has sent `k` pings. Only the slower half counts, so a
@@ -273,6 +288,14 @@ mod tests {
         assert_eq!(add_bursts(&[4, 24, 9, 15, 2]), (100, true));
         assert_eq!(add_bursts(&[22, 23]), (24, true));
         assert_eq!(add_bursts(&[70]), (100, false));
+    }
+
+    #[test]
+    fn extra_delay_omits_further_round_trips_only_on_a_long_link() {
+        for values_ms in [[430, 200, 30], [70, 20, 50], [190, 200, 0]] {
+            let [duration, round_trip, expected] = values_ms.map(Duration::from_millis);
+            assert_eq!(compute_extra_delay(duration, round_trip), expected);
+        }
     }
 
     #[test]
