@@ -304,6 +304,8 @@ pub struct VoteRoles {
     pub aggregators: Recipients,
     /// Validators that add row aggregates into certificates.
     pub collectors: Recipients,
+    /// The pool from which the beacon has selected the primary `collectors`.
+    pub candidate_ids: Vec<ValidatorId>,
     /// Aggregators of every row, if the local validator is a collector.
     reporters: BTreeSet<ValidatorId>,
 }
@@ -327,6 +329,7 @@ impl VoteRoles {
         let collector_seed = hash_value("dervanta/vote-collectors", randomness);
         let population = Population { ids, candidates };
         let pool = epoch.select_collector_pool(population);
+        let candidate_ids = list_ids(pool.clone());
         let primary_ids = list_ids(population.select_by_sector(collector_seed, pool, 1));
         let collectors = Recipients::new(primary_ids, collector_seed, ids);
         // The first column has one cell in each row.
@@ -337,6 +340,7 @@ impl VoteRoles {
         Self {
             aggregators: select_aggregators(validators.get_position(local_id)),
             collectors,
+            candidate_ids,
             reporters,
         }
     }

@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 pub use crate::beacon::BeaconResponse;
 pub use crate::diagnosis::*;
 use crate::encoding::serde_bytes;
+pub use crate::public_roles::RolesResponse;
 use crate::schema::build_record_proof_schema;
 use crate::*;
 

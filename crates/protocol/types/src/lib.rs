@@ -46,6 +46,7 @@ mod participation;
 mod prices;
 mod proof;
 mod protocol_version;
+mod public_roles;
 mod receipt;
 mod retired_ids;
 mod role_candidates;

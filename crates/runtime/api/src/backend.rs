@@ -114,6 +114,9 @@ pub trait StatusSource: Send + Sync {
     /// Returns why the node does not advance, and starts a query for new tallies if one is due.
     fn get_diagnosis(&self) -> DiagnosisResponse;
 
+    /// Returns the public roles of the newest view.
+    fn get_roles(&self) -> RolesResponse;
+
     /// Returns the preimage of the chain ID.
     fn get_genesis_header(&self) -> &GenesisHeader;
 

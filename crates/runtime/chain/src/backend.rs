@@ -34,6 +34,10 @@ impl StatusSource for Chain {
         self.diagnosis.read_diagnosis(Demand::Request)
     }
 
+    fn get_roles(&self) -> RolesResponse {
+        self.diagnosis.get_roles()
+    }
+
     fn get_genesis_header(&self) -> &GenesisHeader {
         &self.head.get_genesis().header
     }

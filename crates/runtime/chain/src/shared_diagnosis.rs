@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use dervanta_types::api::{
-    AccessStatus, DiagnosisResponse, NodeState, PauseReason, SnapshotProgress,
+    AccessStatus, DiagnosisResponse, NodeState, PauseReason, RolesResponse, SnapshotProgress,
 };
 use parking_lot::Mutex;
 
@@ -18,6 +18,7 @@ struct Content {
     publication_time: Option<Instant>,
     needs_query: bool,
     access: AccessStatus,
+    roles: RolesResponse,
     demand: Option<Demand>,
     snapshot: Option<SnapshotProgress>,
 }
@@ -53,6 +54,16 @@ impl SharedDiagnosis {
     /// Returns the argument of the last [`Self::set_access_status`].
     pub fn get_access_status(&self) -> AccessStatus {
         self.0.lock().access
+    }
+
+    /// Records the public roles of the newest view.
+    pub fn set_roles(&self, roles: RolesResponse) {
+        self.0.lock().roles = roles;
+    }
+
+    /// Returns the argument of the last [`Self::set_roles`].
+    pub fn get_roles(&self) -> RolesResponse {
+        self.0.lock().roles.clone()
     }
 
     /// Records the start of a snapshot download, or its end.

@@ -156,6 +156,10 @@ impl StatusSource for FaultyBackend {
         self.backend.status.get_diagnosis()
     }
 
+    fn get_roles(&self) -> RolesResponse {
+        self.backend.status.get_roles()
+    }
+
     fn get_genesis_header(&self) -> &GenesisHeader {
         self.backend.status.get_genesis_header()
     }

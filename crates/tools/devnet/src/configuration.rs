@@ -241,6 +241,18 @@ impl Configuration {
         address
     }
 
+    /// Returns the address at which the first host of a testnet serves the schedule of victims, and
+    /// the one that it binds for that. The port follows those of its nodes.
+    pub fn get_schedule_addresses(&self) -> Result<(String, SocketAddr)> {
+        let node_count = self.get_nodes_per_host() + usize::from(self.spares_per_host);
+        let port = usize::from(self.base_port) + usize::from(PORTS_PER_NODE) * node_count;
+        let Ok(port) = u16::try_from(port) else {
+            bail!("pause_roles needs port {port}; expected a lower --base-port");
+        };
+        let listen_address = SocketAddr::new(self.get_listen_address(0, Service::Api).ip(), port);
+        Ok((format!("{}:{port}", self.get_host(0)), listen_address))
+    }
+
     /// Returns the index of the host of node `index`.
     pub fn get_host_index(&self, index: usize) -> usize {
         self.locate_node(index).0

@@ -8,9 +8,10 @@ use anyhow::{Result, bail, ensure};
 use dervanta_client::NodeClient;
 use dervanta_devnet::log::{LogEvent, read_events};
 use dervanta_devnet::{Devnet, NodeManifest};
-use dervanta_plan::{Executor, NodeSets, Nodes, Selector, Step};
+use dervanta_plan::{Executor, NodeSets, Nodes, Selector, Step, VictimSelector};
 use dervanta_types::Height;
 use dervanta_types::api::StatusResponse;
+use dervanta_types::clock::get_unix_time_ms;
 use futures::{StreamExt, stream};
 use procfs_core::FromRead;
 use procfs_core::process::Status;
@@ -32,6 +33,9 @@ pub(super) struct Cluster {
     pub observers: Nodes,
     clients: Vec<NodeClient>,
     pub executor: Executor,
+    victim_selector: Option<VictimSelector>,
+    /// The nodes that have been paused for their roles since the last fault.
+    pub past_victims: BTreeSet<usize>,
     /// Nodes that have started and are not stopped permanently. The final checks ignore the others.
     present_nodes: BTreeSet<usize>,
     /// Length of each node's log at its last start.
@@ -47,6 +51,8 @@ impl Cluster {
         Self {
             clients: NodeClient::create_clients(&urls),
             executor: Executor::new(sets),
+            victim_selector: None,
+            past_victims: BTreeSet::new(),
             present_nodes: BTreeSet::new(),
             start_offsets: vec![0; urls.len()],
             peak_memory_bytes: None,
@@ -109,6 +115,8 @@ impl Cluster {
         if let Some(error) = self.executor.execute_step(&mut self.devnet, step).pop() {
             return Err(error);
         }
+        self.victim_selector = self.executor.create_victim_selector();
+        self.past_victims.clear();
         for &index in &self.executor.get_conditions().restarted {
             self.start_offsets[index] = log_lengths[index];
             self.present_nodes.insert(index);
@@ -146,6 +154,29 @@ impl Cluster {
         }
     }
 
+    /// Victims change only between two checks, so no check waits for a paused node.
+    async fn update_victims(&mut self) -> Result<()> {
+        let Some(selector) = &mut self.victim_selector else { return Ok(()) };
+        selector.poll_roles(&self.clients, get_unix_time_ms()).await;
+        let victims = selector.get_schedule().get_victims(get_unix_time_ms());
+        self.past_victims.extend(&victims);
+        self.executor.set_victims(&mut self.devnet, victims).pop().map_or(Ok(()), Err)
+    }
+
+    /// Keeps pausing the holders of roles until `future` completes.
+    pub async fn run_with_victims<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let follow_roles = async {
+            loop {
+                self.update_victims().await?;
+                sleep(MIN_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            output = future => Ok(output),
+            result = follow_roles => result,
+        }
+    }
+
     /// Repeats `check` until it succeeds. Fails with its last error once `timeout` has passed, and
     /// at once if a process exits.
     pub async fn wait_until<T>(
@@ -158,6 +189,7 @@ impl Cluster {
             MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * self.clients.len() as u32);
         loop {
             self.check_processes()?;
+            self.update_victims().await?;
             match check(self).await {
                 Ok(value) => return Ok(value),
                 Err(error) if Instant::now() >= deadline => {

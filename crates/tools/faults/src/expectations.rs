@@ -27,16 +27,18 @@ impl Runner {
 
     /// Sends `transaction` through a random serving node, and returns its verified receipt.
     pub async fn send_transaction(
-        &self,
+        &mut self,
         transaction: &Transaction,
         timeout: Duration,
     ) -> Result<(Height, Outcome)> {
         let nodes = self.cluster.list_serving_nodes();
         let &first_index = nodes.choose(&mut rand::rng()).context("no node is serving")?;
-        self.probe.send_transaction(transaction, first_index, timeout).await
+        self.cluster
+            .run_with_victims(self.probe.send_transaction(transaction, first_index, timeout))
+            .await?
     }
 
-    pub async fn execute_operation(&self, operation: Operation) -> Result<Outcome> {
+    pub async fn execute_operation(&mut self, operation: Operation) -> Result<Outcome> {
         let transaction =
             self.probe.sign_operation(&self.probe.signer, self.known_height, operation);
         Ok(self.send_transaction(&transaction, self.timing.step_timeout).await?.1)

@@ -77,7 +77,7 @@ impl Runner {
     }
 
     /// Returns the draw, and its close time plus the close tolerance.
-    async fn create_draw(&self) -> Result<(DrawId, u64)> {
+    async fn create_draw(&mut self) -> Result<(DrawId, u64)> {
         let close_time_ms = get_unix_time_ms() + self.timing.max_block_gap.as_millis() as u64;
         let terms = DrawTerms {
             name: "Late purchases".into(),

@@ -75,7 +75,8 @@ impl Runner {
     /// The replay of the load checks the owner's balance.
     pub async fn withdraw_income(&mut self) -> Result<()> {
         let &index = self.cluster.list_serving_nodes().first().context("no node is serving")?;
-        let (validator, client) = (ValidatorId(index as u32), self.cluster.get_client(index));
+        let (validator, client) =
+            (ValidatorId(index as u32), self.cluster.get_client(index).clone());
         let read_view = async |height| {
             let options = api::ReadOptions { min_height: height, ..Default::default() };
             let mut page = client.get_view_page::<ValidatorView>(validator.0, 1, options).await?;

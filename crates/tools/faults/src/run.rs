@@ -185,7 +185,7 @@ impl Run<'_> {
                     execute_step(runner, step).await?;
                 }
             }
-            end_timer.await;
+            runner.cluster.run_with_victims(end_timer).await?;
         }
         execute_step(runner, &Step::ExpectReady).await?;
         execute_step(runner, &Step::ExpectProgress(1)).await

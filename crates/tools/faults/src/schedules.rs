@@ -35,6 +35,7 @@ const SCHEDULES: &[(&str, &str)] = include_schedules![
     "faulty-producers",
     "faulty-relays",
     "free-riders",
+    "chosen-victims",
     "late-purchases",
     "restart-producers",
     "small-groups",

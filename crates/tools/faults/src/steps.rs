@@ -1,6 +1,6 @@
 //! Carries out the steps of a schedule.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use dervanta_plan::{Nodes, Selector, Step, Store};
 use tokio::time::Instant;
 
@@ -35,6 +35,13 @@ impl Runner {
             Step::WithdrawIncome => self.withdraw_income().await,
             Step::ExpectPay => self.expect_pay().await,
             Step::ExpectLies => self.expect_lies().await,
+            Step::ExpectVictims => {
+                let check = async |cluster: &Cluster| {
+                    ensure!(!cluster.past_victims.is_empty(), "no node was paused for its role");
+                    Ok(())
+                };
+                self.cluster.wait_until(self.timing.step_timeout, check).await
+            }
             Step::ExpectSlashing => self.expect_slashing().await,
             Step::ExpectRollback(nodes) => self.expect_rollback(&self.select_nodes(nodes)).await,
             Step::ExpectNoVotes(nodes) => self.expect_no_votes(&self.select_nodes(nodes)),

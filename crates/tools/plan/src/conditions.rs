@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::nodes::scale_count;
-use crate::{NodeSets, Selector, Step};
+use crate::{NodeSets, Role, Selector, Step};
 
 /// The faults in force, by node index.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -12,6 +12,8 @@ pub struct Conditions {
     pub stopped: BTreeSet<usize>,
     /// Nodes that are frozen.
     pub paused: BTreeSet<usize>,
+    /// The roles whose holders are paused.
+    pub paused_roles: Vec<Role>,
     /// Nodes that the last steps started.
     pub restarted: BTreeSet<usize>,
     /// Those of `restarted` that start with an empty disk.
@@ -62,6 +64,7 @@ impl Conditions {
             }
             Step::Pause(nodes) => self.paused.extend(select_set(nodes)),
             Step::Continue(nodes) => self.paused = &self.paused - &select_set(nodes),
+            Step::PauseRoles(roles) => self.paused_roles.clone_from(roles),
             Step::Partition(nodes) => {
                 self.isolated = sets.select_side(nodes).into_iter().collect();
                 self.bridging.clear();

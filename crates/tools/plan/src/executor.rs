@@ -1,5 +1,6 @@
 //! Applies the faults of a plan to the nodes of one machine.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
@@ -10,7 +11,7 @@ use dervanta_devnet::files::{ignore_missing, replace_file, write_compact_json};
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::ProcessSet;
 
-use crate::{Conditions, NodeSets, Nodes, Step, Store};
+use crate::{Conditions, NodeSets, Nodes, Selector, Step, Store, VictimSelector};
 
 /// The nodes of one machine: a whole devnet, or one host of a testnet.
 pub trait Machine {
@@ -34,12 +35,14 @@ pub struct Executor {
     /// Resolves the nodes of each step.
     pub sets: NodeSets,
     conditions: Conditions,
+    /// The nodes that are paused for their roles.
+    victims: BTreeSet<usize>,
 }
 
 impl Executor {
     /// Returns an executor without any fault in force.
     pub fn new(sets: NodeSets) -> Self {
-        Self { sets, conditions: Conditions::default() }
+        Self { sets, conditions: Conditions::default(), victims: BTreeSet::new() }
     }
 
     /// Returns the conditions after the last step.
@@ -49,8 +52,41 @@ impl Executor {
 
     /// Applies `step` to the nodes of `machine`, if it [is a fault](Step::is_fault). A failure at
     /// one node does not stop it at the others.
+    ///
+    /// It first releases all victims, so the caller needs a new [`VictimSelector`] afterwards.
     #[must_use]
     pub fn execute_step(&mut self, machine: &mut impl Machine, step: &Step) -> Vec<Error> {
+        let mut errors = self.set_victims(machine, BTreeSet::new());
+        errors.extend(self.apply_step(machine, step));
+        errors
+    }
+
+    /// Returns the selector for the faults in force, if they include [`Step::PauseRoles`].
+    pub fn create_victim_selector(&self) -> Option<VictimSelector> {
+        let Conditions { stopped, paused, lying, paused_roles, .. } = &self.conditions;
+        let faulty_nodes = &(stopped | lying) | &(paused - &self.victims);
+        (!paused_roles.is_empty()).then(|| {
+            VictimSelector::new(paused_roles.clone(), self.sets.count_nodes(), faulty_nodes)
+        })
+    }
+
+    /// Continues the previous victims that are not among `victims`, and then pauses the new ones.
+    #[must_use]
+    pub fn set_victims(
+        &mut self,
+        machine: &mut impl Machine,
+        victims: BTreeSet<usize>,
+    ) -> Vec<Error> {
+        let select_nodes = |nodes: BTreeSet<usize>| Selector::Indices(Vec::from_iter(nodes));
+        let steps = [
+            Step::Continue(select_nodes(&self.victims - &victims)),
+            Step::Pause(select_nodes(&victims - &self.victims)),
+        ];
+        self.victims = victims;
+        steps.iter().flat_map(|step| self.apply_step(machine, step)).collect()
+    }
+
+    fn apply_step(&mut self, machine: &mut impl Machine, step: &Step) -> Vec<Error> {
         self.conditions.apply_steps([step], &self.sets);
         let mut nodes = machine.list_nodes();
         if let ([selector], false) = (step.list_selectors(), matches!(step, Step::Partition(_))) {

@@ -16,6 +16,7 @@ mod plan;
 mod random;
 mod step;
 mod stores;
+mod victims;
 
 pub use churn::{ChurnKind, PlannedRequest};
 pub use conditions::Conditions;
@@ -26,5 +27,6 @@ pub use nodes::{NodeSets, Nodes, Selector, count_tolerated_nodes};
 pub use phase::{Flood, Phase};
 pub use plan::{GroupSize, HistorySource, Plan, Setup};
 pub use random::RandomFaults;
-pub use step::{ResumeLimit, Step, TurnoverStep};
+pub use step::{ResumeLimit, Role, Step, TurnoverStep};
 pub use stores::Store;
+pub use victims::{VictimSchedule, VictimSelector};

@@ -24,6 +24,8 @@ pub enum Step {
     Pause(Selector),
     /// Sends SIGCONT.
     Continue(Selector),
+    /// Keeps pausing the holders of these roles, the first role first. An empty list ends that.
+    PauseRoles(Vec<Role>),
     /// Cuts the nodes off from all others, in place of an earlier partition.
     Partition(Selector),
     /// Separates two sides, in place of an earlier partition. The other nodes reach both.
@@ -80,6 +82,8 @@ pub enum Step {
     ExpectLog { nodes: Selector, event: String },
     /// Some Byzantine node has acted on each of the current behaviours.
     ExpectLies,
+    /// Some node has been paused for its role.
+    ExpectVictims,
     /// The chain slashes some Byzantine node.
     ExpectSlashing,
     /// In a whole epoch, every validator earns the full pay, except that a free rider earns nothing,
@@ -105,6 +109,7 @@ impl Step {
                 | Restart { .. }
                 | Pause(_)
                 | Continue(_)
+                | PauseRoles(_)
                 | Partition(_)
                 | Separate(_)
                 | Heal
@@ -150,6 +155,21 @@ impl Step {
             _ => self.list_selectors().iter().flat_map(list_fractions).collect(),
         }
     }
+}
+
+/// A field of [`RolesResponse`](dervanta_types::api::RolesResponse).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the response documents each role")]
+pub enum Role {
+    Producers,
+    Proposers,
+    ShareCollectors,
+    ShareBackups,
+    VoteCollectors,
+    VoteBackups,
+    VoteCandidates,
+    Aggregators,
 }
 
 /// The time within which the chain must resume.

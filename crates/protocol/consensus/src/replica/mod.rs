@@ -12,6 +12,7 @@ mod links;
 mod observing;
 mod participation;
 mod proposing;
+mod public_roles;
 mod ranking;
 mod repair;
 mod restart;

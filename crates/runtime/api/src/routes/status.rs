@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{Method, header};
-use dervanta_types::api::StatusResponse;
+use dervanta_types::api::{RolesResponse, StatusResponse};
 use utoipa_axum::routes;
 
 use super::openapi::errors::ReadinessErrors;
@@ -15,6 +15,7 @@ pub(super) fn build_status_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_status))
         .routes(routes!(diagnosis::get_diagnosis))
+        .routes(routes!(get_roles))
         .routes(routes!(get_health))
         .routes(routes!(get_readiness))
 }
@@ -28,6 +29,17 @@ pub(super) fn build_status_router() -> ApiRouter {
 )]
 async fn get_status(State(context): ContextState) -> Json<StatusResponse> {
     Json(context.get_status())
+}
+
+/// Returns the validators that have a public role in the newest view.
+#[utoipa::path(
+    get,
+    path = "/v1/roles",
+    tag = "node",
+    responses((status = 200, body = RolesResponse))
+)]
+async fn get_roles(State(context): ContextState) -> Json<RolesResponse> {
+    Json(context.backend.status.get_roles())
 }
 
 /// Returns the status, for a liveness probe.

@@ -13,7 +13,7 @@ use dervanta_consensus::{
 };
 use dervanta_diagnosis::{HostStatus, Monitor};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{FinalBlock, ValidatorId};
+use dervanta_types::{FinalBlock, Height, ValidatorId, View};
 use tracing::{info, warn};
 
 use self::held_actions::HeldActions;
@@ -32,6 +32,8 @@ pub struct ConsensusDriver {
     /// The confirmed time of the parent of the replica's height.
     parent_time_ms: u64,
     monitor: Monitor,
+    /// The newest view whose roles the API serves.
+    published_view: (Height, View),
     log_tracker: LogTracker,
     held_actions: HeldActions,
     pending_publication_count: usize,
@@ -58,6 +60,7 @@ impl ConsensusDriver {
             replica: Replica::new(config, safety, context, chain.head.get_clock().read_now()),
             chain,
             host,
+            published_view: Default::default(),
             log_tracker: LogTracker::default(),
             held_actions: HeldActions::default(),
             pending_publication_count: 0,
@@ -146,6 +149,10 @@ impl ConsensusDriver {
             self.host.post_output(Output::SafetyLog(command));
         }
         self.publish_diagnosis(now.monotonic);
+        if let Some(roles) = self.replica.list_public_roles(self.published_view, now.unix_ms) {
+            self.published_view = (roles.height, roles.view);
+            self.chain.diagnosis.set_roles(roles);
+        }
         if !self.held_actions.is_sync_pending() {
             self.report_participation();
         }

@@ -314,5 +314,7 @@ impl Scenario {
         self.network.devnet.kill_node(UNINDEXED_NODE);
         let has_tally = |diagnosis: &Value| diagnosis["shortfalls"][0]["tally"].is_object();
         self.wait_for_json(ARCHIVE_NODE, "/v1/diagnosis", has_tally).await;
+        let has_proposer = |roles: &Value| roles["proposers"][0].is_u64();
+        self.wait_for_json(ARCHIVE_NODE, "/v1/roles", has_proposer).await;
     }
 }

@@ -31,6 +31,11 @@ impl NodeClient {
         self.get_json("/v1/diagnosis").await
     }
 
+    /// `GET /v1/roles`
+    pub async fn get_roles(&self) -> Result<RolesResponse, NodeError> {
+        self.get_json("/v1/roles").await
+    }
+
     /// `GET /v1/genesis`
     pub async fn get_genesis(&self) -> Result<GenesisHeader, NodeError> {
         self.get_json(&format!("/v1/genesis?client_version={PROTOCOL_VERSION}")).await

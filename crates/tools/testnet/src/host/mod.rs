@@ -9,6 +9,7 @@ mod planned_nodes;
 mod record;
 mod recorder;
 mod supervisor;
+mod victims;
 
 use anyhow::Result;
 use dervanta_devnet::process::{ProcessSet, raise_open_file_limit};

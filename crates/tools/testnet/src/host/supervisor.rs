@@ -2,10 +2,11 @@
 //!
 //! Once the nodes run, a failure is recorded and the plan continues, since the other hosts do too.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use dervanta_devnet::command::{check_behaviours, resolve_byzantine_executable};
 use dervanta_devnet::run_until_signal;
 use dervanta_plan::{ChurnKind, Executor, Plan, Step};
@@ -13,6 +14,7 @@ use dervanta_plan::{ChurnKind, Executor, Plan, Step};
 use super::nodes::Host;
 use super::planned_nodes::PlannedNodes;
 use super::recorder::Recorder;
+use super::victims::VictimFeed;
 use crate::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -118,11 +120,20 @@ impl<'a> Supervisor<'a> {
         }
         let timeline = self.timeline;
         print_progress(timeline.get_offset_ms(), format!("started nodes {:?}", self.host.indices));
+        let mut feed = VictimFeed::default();
         for (offset_ms, event) in std::mem::take(&mut self.events) {
-            tokio::select! {
-                biased;
-                () = timeline.sleep_until(offset_ms) => {}
-                () = self.monitor_nodes() => {}
+            loop {
+                let indices = self.host.indices.clone();
+                tokio::select! {
+                    biased;
+                    () = timeline.sleep_until(offset_ms) => break,
+                    victims = feed.wait_for_change(indices) => self.set_victims(victims),
+                    () = self.monitor_nodes() => {}
+                }
+            }
+            if feed.lacks_schedule() {
+                let error = anyhow!("pause_roles has received no victims from the first host");
+                self.nodes.recorder.record_result(Err(error));
             }
             self.reap_nodes();
             match event {
@@ -130,7 +141,7 @@ impl<'a> Supervisor<'a> {
                     let result = self.executor.start_node(&mut self.nodes, index);
                     self.nodes.recorder.record_result(result);
                 }
-                Event::StartPhase { phase_index } => self.start_phase(phase_index).await,
+                Event::StartPhase { phase_index } => self.start_phase(phase_index, &mut feed).await,
                 Event::FinishLastPhase => {
                     self.finish_phase().await;
                     self.is_complete = true;
@@ -182,7 +193,7 @@ impl<'a> Supervisor<'a> {
         self.is_in_phase = false;
     }
 
-    async fn start_phase(&mut self, phase_index: usize) {
+    async fn start_phase(&mut self, phase_index: usize, feed: &mut VictimFeed) {
         self.finish_phase().await;
         (self.phase_index, self.is_in_phase) = (Some(phase_index), true);
         self.nodes.phase_index = phase_index;
@@ -191,6 +202,25 @@ impl<'a> Supervisor<'a> {
                 self.nodes.recorder.record_result(Err(error));
             }
         }
+        if self.plan.phases[phase_index].iter_steps().next().is_some() {
+            let result = feed.restart(self.host, self.executor.create_victim_selector()).await;
+            self.nodes.recorder.record_result(result);
+        }
+        self.record_conditions();
+    }
+
+    fn set_victims(&mut self, victims: BTreeSet<usize>) {
+        print_progress(
+            self.timeline.get_offset_ms(),
+            format!("paused for their roles: {victims:?}"),
+        );
+        for error in self.executor.set_victims(&mut self.nodes, victims) {
+            self.nodes.recorder.record_result(Err(error));
+        }
+        self.record_conditions();
+    }
+
+    fn record_conditions(&mut self) {
         let conditions = self.executor.get_conditions();
         for &index in &self.nodes.indices {
             self.nodes.recorder.set_lying(index, conditions.lying.contains(&index));
