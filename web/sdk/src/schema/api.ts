@@ -238,6 +238,15 @@ export const PAUSE_REASON = codec.defineOpenEnum(
   'other',
 );
 
+/** A role that too few validators perform. */
+export type MissingRole =
+  'proposers' | 'members' | 'voters' | 'aggregators' | 'collectors' | 'other';
+
+export const MISSING_ROLE = codec.defineOpenEnum(
+  ['proposers', 'members', 'voters', 'aggregators', 'collectors'],
+  'other',
+);
+
 /** The signatures that collectors claim to hold. */
 export interface Tally {
   /** The number of available signers that at least half of the collectors have heard from. */
@@ -357,6 +366,8 @@ export interface Diagnosis {
   view: number;
   /** The step that the height waits for; set in the state `paused`. */
   reason: PauseReason | null;
+  /** The role whose holders do not act in the step of `reason`, once that is known. */
+  missingRole: MissingRole | null;
   /** The signatures that the height lacks: those of `reason`, then overdue skip votes. */
   shortfalls: Shortfall[];
   /** Whether a query to the collectors is under way, so that a tally is old or absent. */
@@ -385,6 +396,7 @@ export const DIAGNOSIS = codec.defineRecord<Diagnosis>({
   blockAgeMs: codec.U53,
   view: codec.U32,
   reason: codec.defineOptional(PAUSE_REASON),
+  missingRole: codec.defineOptional(MISSING_ROLE),
   shortfalls: codec.defineList(SHORTFALL, 256),
   querying: codec.BOOLEAN,
   participation: PARTICIPATION,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_lanes::{Content, LaneRequest};
+use dervanta_lanes::{Content, LaneRequest, Topology};
 use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::*;
 
@@ -229,4 +229,21 @@ fn asks_every_holder_after_a_long_outage() {
     network.nodes.get_mut(&holder).unwrap().is_silent = false;
     network.run_for(70 * SECOND);
     assert_eq!(network.nodes[&requester].batches.len(), 1);
+}
+
+#[test]
+fn validators_that_become_incapable_leave_the_inner_positions_of_trees() {
+    let mut network = Network::start(200);
+    network.offer_load(230, 1000, 2 * SECOND);
+    let ids = Vec::from_iter(network.list_non_producers().into_iter().step_by(3));
+    let members = network.topology.get_members().to_vec();
+    network.topology =
+        Topology::with_candidates(members, RoleCandidates::new(Vec::new(), ids.clone())).into();
+    network.offer_load(230, 1000, 12 * SECOND);
+    network.nodes.values_mut().for_each(|node| node.sent_bytes = 0);
+    let (spread, ratio) = measure_dissemination(&mut network, 230);
+    assert!(spread < SECOND * 4 / 10 && ratio < 1.3, "spread {spread:?}, ratio {ratio}");
+    let sent_bytes: usize = ids.iter().map(|id| network.nodes[id].sent_bytes).sum();
+    let received_bytes: usize = ids.iter().map(|id| network.nodes[id].received_bytes).sum();
+    assert!(4 * sent_bytes < received_bytes, "sent {sent_bytes} of {received_bytes} bytes");
 }

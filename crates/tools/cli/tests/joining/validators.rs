@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_client::NodeClient;
 use dervanta_types::api::StatusResponse;
 use dervanta_types::{
-    Created, FinalBlock, Height, Operation, ValidatorId, ValidatorOperation, View,
+    Capacity, Created, FinalBlock, Height, Operation, Region, ValidatorId, ValidatorOperation, View,
 };
 
 use crate::support::*;
@@ -101,4 +101,32 @@ async fn node_bonds_votes_changes_address_and_exits() {
         }
     }
     assert_eq!(late_views, BTreeMap::new());
+}
+
+#[tokio::test]
+async fn validator_that_nobody_can_dial_declines_roles_until_its_port_is_open() {
+    let mut network = TestNetwork::start(|options| {
+        options.chain.epoch_length = Some(EPOCH_LENGTH);
+    })
+    .await;
+    let (mut node, seed) = (network.create_node(), network.get_genesis_seed(0));
+    let bond = Operation::Bond(Box::new(node.read_bond_request()));
+    let registered_address = std::mem::replace(&mut node.address, network.allocate_address());
+    node.start_process(&["--seed", &seed, "--region=3"]);
+    wait_for_status(&node.api, |status| status.synced).await;
+    network.execute_operation(&node.api, bond).await;
+    let has_declared = |capacity| {
+        move |status: &StatusResponse| {
+            (status.access.capacity, status.access.region) == (Some(capacity), Some(Region(3)))
+        }
+    };
+    let status = wait_for_status(&node.api, has_declared(Capacity(0))).await;
+    assert_eq!(status.access.dialable, Some(false));
+    let advice = node.api.get_diagnosis().await.unwrap().advice.unwrap();
+    assert!(advice.contains("--advertise"), "{advice}");
+
+    node.address = registered_address;
+    node.start_process(&["--upload-limit=30"]);
+    let status = wait_for_status(&node.api, has_declared(Capacity(30))).await;
+    assert_eq!(status.access.dialable, Some(true));
 }

@@ -1,0 +1,28 @@
+# The uplink estimate and the declared capacity
+
+## Problem
+
+Every node assumed an uplink of 100 Mbit/s. A third of the mixed fleet has 25 Mbit/s, and a tenth accepts no connection, yet each could become a producer, gateway or collector.
+
+## Options
+
+| Signal | Result |
+| --- | --- |
+| Queue delay from `TCP_INFO` alone | Rejected on paper. One push of 100 kB to ten subscribers queues for 80 ms at 100 Mbit/s, at any mean load. The delivered rate would then lower the budget of a healthy node. |
+| A standing backlog alone | Rejected on paper. Three peers that read slowly, or a snapshot download, can hold most of a lightly loaded node's bytes. |
+| **Both: a backlog for most bytes, and congestion on most links** | Kept, for lowering the estimate. |
+| **A burst of padded pings** | Kept in addition. At 3,000 tx/s a slow node rarely saturates, so it would learn its rate only as a producer at the peak. |
+
+A busy processor also delays pongs, so a burst only distinguishes rates below 50 Mbit/s, and a low one must repeat.
+
+## Numbers
+
+32 nodes on the emulator of a shared machine, of which 10 had 25 Mbit/s and 1% loss.
+
+- In two runs, no node with 100 Mbit/s declared a lower capacity. The 3 nodes without inbound connections declared 0, and 9 slow nodes declared 7 to 25.
+- The lowest value was a wrong guess: that a ping of 12 kB always fits the congestion window. After a loss it does not, and a node whose links are all long measured 7 to 13. The extra delay now omits whole round trips on long links.
+- With 5 s rounds, four slow nodes later lowered their capacity to 14 to 17. The probable cause is that the receipts after each block share the uplink, and the transport does not count them.
+
+## Dialability
+
+The absence of inbound connections proves nothing, because a restarted node usually dials all its neighbours before they redial it. It therefore asks them to dial. They stop after the handshake's first exchange, since a complete one would replace the working connection.
