@@ -27,7 +27,7 @@ The seeded test has 10,000 finders at the mixed fleet's sites, of which a tenth 
 | 30% declare random numbers, and delay half of their replies (two seeds) | 7; 5 | 1 |
 | 30% start regions, and delay half of their replies | 8; two sites stay split, over 2 and 3 numbers | 1, and 2 for 2% |
 
-On the emulator, 32 nodes of the mixed fleet reached 7 regions with one declaration each, within 12 s of the first one with 500 ms rounds and 15 s with 5 s rounds. One site waited 10 s for a first reference that was connected but not dialable, and therefore started no region.
+On the emulator, 32 nodes of the mixed fleet reached 7 regions with one declaration each, within 12 s of the first one with 500 ms rounds and 15 s with 5 s rounds. One site waited 10 s for a first reference that was connected but not dialable, and therefore started no region. A reference that has declared the capacity 0 is now skipped.
 
 ## Limits
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{ChainId, Declaration, Parameters, Region, ValidatorId};
+use dervanta_types::{Capacity, ChainId, Declaration, Parameters, Region, ValidatorId};
 
 const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(40);
 /// Only this many validators, the first in the public order, are measured and can start a region.
@@ -183,8 +183,10 @@ impl RegionFinder {
             // A reference without a region has one timeout, so no later one can preempt it.
             let (mut undeclared_count, local_id) = (0, self.local_id);
             let leader_choice = references.iter().find_map(|&id| {
-                let Declaration { region, has_started_region, .. } = (context.get_declaration)(id);
-                undeclared_count += usize::from(id != local_id && region == Region::UNDECLARED);
+                let Declaration { region, has_started_region, capacity } =
+                    (context.get_declaration)(id);
+                let may_start = region == Region::UNDECLARED && capacity > Capacity(0);
+                undeclared_count += usize::from(id != local_id && may_start);
                 let choice = has_started_region.then_some(RegionChoice::Join(region));
                 choice.or((id == local_id).then_some(RegionChoice::Start))
             });
@@ -226,8 +228,11 @@ fn find_agreed_region(references: &[ValidatorId], context: &RegionContext) -> Op
     })
 }
 
+/// A node whose references are all configured with region 0 stays there.
 fn find_nearest_region(survey: &Survey, context: &RegionContext) -> Option<Region> {
     let landmarks = (survey.round_trips.iter())
         .filter_map(|(&id, &round_trip)| round_trip.zip(find_declared_region(id, context)));
-    landmarks.min().map(|(_, region)| region)
+    let has_references = survey.round_trips.keys().any(|&id| survey.is_near(id));
+    let (round_trip, region) = landmarks.min()?;
+    (round_trip <= MAX_NEAR_ROUND_TRIP || !has_references).then_some(region)
 }

@@ -207,3 +207,16 @@ fn network_in_one_location_declares_nothing() {
     network.run_days();
     assert_eq!(network.count_declarations(), [0; 40]);
 }
+
+#[test]
+fn node_among_validators_of_region_0_joins_no_distant_region() {
+    let mut network = Network::new(100, Fault::None, 0, 7);
+    let index = network.nodes.iter().position(|node| node.site == 2).unwrap();
+    for node in network.nodes.iter_mut().filter(|node| node.site == 2).skip(1) {
+        node.finder.survey_count = MAX_SURVEY_COUNT;
+    }
+    network.nodes[index].is_dialable = false;
+    network.run_steps(200);
+    assert_eq!(network.nodes[index].finder.survey_count, 1);
+    assert_eq!(network.declarations[index].region, Region::UNDECLARED);
+}

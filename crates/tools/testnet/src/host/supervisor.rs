@@ -131,7 +131,7 @@ impl<'a> Supervisor<'a> {
                     () = self.monitor_nodes() => {}
                 }
             }
-            if feed.lacks_schedule() {
+            if feed.lacks_schedule() && !matches!(event, Event::StartSpare { .. }) {
                 let error = anyhow!("pause_roles has received no victims from the first host");
                 self.nodes.recorder.record_result(Err(error));
             }
