@@ -93,7 +93,10 @@ function parseUrl(key: string, value: unknown, origin: string): string {
 
 function parseEndpoint(key: string, value: unknown, origin: string): string {
   const url = parseUrl(key, value, origin);
-  return /[?#]/.test(url) ? rejectValue(key, 'a URL without a query or a fragment') : url;
+  const isValid = !/[?#]/.test(url.replace(/#region=\d+$/, ''));
+  return isValid
+    ? url
+    : rejectValue(key, 'a URL without a query or a fragment other than #region=N');
 }
 
 function parseEndpoints(key: string, value: unknown, origin: string): string[] {

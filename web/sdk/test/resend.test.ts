@@ -38,17 +38,28 @@ afterEach(() => {
   vi.restoreAllMocks();
 });
 
-/** Simulates 12 nodes, of which the first have `faults`. Height 10 is verified. */
-function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0) {
+/**
+ * Simulates 12 nodes, of which the first have `faults`. Height 10 is verified. If `nearCount` is
+ * positive, the last nodes form a near region and the others a distant one.
+ */
+function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0, nearCount = 0) {
   const chain = { height: 10 };
   const startTimeMs = performance.now();
   const submissions: { nodeIndex: number; timeMs: number }[] = [];
   const counts = { openPolls: 0, maxOpenPolls: 0, maxQueries: 0 };
+  const probedIndices: number[] = [];
+  const isNear = (nodeIndex: number) => nodeIndex >= nodeCount - nearCount;
 
   vi.spyOn(globalThis, 'fetch').mockImplementation(async (url, options) => {
     const [{ port, pathname }, signal] = [url as URL, options?.signal ?? undefined];
     const nodeIndex = Number(port) - 1;
     const fault = faults[nodeIndex];
+    if (pathname === '/v1/status') {
+      probedIndices.push(nodeIndex);
+      const delayMs = fault === 'silent' ? Infinity : isNear(nodeIndex) ? 40 : 150;
+      await waitUntil(performance.now() + delayMs, signal);
+      return Response.json(chain);
+    }
     const request = JSON.parse(options?.body as string) as {
       wait_ms: number;
       queries?: unknown[];
@@ -93,7 +104,11 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0) 
     keys: { chainId: CHAIN_ID },
     highestHeight: chain.height,
   };
-  const urls = Array.from({ length: nodeCount }, (_, index) => `http://127.0.0.1:${index + 1}`);
+  const urls = Array.from(
+    { length: nodeCount },
+    (_, index) =>
+      `http://127.0.0.1:${index + 1}` + (nearCount > 0 ? `#region=${Number(isNear(index))}` : ''),
+  );
   const context = {
     view: view as unknown as ChainView,
     endpoints: new Endpoints({ endpoints: urls, requestTimeoutMs: 3_600_000 }),
@@ -110,13 +125,40 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0) 
   }
 
   const listTimes = () => submissions.map(({ timeMs }) => timeMs);
-  return { context, submissions, counts, listTimes, sendUntilTimeout };
+  return { context, submissions, probedIndices, counts, listTimes, sendUntilTimeout };
 }
 
 test('submits each of many concurrent sends to five nodes', async () => {
   const { submissions, sendUntilTimeout } = simulateNetwork();
   await sendUntilTimeout(3000, 150);
   expect(submissions).toHaveLength(5 * 150);
+});
+
+test('starts at five nodes of the nearest region, and adds three after the usual wait', async () => {
+  const { submissions, probedIndices, listTimes, sendUntilTimeout } = simulateNetwork([], 12, 0, 5);
+  await sendUntilTimeout(6900);
+  expect(probedIndices).toEqual([0, 7]);
+  expect(listTimes()).toEqual([40, 40, 40, 40, 40, 6000, 6020, 6060]);
+  expect(submissions.map(({ nodeIndex }) => nodeIndex)).toEqual([7, 8, 9, 10, 11, 0, 1, 2]);
+});
+
+test('probes a second node of each region beside a silent one, once for all sends', async () => {
+  const { submissions, probedIndices, sendUntilTimeout } = simulateNetwork(
+    ['none', 'none', 'silent'],
+    4,
+    0,
+    2,
+  );
+  await sendUntilTimeout(200, 10);
+  expect(probedIndices).toEqual([0, 2, 1, 3]);
+  expect(submissions[0]).toEqual({ nodeIndex: 3, timeMs: 100 });
+  expect(submissions).toHaveLength(20);
+});
+
+test('completes five nodes after a second if the nearest region has fewer', async () => {
+  const { listTimes, sendUntilTimeout } = simulateNetwork([], 12, 0, 2);
+  await sendUntilTimeout(6900);
+  expect(listTimes()).toEqual([40, 40, 1000, 1020, 1060]);
 });
 
 test('uses one node for a second, and then five', async () => {

@@ -104,6 +104,8 @@ pub struct ValidatorView {
     pub owner: AccountId,
     /// The `host:port` that peers dial.
     pub address: String,
+    /// The region that it has declared last, or 0.
+    pub region: crate::Region,
     /// Verifies its proposals and transactions.
     pub identity_key: Ed25519PublicKey,
     /// Authenticates its connections.

@@ -336,7 +336,7 @@ async fn get_status(State(node): State<Node>) -> Json<StatusResponse> {
         indexed_height: None,
         chain_participation: Default::default(),
         own_participation: None,
-        access: Default::default(),
+        access: AccessStatus { region: Some(Region(5)), ..AccessStatus::default() },
         protocol: ProtocolStatus { version: chain.version, ..ProtocolStatus::default() },
     })
 }

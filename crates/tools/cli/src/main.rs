@@ -16,6 +16,7 @@ mod draw;
 mod draw_creation;
 mod draw_proof;
 mod draw_purchase;
+mod endpoint_list;
 mod events;
 mod exact_json;
 mod exit;
@@ -78,6 +79,8 @@ struct Arguments {
 enum Command {
     /// Show a node's own, unverified report of its status, and why it does not advance
     Status,
+    /// Print the endpoints with their regions, so that clients of that list use the nearest nodes
+    Endpoints,
     /// Create and inspect wallet files
     #[command(subcommand)]
     Wallet(wallet::WalletCommand),
@@ -209,6 +212,7 @@ fn ignore_blank_variables(command: clap::Command) -> clap::Command {
 
 fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
     match command {
+        Command::Endpoints => run_async(endpoint_list::print_endpoints(options)),
         Command::Status => run_async(status::show_status(options)),
         Command::Wallet(command) => command.run_command(options),
         Command::Account(command) => run_async(command.run_command(options)),

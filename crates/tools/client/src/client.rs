@@ -121,6 +121,12 @@ impl Client {
         }
     }
 
+    /// Returns a client of other `endpoints`, which shares what is verified about the chain.
+    pub fn with_endpoints(self, endpoints: Vec<String>) -> Result<Self, ClientError> {
+        let config = ClientConfig { endpoints, ..ClientConfig::clone(&self.config) };
+        Ok(Self { endpoints: Arc::new(Endpoints::new(&config)?), config: config.into(), ..self })
+    }
+
     /// Returns the pinned chain ID.
     pub fn get_chain_id(&self) -> ChainId {
         self.config.chain_id

@@ -11,7 +11,7 @@ use crate::node::DEFAULT_REQUEST_TIMEOUT;
 /// Settings of a [`Client`](crate::Client). Start from [`ClientConfig::new`].
 #[derive(Clone)]
 pub struct ClientConfig {
-    /// Base URLs of the nodes.
+    /// Base URLs of the nodes. If they end with `#region=N`, the client prefers the nearest region.
     pub endpoints: Vec<String>,
     /// A trusted input. Obtain it from a source other than the nodes.
     pub chain_id: ChainId,

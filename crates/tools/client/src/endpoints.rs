@@ -1,7 +1,7 @@
 //! Endpoint health, selection and failover.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,9 +10,11 @@ use dervanta_types::api::ErrorCode;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::pacing::{FULL_WIDTH, wait_until};
+use crate::region_probe::{Probe, RegionIndices, group_by_region, probe_regions};
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
 
 /// Time for which an endpoint is avoided after a failure. It doubles with each further one.
@@ -44,6 +46,11 @@ const MAX_SURVEY_ROUND_COUNT: usize = 32;
 const SAMPLE_COUNT: usize = 8;
 /// Time after which a node that denied having an index is asked again.
 const INDEX_RECHECK_INTERVAL: Duration = Duration::from_secs(300);
+/// Age after which a probe is repeated, since the client may have moved.
+const MAX_PROBE_AGE: Duration = Duration::from_secs(60);
+/// Age up to which calls start at the node that answered a probe, whose connection is open. Later
+/// calls spread over its region.
+const FRESH_PROBE_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Health {
@@ -72,6 +79,9 @@ pub(crate) struct Endpoints {
     health: Mutex<Vec<Health>>,
     /// The node that answered the last read, to which a connection is probably open.
     connected_index: Mutex<Option<usize>>,
+    regions: Arc<[RegionIndices]>,
+    /// Concurrent calls share one probe.
+    probe: tokio::sync::Mutex<Option<Probe>>,
     read_timeout: Duration,
 }
 
@@ -87,18 +97,20 @@ impl Endpoints {
             .map(|node| node.with_timeout(config.request_timeout))
             .map(|node| node.with_observer(config.observer.clone()))
             .collect();
-        Ok(Self::from_templates(templates[0].clone(), templates, config.read_timeout))
+        let regions = group_by_region(templates.iter().map(NodeClient::get_region));
+        Ok(Self::from_templates(templates[0].clone(), templates, regions, config.read_timeout))
     }
 
     /// Returns the same endpoints, without any connection or knowledge of their health.
     pub fn reset_connections(&self) -> Self {
         let pool = self.pool.with_short_lived_pool();
-        Self::from_templates(pool, self.templates.clone(), self.read_timeout)
+        Self::from_templates(pool, self.templates.clone(), self.regions.clone(), self.read_timeout)
     }
 
     fn from_templates(
         pool: NodeClient,
         templates: Arc<[NodeClient]>,
+        regions: Arc<[RegionIndices]>,
         read_timeout: Duration,
     ) -> Self {
         let now = Instant::now();
@@ -113,6 +125,8 @@ impl Endpoints {
             health: Mutex::new(vec![health; templates.len()]),
             nodes: vec![OnceLock::new(); templates.len()],
             connected_index: Mutex::default(),
+            probe: tokio::sync::Mutex::default(),
+            regions,
             templates,
             pool,
             read_timeout,
@@ -166,16 +180,60 @@ impl Endpoints {
         self.record_failure(index.expect("node is one of the endpoints"), error);
     }
 
-    /// Returns the node that answered the last read, at which a send saves the TCP and TLS
-    /// handshakes. Only one send gets it, so that a large load stays spread.
-    pub fn take_connected_index(&self) -> Option<usize> {
-        self.connected_index.lock().take()
+    /// Returns up to `count` random endpoints of the nearest region that have not failed recently,
+    /// starting with one to which a connection is open. It probes the regions if necessary.
+    async fn sample_near_indices(
+        &self,
+        count: usize,
+        connected_index: Option<usize>,
+    ) -> Vec<usize> {
+        if self.regions.is_empty() {
+            return Vec::new();
+        }
+        let sample_indices = |probe: &Probe| {
+            let Some((winner, region)) = &probe.winner else { return Vec::new() };
+            let (now, health) = (Instant::now(), self.health.lock());
+            let mut candidates = region.to_vec();
+            candidates.retain(|&index| {
+                health[index].avoided_until.max(health[index].unresponsive_until) <= now
+            });
+            let first_index =
+                (probe.end_time.elapsed() < FRESH_PROBE_AGE).then_some(*winner).or(connected_index);
+            let mut indices =
+                Vec::from_iter(candidates.extract_if(.., |index| Some(*index) == first_index));
+            indices.extend(candidates.sample(&mut rand::rng(), count - indices.len()));
+            indices
+        };
+        let mut last_probe = self.probe.lock().await;
+        if let Some(probe) = &*last_probe {
+            let indices = sample_indices(probe);
+            let max_age = if indices.is_empty() { MIN_AVOIDANCE_TIME } else { MAX_PROBE_AGE };
+            if probe.end_time.elapsed() < max_age {
+                return indices;
+            }
+        }
+        let request = |index| async move { self.get_node(index).get_status().await.map(drop) };
+        sample_indices(last_probe.insert(probe_regions(&self.regions, request).await))
+    }
+
+    /// Starts the attempts of a send. Unless the caller names a node, they start in the nearest
+    /// region, or else at the node that answered the last read, which saves the TCP and TLS
+    /// handshakes. Only one send gets that node, so that a large load stays spread.
+    pub async fn start_send_rotation(&self, first_endpoint_index: Option<usize>) -> Rotation<'_> {
+        if first_endpoint_index.is_some() {
+            return self.start_rotation(first_endpoint_index);
+        }
+        let connected_index = self.connected_index.lock().take();
+        let near_indices = self.sample_near_indices(FULL_WIDTH, connected_index).await;
+        let rotation = self.start_rotation(connected_index.filter(|_| near_indices.is_empty()));
+        Rotation { near_indices: near_indices.into(), ..rotation }
     }
 
     /// Starts the sequence of attempts of one operation.
     pub fn start_rotation(&self, first_endpoint_index: Option<usize>) -> Rotation<'_> {
         Rotation {
             endpoints: self,
+            near_indices: VecDeque::new(),
             first_index: first_endpoint_index.map(|index| index % self.nodes.len()),
             is_tried: vec![false; self.nodes.len()],
             is_excluded: vec![false; self.nodes.len()],
@@ -185,7 +243,10 @@ impl Endpoints {
         }
     }
 
-    fn start_read_rotation(&self) -> Rotation<'_> {
+    async fn start_read_rotation(&self) -> Rotation<'_> {
+        if let Some(index) = self.sample_near_indices(1, None).await.pop() {
+            return self.start_rotation(Some(index));
+        }
         let (now, health) = (Instant::now(), self.health.lock());
         let indices = (0..health.len()).filter(|&index| health[index].unresponsive_until <= now);
         self.start_rotation(indices.choose(&mut rand::rng()))
@@ -197,7 +258,7 @@ impl Endpoints {
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        self.read_in_rotation(self.start_read_rotation(), self.read_timeout, read).await
+        self.read_in_rotation(self.start_read_rotation().await, self.read_timeout, read).await
     }
 
     /// Performs [`Self::read_with_failover`] with `read_timeout` instead of the configured one.
@@ -207,7 +268,7 @@ impl Endpoints {
         read_timeout: Duration,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        let rotation = Rotation { is_hedged: false, ..self.start_read_rotation() };
+        let rotation = Rotation { is_hedged: false, ..self.start_read_rotation().await };
         self.read_in_rotation(rotation, read_timeout, read).await
     }
 
@@ -416,6 +477,8 @@ impl Endpoints {
 /// The order and pace in which one operation tries endpoints.
 pub(crate) struct Rotation<'a> {
     endpoints: &'a Endpoints,
+    /// The endpoints of the first attempts, which need no backoff.
+    near_indices: VecDeque<usize>,
     first_index: Option<usize>,
     is_tried: Vec<bool>,
     is_excluded: Vec<bool>,
@@ -431,6 +494,10 @@ impl Rotation<'_> {
     /// Every endpoint is tried once before any is repeated, and those with recent failures last. Ties
     /// are random, so that the load of a failed range of nodes does not move to one neighbor.
     pub fn schedule_attempt(&mut self, busy_indices: &[usize]) -> (usize, Instant) {
+        if let Some(endpoint_index) = self.near_indices.pop_front() {
+            self.is_tried[endpoint_index] = true;
+            return (endpoint_index, Instant::now());
+        }
         busy_indices.iter().for_each(|&index| self.is_tried[index] = true);
         if !self.is_tried.contains(&false) {
             self.is_tried.clone_from(&self.is_excluded);
@@ -445,6 +512,11 @@ impl Rotation<'_> {
         self.next_attempt_time = start_time + add_jitter(backoff);
         self.attempt_count = self.attempt_count.saturating_add(1);
         (endpoint_index, start_time)
+    }
+
+    /// Returns the number of further attempts that go to the nearest region.
+    pub fn count_near_nodes(&self) -> usize {
+        self.near_indices.len()
     }
 
     /// Waits until the backoff allows the next attempt.
@@ -505,13 +577,6 @@ impl Rotation<'_> {
             .or_else(|| untried.choose(&mut rand::rng()))
             .expect("is_tried is reset when it holds no untried endpoint");
         (endpoint_index, health[endpoint_index].retry_time)
-    }
-}
-
-/// Waits until `time`. Unlike a timer, it returns at once if that has passed.
-pub(crate) async fn wait_until(time: Instant) {
-    if time > Instant::now() {
-        sleep_until(time).await;
     }
 }
 

@@ -47,6 +47,7 @@ mod past_accounts;
 mod precheck;
 mod previous_chain;
 mod read;
+mod region_probe;
 mod send;
 mod signer;
 mod statement;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dervanta_types::Parameters;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 
 /// Maximum number of concurrent attempts for transactions that another attempt has too.
 const MAX_REDUNDANT_ATTEMPT_COUNT: usize = 512;
@@ -20,6 +21,10 @@ pub(crate) const FULL_WIDTH: usize = 5;
 /// Number of hedge delays after which an accepted transaction has [`FULL_WIDTH`] too. By then a
 /// correct node has put it in a lane, so that the others need not forward it.
 const SPREAD_STEP_COUNT: u32 = 4;
+/// Number of nodes beyond those of the nearest region, into which the faulty nodes may have moved.
+const DISTANT_WIDTH: usize = 3;
+/// Number of network delays after a round within which almost every send has its outcome.
+const USUAL_RECEIPT_DELAY_COUNT: u32 = 2;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// Number of network delays from a block's timestamp to its receipts, with a margin.
 const RECEIPT_DELAY_COUNT: u32 = 4;
@@ -33,6 +38,13 @@ const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(8);
 /// started. It grows with `age`, so the request rate does not grow with the number of waiting sends.
 pub(crate) fn sample_overload_delay(age: Duration) -> Duration {
     (age / 2).clamp(MIN_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY).mul_f64(rand::random_range(0.5..1.5))
+}
+
+/// Waits until `time`. Unlike a timer, it returns at once if that has passed.
+pub(crate) async fn wait_until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
+    }
 }
 
 pub(crate) struct Pacing {
@@ -77,6 +89,18 @@ impl Pacing {
             (1, false) => HEDGED_WIDTH,
             _ => FULL_WIDTH,
         }
+    }
+
+    /// Returns the minimum width of a send that started at `near_count` nodes of the nearest region.
+    pub(crate) fn get_regional_width(
+        &self,
+        age: Duration,
+        is_accepted: bool,
+        near_count: usize,
+    ) -> usize {
+        let usual_time = self.round_interval + self.network_delay * USUAL_RECEIPT_DELAY_COUNT;
+        let delay = if is_accepted { usual_time } else { self.get_spread_delay() };
+        if near_count > 0 && age >= delay { near_count + DISTANT_WIDTH } else { 1 }
     }
 
     /// Returns the time after which a chunk replaces one of its nodes, after `timeout_count` such

@@ -5,6 +5,7 @@
 extern crate anstream;
 
 mod chain_view;
+mod endpoint_list;
 mod intervals;
 mod keyring;
 mod large_draw;

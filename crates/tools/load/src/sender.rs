@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::chain_view::ChainView;
+use crate::endpoint_list::EndpointList;
 use crate::keyring::KeyCache;
 use crate::{PlayerOptions, RecordLog, Request, Workload};
 
@@ -80,6 +81,8 @@ pub struct Sender<'a> {
     batches: JoinSet<()>,
     /// One for each further new player that the open file limit allows.
     player_permits: Arc<Semaphore>,
+    /// Present if the players are new.
+    endpoint_list: Option<EndpointList>,
 }
 
 impl<'a> Sender<'a> {
@@ -88,6 +91,7 @@ impl<'a> Sender<'a> {
         view: &'a ChainView,
         client: &'a Client,
         players: PlayerOptions,
+        api_urls: Vec<String>,
         records: Arc<RecordLog>,
     ) -> Self {
         let descriptor_count = raise_open_file_limit() * PLAYER_DESCRIPTOR_PERCENT / 100;
@@ -100,6 +104,9 @@ impl<'a> Sender<'a> {
             records,
             keys: Arc::default(),
             batches: JoinSet::new(),
+            endpoint_list: players
+                .new_players
+                .then(|| EndpointList::start_updates(client, api_urls)),
             player_permits: Arc::new(Semaphore::new(player_count)),
         }
     }
@@ -170,8 +177,9 @@ impl<'a> Sender<'a> {
         }
         let first_index = self.records.append_records(new_records);
 
-        let (client, records, keys) =
-            (self.client.clone(), self.records.clone(), self.keys.clone());
+        let endpoint_list = self.endpoint_list.as_ref().filter(|_| permit.is_some());
+        let client = endpoint_list.map_or_else(|| self.client.clone(), EndpointList::get_client);
+        let (records, keys) = (self.records.clone(), self.keys.clone());
         self.batches.spawn(async move {
             let client = if permit.is_some() { client.reset_endpoints() } else { client };
             let transactions: Vec<_> = (bodies.into_iter())

@@ -140,8 +140,13 @@ impl Session {
             requests
         };
         eprintln!("seed {seed}: sending {} setup transactions", requests.len());
-        let mut sender =
-            Sender::new(&self.view, client, PlayerOptions::default(), self.setup_records.clone());
+        let mut sender = Sender::new(
+            &self.view,
+            client,
+            PlayerOptions::default(),
+            Vec::new(),
+            self.setup_records.clone(),
+        );
         sender.send_requests(requests);
         sender.drain_batches(timeout).await;
         let counts = self.setup_records.get_counts();
@@ -160,7 +165,13 @@ impl Session {
         schedule: &Schedule,
         stop: &CancellationToken,
     ) -> Sender<'a> {
-        let mut sender = Sender::new(&self.view, client, players, self.load_records.clone());
+        let mut sender = Sender::new(
+            &self.view,
+            client,
+            players,
+            self.manifest.list_api_urls(),
+            self.load_records.clone(),
+        );
         schedule.send_requests(&mut sender, &self.view, stop).await;
         sender
     }

@@ -15,6 +15,7 @@ import { NodeClient, requireNodeFault } from './node-client.js';
 import { ReadAttempts } from './read-attempts.js';
 import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
 import { ReceiptPoller } from './receipt-poller.js';
+import { RegionProbe } from './region-probe.js';
 import { surveyNodes } from './survey.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
@@ -88,6 +89,7 @@ export interface ReadOptions {
 /** The configured nodes. */
 export class Endpoints {
   readonly nodes: readonly Endpoint[];
+  readonly regions: RegionProbe<Endpoint>;
   readonly requestTimeoutMs: number;
   readonly readTimeoutMs: number;
   readonly #hedgeDelayMs: number;
@@ -100,6 +102,10 @@ export class Endpoints {
     // A repeated URL must not count as a second confirmation.
     this.nodes = [...new Map(nodes.map((node) => [node.endpoint, node])).values()];
     if (nodes.length === 0) throw new FormatError('expected at least one URL', ['endpoints']);
+    this.regions = new RegionProbe(
+      this.nodes,
+      (node) => Math.max(node.avoidedUntilMs, node.unresponsiveUntilMs) <= performance.now(),
+    );
     this.readTimeoutMs = checkDuration('readTimeoutMs', options.readTimeoutMs ?? 30_000);
     this.#hedgeDelayMs = checkDuration('hedgeDelayMs', options.hedgeDelayMs ?? 300);
     this.#onEndpointError = options.onEndpointError;
@@ -157,14 +163,19 @@ export class Endpoints {
       MIN_READ_ATTEMPT_COUNT,
       MAX_READ_ATTEMPT_COUNT,
     );
-    const { nodes } = this;
+    const { nodes, regions } = this;
+    const deadline = new Deadline(timeoutMs, signal);
+    const [nearNode] =
+      regions.hasSeveralRegions && !needsIndex
+        ? await regions.sampleNearNodes(1, deadline.signal)
+        : [];
     const rotation = needsIndex
       ? Rotation.createForIndex(nodes)
       : new Rotation(
           nodes,
-          sampleNode(nodes.filter((node) => node.unresponsiveUntilMs <= performance.now())),
+          nearNode ??
+            sampleNode(nodes.filter((node) => node.unresponsiveUntilMs <= performance.now())),
         );
-    const deadline = new Deadline(timeoutMs, signal);
     const failures = new ReadFailures<Endpoint>();
     let isTimedOut = false;
     let missingCount = 0;
@@ -284,6 +295,8 @@ export class Endpoints {
 /** The order and pace in which one call tries endpoints. */
 export class Rotation {
   attemptCount = 0;
+  /** The nodes of the first attempts, which need no backoff and count as one. */
+  nearNodes: Endpoint[] = [];
   #nodes: readonly Endpoint[];
   #untriedNodes: readonly Endpoint[] = [];
   #nextAttemptTimeMs = 0;
@@ -293,7 +306,7 @@ export class Rotation {
   /** The first attempt goes to `firstNode`, unless that has failed recently. */
   constructor(
     nodes: readonly Endpoint[],
-    private readonly firstNode?: Endpoint,
+    readonly firstNode?: Endpoint,
   ) {
     this.#nodes = nodes;
   }
@@ -356,11 +369,16 @@ export class Rotation {
     const untriedNodes = (
       this.#untriedNodes.some(isIdle) ? this.#untriedNodes : this.#nodes
     ).filter(isIdle);
-    const node = this.#sampleNode(untriedNodes);
+    const nearNode = this.nearNodes.shift();
+    const node = nearNode ?? this.#sampleNode(untriedNodes);
     const nowMs = performance.now();
+    this.#untriedNodes = untriedNodes.filter((other) => other !== node);
+    if (nearNode) {
+      this.attemptCount = 1;
+      return { node, startTimeMs: nowMs };
+    }
     const retryDelayMs = addJitter(Math.max(node.retryTimeMs - nowMs, 0));
     const startTimeMs = Math.max(this.#nextAttemptTimeMs, nowMs + retryDelayMs);
-    this.#untriedNodes = untriedNodes.filter((other) => other !== node);
     const backoffMs = Math.min(
       MIN_RETRY_INTERVAL_MS * 2 ** this.attemptCount++,
       MAX_RETRY_INTERVAL_MS,

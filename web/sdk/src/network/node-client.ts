@@ -12,6 +12,9 @@ const MAX_OUTDATED_ERROR_COUNT = 16;
 /** The errors that a lagging node has for a request that a current node serves. */
 const LAG_CODES = ['not_final', 'not_found', 'height_not_reached', 'not_synced'];
 
+/** The only fragment of an endpoint. A validator can declare one of 16 regions. */
+const REGION_FRAGMENT = /#region=0*(\d|1[0-5])$/;
+
 /** One HTTP request. */
 export interface NodeRequest {
   /** Path below `/v1/`. */
@@ -27,6 +30,8 @@ export interface NodeRequest {
 export class NodeClient {
   /** Base URL, without a trailing slash. */
   readonly endpoint: string;
+  /** The region that the URL states. */
+  readonly region: number | undefined;
   /** Value of `performance.now()` when the headers of the last response arrived. */
   lastResponseTimeMs = -Infinity;
   /** The highest height that the endpoint has served. */
@@ -37,17 +42,21 @@ export class NodeClient {
     readonly timeoutMs: number,
   ) {
     const url = URL.canParse(endpoint) ? new URL(endpoint) : undefined;
+    const regionText = url?.href.match(REGION_FRAGMENT)?.[1];
+    const baseUrl = url?.href.replace(REGION_FRAGMENT, '') ?? '';
     if (
       !url ||
       !/^https?:$/.test(url.protocol) ||
       url.username ||
       url.password ||
-      /[?#]/.test(url.href)
+      /[?#]/.test(baseUrl)
     ) {
-      const reason = 'expected an http:// or https:// URL without credentials, query or fragment';
+      const reason =
+        'expected an http:// or https:// URL without credentials or query, whose only fragment is #region=N with N below 16';
       throw new FormatError(reason, ['endpoints']);
     }
-    this.endpoint = url.href.replace(/\/+$/, '');
+    this.endpoint = baseUrl.replace(/\/+$/, '');
+    this.region = regionText === undefined ? undefined : Number(regionText);
   }
 
   /** Sends `request`, and returns the validated body of a successful response. */

@@ -487,6 +487,8 @@ export interface Validator {
   owner: number;
   /** The `host:port` that peers dial. */
   address: string;
+  /** The region that it has declared last, or 0. */
+  region: number;
   /** Verifies its proposals and transactions. */
   identityKey: codec.Hex;
   /** Authenticates its connections. */
@@ -507,6 +509,7 @@ export const VALIDATOR = codec.defineRecord<Validator>({
   participation: VALIDATOR_PARTICIPATION,
   owner: codec.U32,
   address: codec.TEXT,
+  region: codec.U32,
   identityKey: codec.defineByteArray(32),
   networkKey: codec.defineByteArray(32),
 });

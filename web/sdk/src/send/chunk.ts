@@ -11,7 +11,7 @@ import { Rotation } from '../network/endpoints.js';
 import { Deadline } from '../timing.js';
 import { Attempt, type AttemptOwner, type SendContext } from './attempt.js';
 import type { Entry } from './entry.js';
-import { sampleOverloadDelayMs } from './pacing.js';
+import { FULL_WIDTH, sampleOverloadDelayMs } from './pacing.js';
 
 /** Maximum number of concurrent attempts, and so of connections, of one chunk. */
 const MAX_ATTEMPT_COUNT = 8;
@@ -27,6 +27,8 @@ export class Chunk implements AttemptOwner {
   readonly startTimeMs = performance.now();
   timeoutTimeMs: number;
   readonly #rotation: Rotation;
+  /** Number of nodes of the nearest region, at all of which the send starts. */
+  #nearCount = 0;
   /** Oldest first. */
   readonly #attempts = new Set<Attempt>();
   /** Number of redundant attempts that may still start. */
@@ -54,6 +56,15 @@ export class Chunk implements AttemptOwner {
     const [deadline, { hedgeDelayMs }] = [new Deadline(timeoutMs, signal), this.context.pacing];
     deadline.signal.addEventListener('abort', () => this.#wakeLoop?.());
     try {
+      const [{ regions }, rotation] = [this.context.endpoints, this.#rotation];
+      if (regions.hasSeveralRegions) {
+        rotation.nearNodes = await regions.sampleNearNodes(
+          FULL_WIDTH,
+          deadline.signal,
+          rotation.firstNode,
+        );
+        this.#nearCount = rotation.nearNodes.length;
+      }
       while (this.entries.some((entry) => !entry.isResolved) && !deadline.signal.aborted) {
         const nextCheck = new Promise<void>((resolve) => (this.#wakeLoop = resolve));
         const ageMs = performance.now() - this.startTimeMs;
@@ -141,7 +152,17 @@ export class Chunk implements AttemptOwner {
     // Further nodes would refuse it too.
     if (entry.hasEnoughRefusals(this.context.endpoints.confirmationCount)) return 1;
     const { endpoints, pacing } = this.context;
-    const width = Math.min(pacing.getWidth(ageMs, entry.isAccepted), endpoints.nodes.length);
+    const regionalWidth =
+      this.#rotation.nearNodes.length > 0
+        ? this.#nearCount
+        : pacing.getRegionalWidth(ageMs, entry.isAccepted, this.#nearCount);
+    const width = Math.min(
+      Math.max(
+        pacing.getWidth(ageMs, entry.isAccepted),
+        entry.overloadCount > 0 ? 1 : regionalWidth,
+      ),
+      endpoints.nodes.length,
+    );
     return Math.max(width - entry.unpolledCount - entry.overloadCount, 1);
   }
 

@@ -19,6 +19,10 @@ export const FULL_WIDTH = 5;
  * correct node has put it in a lane, so that the others need not forward it.
  */
 const SPREAD_STEP_COUNT = 4;
+/** Number of nodes beyond those of the nearest region, into which the faulty nodes may have moved. */
+const DISTANT_WIDTH = 3;
+/** Number of network delays after a round within which almost every send has its outcome. */
+const USUAL_RECEIPT_DELAY_COUNT = 2;
 const MIN_HEDGE_DELAY_MS = 10;
 /** Number of network delays from a block's timestamp to its receipts, with a margin. */
 const RECEIPT_DELAY_COUNT = 4;
@@ -46,6 +50,7 @@ export class Pacing {
   readonly retryPermits = new Semaphore(MAX_CONCURRENT_RETRY_COUNT);
   readonly #roundIntervalMs: number;
   readonly #pendingTimeoutMs: number;
+  readonly #usualReceiptTimeMs: number;
   #permitCount = MAX_REDUNDANT_ATTEMPT_COUNT;
 
   constructor(parameters: { roundIntervalMs: number; networkDelayMs: number }) {
@@ -53,6 +58,7 @@ export class Pacing {
     this.hedgeDelayMs = Math.max(networkDelayMs / 2, MIN_HEDGE_DELAY_MS);
     this.spreadDelayMs = SPREAD_STEP_COUNT * this.hedgeDelayMs;
     this.#roundIntervalMs = roundIntervalMs;
+    this.#usualReceiptTimeMs = roundIntervalMs + USUAL_RECEIPT_DELAY_COUNT * networkDelayMs;
     this.#pendingTimeoutMs = roundIntervalMs + RECEIPT_DELAY_COUNT * networkDelayMs;
   }
 
@@ -60,6 +66,12 @@ export class Pacing {
   getWidth(ageMs: number, isAccepted: boolean): number {
     if (ageMs < (isAccepted ? this.spreadDelayMs : this.hedgeDelayMs)) return 1;
     return ageMs < 2 * this.hedgeDelayMs ? HEDGED_WIDTH : FULL_WIDTH;
+  }
+
+  /** Returns the minimum width of a send that started at `nearCount` nodes of the nearest region. */
+  getRegionalWidth(ageMs: number, isAccepted: boolean, nearCount: number): number {
+    const delayMs = isAccepted ? this.#usualReceiptTimeMs : this.spreadDelayMs;
+    return nearCount > 0 && ageMs >= delayMs ? nearCount + DISTANT_WIDTH : 1;
   }
 
   /** Returns the time after which a chunk replaces one of its nodes, after `timeoutCount` such. */

@@ -37,6 +37,7 @@ fn list_validators(membership: &Membership, cursor: u32, limit: usize) -> ViewPa
             participation: membership.get_validator_participation(id)?,
             owner: validator.owner,
             address: validator.address.clone(),
+            region: membership.get_declaration(id)?.region,
             identity_key: validator.identity_key,
             network_key: validator.network_key,
         })

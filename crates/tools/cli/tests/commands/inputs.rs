@@ -54,6 +54,20 @@ fn normalizes_the_password_file_and_refuses_an_empty_one() {
 }
 
 #[test]
+fn prints_an_endpoint_list_with_regions_and_accepts_it() {
+    let fixture = Fixture::new();
+    let (live_url, dead_url) = (&fixture.endpoint, fixture.start_node(crate::Fault::Dead));
+    let command = format!("endpoints --endpoint {live_url}#region=1,{dead_url}#region=2");
+    let list = String::from_utf8(fixture.run_command(&command, 0).stdout).unwrap();
+    assert_eq!(list, format!("{live_url}#region=5,{dead_url}#region=2\n"));
+    assert!(
+        fixture.run_json(&format!("account show 1 --endpoint {}", list.trim()), 0)["balance"]
+            .is_string()
+    );
+    fixture.assert_error(&format!("endpoints --endpoint {dead_url}"), 1, "no endpoint answered");
+}
+
+#[test]
 fn counts_a_duration_from_the_time_of_the_chain() {
     let fixture = Fixture::new();
     let chain_time_ms = get_unix_time_ms() + 300_000;

@@ -163,6 +163,11 @@ impl NodeClient {
         self.url.as_ref().map_or("invalid endpoint", |url| &url.without_credentials)
     }
 
+    /// Returns the region that the base URL states.
+    pub fn get_region(&self) -> Option<u8> {
+        self.url.as_ref().ok()?.region
+    }
+
     /// Returns a successful response whose body has no timeout. The observer does not see it.
     pub(crate) async fn open_stream(&self, path: &str) -> Result<reqwest::Response, NodeError> {
         let timeout = self.request_timeout;

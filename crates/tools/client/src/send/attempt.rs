@@ -8,8 +8,7 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use super::admission::{Submission, submit_batch};
-use crate::endpoints::wait_until;
-use crate::pacing::Permit;
+use crate::pacing::{Permit, wait_until};
 use crate::read::check_entry_count;
 use crate::{Client, NodeError, VerifiedState};
 

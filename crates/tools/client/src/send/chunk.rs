@@ -10,14 +10,14 @@ use std::time::Duration;
 use dervanta_types::api::{ErrorCode, TransactionStatus};
 use futures::future::select_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout_at};
 
 use super::admission::{Admission, Submission, is_overload};
 use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
 use super::{SendEvent, SendOptions, SendOutcome};
-use crate::endpoints::{Rotation, wait_until};
-use crate::pacing::sample_overload_delay;
+use crate::endpoints::Rotation;
+use crate::pacing::{sample_overload_delay, wait_until};
 use crate::{Client, NodeError, VerificationError};
 
 /// Maximum number of concurrent attempts, and so of connections, of one chunk.
@@ -38,6 +38,8 @@ pub(super) struct Chunk<'a, F> {
     entries: Vec<Entry<'a>>,
     on_event: &'a Mutex<F>,
     rotation: Rotation<'a>,
+    /// Number of nodes of the nearest region, at all of which the send starts.
+    near_count: usize,
     /// Oldest first.
     attempts: Vec<Attempt<'a>>,
     start_time: Instant,
@@ -58,14 +60,17 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         options: SendOptions,
         on_event: &'a Mutex<F>,
     ) {
+        let deadline = sleep(options.timeout).deadline();
+        let rotation = client.endpoints.start_send_rotation(options.first_endpoint_index);
+        let rotation = (timeout_at(deadline, rotation).await)
+            .unwrap_or_else(|_| client.endpoints.start_rotation(None));
         let start_time = Instant::now();
-        let first_index =
-            options.first_endpoint_index.or_else(|| client.endpoints.take_connected_index());
         let mut chunk = Self {
             client,
             entries,
             on_event,
-            rotation: client.endpoints.start_rotation(first_index),
+            near_count: rotation.count_near_nodes(),
+            rotation,
             attempts: Vec::new(),
             start_time,
             redundancy_budget: INITIAL_REDUNDANCY_BUDGET.min(client.endpoints.count_nodes()),
@@ -73,7 +78,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             timeout_count: 0,
             throttle_end: start_time,
         };
-        if timeout(options.timeout, chunk.resolve_entries()).await.is_err() {
+        if timeout_at(deadline, chunk.resolve_entries()).await.is_err() {
             (0..chunk.entries.len())
                 .for_each(|index| chunk.report_outcome(index, SendOutcome::Unknown));
         }
@@ -156,7 +161,17 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             1
         } else {
             let Client { endpoints, pacing, .. } = self.client;
-            let width = pacing.get_width(age, entry.is_accepted).min(endpoints.count_nodes());
+            let regional_width = if entry.overload_count > 0 {
+                1
+            } else if self.rotation.count_near_nodes() > 0 {
+                self.near_count
+            } else {
+                pacing.get_regional_width(age, entry.is_accepted, self.near_count)
+            };
+            let width = pacing
+                .get_width(age, entry.is_accepted)
+                .max(regional_width)
+                .min(endpoints.count_nodes());
             width.saturating_sub(entry.unpolled_count + entry.overload_count).max(1)
         }
     }

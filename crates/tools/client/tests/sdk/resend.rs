@@ -143,6 +143,44 @@ async fn starts_at_the_node_of_the_last_read() {
     }
 }
 
+/// Puts the first `near_count` nodes into one region. The only node of the other region is down,
+/// and the remaining nodes state no region.
+async fn start_regions(near_fault: Fault, near_count: usize, network_delay: Duration) -> Fixture {
+    let faults = [vec![near_fault; near_count], vec![Dead], vec![Honest; 6]].concat();
+    let mut fixture = Fixture::start_with_timing(&faults, network_delay, network_delay).await;
+    let mut urls = fixture.endpoints.clone();
+    urls[..near_count].iter_mut().for_each(|url| *url += "#region=3");
+    urls[near_count] += "/#region=0";
+    fixture.client = fixture.client.with_endpoints(urls).unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn submits_to_five_nodes_of_the_nearest_region_at_once() {
+    let fixture = start_regions(Honest, 7, HOUR).await;
+    for _ in 0..3 {
+        let indices = BTreeSet::from_iter(fixture.complete_send(fixture.start_send(None), 5).await);
+        assert_eq!([indices.len(), indices.range(..7).count()], [5, 5]);
+    }
+}
+
+#[tokio::test]
+async fn leaves_a_nearest_region_that_censors() {
+    let fixture = start_regions(DropPending, 5, NETWORK_DELAY).await;
+    let indices = fixture.complete_send(fixture.start_send(None), 8).await;
+    assert!(indices.iter().any(|&index| index > 5), "{indices:?}");
+}
+
+#[test]
+fn accepts_only_a_region_as_the_fragment_of_an_endpoint() {
+    let find_error =
+        |fragment| EndpointUrl::parse_text(&format!("http://node.invalid/#{fragment}")).err();
+    assert_eq!(["region=0", "region=15"].map(find_error), [None, None]);
+    for fragment in ["", "region=", "region=16", "region=+1", "zone=1"] {
+        assert_eq!(find_error(fragment), Some(EndpointError::InvalidRegion));
+    }
+}
+
 #[tokio::test]
 async fn leaves_lagging_node_at_once() {
     let fixture = Fixture::start_with_timing(&[Lagging, Honest], HOUR, HOUR).await;
