@@ -1,0 +1,31 @@
+# Closing draws while lanes fail
+
+## Problem
+
+A purchase that is sent 2 s before a close has 5 s to reach a block. Only a gap between blocks extended that. Lost producers, censors and full lanes delay purchases without any gap: one run with paused producers lost about 8,450 of them.
+
+## Options
+
+| Option | Judgement |
+| --- | --- |
+| A longer tolerance | Delays every draw's winners, also on a healthy chain. |
+| Wait while a block names few lanes | An idle chain with short rounds always does. |
+| Treat congestion as a gap | One faulty producer could delay every draw by 57 s. |
+| **Close 10 s late while blocks name a standby term or a full lane** | A healthy chain loses nothing. The header suffices, so the audit and the replay need no schedule of terms. Clients' expiries already allow those 10 s. |
+
+After a real gap, congested blocks renew its grace period, since its backlog can take longer than 10 s to drain.
+
+## Results
+
+Applied purchases among those sent 2 to 3 s before a close. One emulation each at `ed399e11`, with eight regions and 3,000 tx/s, on 32 shared cores.
+
+| Fault | Nodes, round | Purchases | Applied |
+| --- | --- | --- | --- |
+| Each producer is paused | 32, 500 ms | 6,618 | 99.92% |
+| The same | 32, 5 s | 6,646 | 100% |
+| 30% are killed | 24, 500 ms | 3,056 | 100% |
+| 10 nodes are paused for 30 s, which stops the chain | 24, 500 ms | 645 | 98.45% |
+
+The last row misses the goal of 99%. Its 10 lost purchases expired, after a last answer of `draw_closed`, and none failed in a block. The probable cause is that their clients tried only paused nodes until the close.
+
+A backlog that slow uplinks or CPUs cause fills no segment, so this rule does not see it.

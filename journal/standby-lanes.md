@@ -1,0 +1,46 @@
+# Standby lanes
+
+## Problem
+
+The state names the 8 producers in advance. Pausing them, and each successor, gave 32 nodes at 1,500 tx/s a p50 of 28 s and an infinite p99 at `cd89f561`. The only other path was a proposer's own batch of 128 KiB. The goal is 3,000 tx/s while an attacker disables any 100 validators 2 s after choosing them.
+
+## Options
+
+Only the last was built. The figures of the others are computed.
+
+| Option | Result |
+| --- | --- |
+| Replace producers faster | With 5 s rounds the beacon reveals a sample 4 s before its block, so the attacker always comes first. |
+| 32 lanes while terms end early | 32 is below the attacker's 100. Each lane costs every node up to 8 messages a second, so a node's 181 would double. It remains a candidate for capacity alone. |
+| More than 100 public lanes | Every message names the tip of each term: 3 kB for 256 lanes. If they are dormant until needed, 74 faulty ones can all start at once. |
+| Private proposers announce themselves, and their own batches grow | Each height would wait 1 s for entries, and then for a body of up to 1.3 MB that spreads by request, hop by hop. Competing proposers would each send one. |
+| **Private producers with terms of about 1.5 s** | The batches use the existing trees, windows, inclusion rule and evidence, and overlap with the votes. Any proposer can name them. |
+
+A term's lane was one byte below 8, which is also a valid LEB128 integer. Lane `8 + v` therefore needed no new header format. The ledger never sees a ticket, which only limits what nodes relay.
+
+A ticket signs the height and no beacon, so nodes at different heights can all verify it. A faulty validator can grind its key to win at a few chosen heights. That excludes no correct ticket unless 48 do so at one height.
+
+Account transactions no longer go to proposers, and proposers no longer [wait for them](silent-lanes-with-short-rounds.md). Restart fences still take that path, since a validator without a final fence could sign a standby term twice.
+
+## Results
+
+32 emulated nodes in eight regions at 3,000 tx/s, on 32 shared cores. The attacker pauses each scheduled producer at its first batch, for 60 s. The control pauses 8 random nodes. Each row is one run.
+
+| Commit | Round | Control p99 | p50 / p99 | Applied | Bytes received for each block byte |
+| --- | --- | --- | --- | --- | --- |
+| `ed399e11` | 5 s | 6.9 s | 4.5 / 7.5 s | 98.9% | 1.35 |
+| `ed399e11` | 500 ms | 4.5 s | 3.0 / 6.2 s | 98.9% | 1.55 |
+
+The goals are 12 s and 5 s. With short rounds a height took 1.4 s, and over a third of the batches' bytes were pulled, probably because paused nodes still count as gateways.
+
+## What failed
+
+- **Tickets for only the usual duration of a height.** The simulator showed no problem. On real processes a slow height left gaps of up to 4.6 s without a term. The next term then got the whole backlog on new TCP connections, which slowed the next height. Blocks held each transaction about twice. Tickets now continue for 8 network delays, and the first retry after a standby term takes one lane. Together that cut the block bytes by a fifth, and the p50 from 3.4 to 3.0 s.
+- **Renewing standby terms.** A heartbeat renewed them like scheduled ones, after which the old ID could be named again from its first batch. The simulator found that.
+- **Sending to one's own standby term.** A node that was four heights behind published its heartbeat in a term that nobody accepted, and considered it covered.
+- **Counting a paced producer as silent.** With small blocks one batch uses a lane's rate for seconds. Standby terms then opened in an overload, and goodput fell.
+
+## Limits
+
+- Faulty validators can open standby terms in a healthy network: about 1.2 for each height of 500 ms, each with up to 640 KiB. Entry nodes try them last.
+- If all 8 producers censor and none falls silent, only entry nodes notice. With few entry nodes, the first ticket then takes long.
