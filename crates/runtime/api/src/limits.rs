@@ -17,7 +17,7 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
 const MIN_CONNECTION_COUNT: u64 = 16;
 
 /// Limits of one server, which its clients share. A request beyond one gets 429.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct ApiLimits {
     /// Open connections, if the process has enough file descriptors.
     pub max_connection_count: usize,

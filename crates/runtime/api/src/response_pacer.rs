@@ -4,7 +4,6 @@
 //! those votes, so that the next block is larger and has more receipts.
 
 use std::collections::HashMap;
-use std::fmt::Debug;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +12,7 @@ use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::State;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
+use dervanta_network::Network;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -29,12 +29,22 @@ const MAX_SHORT_BYTES: usize = 1024;
 const BURST_DURATION: Duration = Duration::from_millis(10);
 
 /// The link that responses share with the node's votes and batches.
-pub trait Uplink: Debug + Send + Sync {
+pub trait Uplink: Send + Sync {
     /// Returns the rate that is left for clients, or `None` if the link has shown no limit.
     fn get_spare_bytes_per_second(&self) -> Option<u64>;
 
     /// Records that clients have been sent `size_bytes`.
     fn record_client_bytes(&self, size_bytes: usize);
+}
+
+impl Uplink for Network {
+    fn get_spare_bytes_per_second(&self) -> Option<u64> {
+        Network::get_spare_bytes_per_second(self)
+    }
+
+    fn record_client_bytes(&self, size_bytes: usize) {
+        Network::record_client_bytes(self, size_bytes);
+    }
 }
 
 /// Marks the response to a request that has had an effect, which a 429 would deny.

@@ -208,6 +208,17 @@ impl Network {
         self.shared.uplink.lock().max_bytes_per_second = bytes_per_second;
     }
 
+    /// Returns the rate that peers leave to clients, or `None` if the uplink has shown no limit.
+    pub fn get_spare_bytes_per_second(&self) -> Option<u64> {
+        let peer_bytes = self.get_statistics().bytes_sent;
+        self.shared.uplink.lock().compute_spare_rate(Instant::now(), peer_bytes)
+    }
+
+    /// Counts `size_bytes` that clients have been sent toward the uplink's delivered rate.
+    pub fn record_client_bytes(&self, size_bytes: usize) {
+        self.shared.uplink.lock().client_bytes += size_bytes as u64;
+    }
+
     /// Returns the estimated rate of the uplink.
     pub fn get_uplink_bytes_per_second(&self) -> u64 {
         self.shared.uplink.lock().get_bytes_per_second()

@@ -25,6 +25,12 @@ const MAX_BURST_BYTES_PER_SECOND: u64 = 6_250_000;
 const MIN_BURST_COUNT: usize = 5;
 const MAX_BURST_COUNT: usize = 8;
 const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(64);
+/// Clients are limited for this time after a fast uplink has had a queue.
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The part of the uplink for peers and clients together. The rest is for packet headers.
+const PAYLOAD_PERCENT: u64 = 86;
+/// The part that clients keep, so that admitted transactions get their receipts.
+const MIN_CLIENT_PERCENT: u64 = 10;
 
 /// What the kernel reports about one connection.
 #[derive(Clone, Copy, Debug, Default)]
@@ -96,6 +102,13 @@ pub(crate) struct UplinkEstimator {
     burst_count: u32,
     /// Whether a burst has shown a high rate, and no saturation has followed.
     is_fast: bool,
+    /// What clients have been sent in the current window.
+    pub client_bytes: u64,
+    /// The end and the delivered rate of the last window in which the uplink had a queue.
+    last_congestion: Option<(Instant, u64)>,
+    /// The time and the value of the last reading of the bytes sent to peers.
+    peer_reading: (Instant, u64),
+    peer_bytes_per_second: u64,
 }
 
 impl UplinkEstimator {
@@ -110,6 +123,10 @@ impl UplinkEstimator {
             burst_rates: Vec::new(),
             burst_count: 0,
             is_fast: false,
+            client_bytes: 0,
+            last_congestion: None,
+            peer_reading: (now, 0),
+            peer_bytes_per_second: 0,
         }
     }
 
@@ -119,6 +136,29 @@ impl UplinkEstimator {
 
     pub fn is_measured(&self) -> bool {
         self.is_fast || self.get_bytes_per_second() != DEFAULT_UPLINK_BYTES_PER_SECOND
+    }
+
+    /// Returns the rate that peers, which have been sent `peer_bytes` in total, leave to clients.
+    ///
+    /// It is `None` while the estimate is only a lower bound. Clients can need far more than peers, whose
+    /// traffic would then never raise the estimate.
+    pub fn compute_spare_rate(&mut self, now: Instant, peer_bytes: u64) -> Option<u64> {
+        let duration = now.saturating_duration_since(self.peer_reading.0);
+        if duration >= WINDOW_DURATION / 2 {
+            let new_bytes = peer_bytes.saturating_sub(self.peer_reading.1);
+            self.peer_bytes_per_second = (new_bytes as f64 / duration.as_secs_f64()) as u64;
+            self.peer_reading = (now, peer_bytes);
+        }
+        let rate = self.get_bytes_per_second();
+        let rate = match self.last_congestion {
+            _ if rate < DEFAULT_UPLINK_BYTES_PER_SECOND => rate,
+            Some((time, delivered_rate)) if now < time + CONGESTION_TIMEOUT => {
+                rate.max(delivered_rate).min(self.max_bytes_per_second)
+            }
+            _ => Some(self.max_bytes_per_second).filter(|&limit| limit != u64::MAX)?,
+        };
+        let spare_rate = (rate / 100 * PAYLOAD_PERCENT).saturating_sub(self.peer_bytes_per_second);
+        Some(spare_rate.max(rate / 100 * MIN_CLIENT_PERCENT))
     }
 
     pub fn add_sample(&mut self, now: Instant, sample: LinkSample) {
@@ -139,16 +179,20 @@ impl UplinkEstimator {
         let sent_bytes: u64 = samples.iter().map(|link| link.sent_bytes).sum();
         let backlogged_bytes: u64 =
             samples.iter().filter(|link| link.is_backlogged).map(|link| link.sent_bytes).sum();
-        let delivered_rate = (sent_bytes as f64 / duration.as_secs_f64()) as u64;
+        let total_bytes = sent_bytes + take(&mut self.client_bytes);
+        let delivered_rate = (total_bytes as f64 / duration.as_secs_f64()) as u64;
         self.delivered_rates.rotate_right(1);
         self.delivered_rates[0] = delivered_rate;
 
         // Peers that read slowly can hold most bytes, but not most links.
-        let is_saturated = 2 * backlogged_bytes > sent_bytes
-            && holds_for_most(|link| {
-                link.has_retransmitted || link.queue_delay >= CONGESTED_QUEUE_DELAY
-            });
+        let is_congested = holds_for_most(|link| {
+            link.has_retransmitted || link.queue_delay >= CONGESTED_QUEUE_DELAY
+        });
+        let is_saturated = is_congested && 2 * backlogged_bytes > sent_bytes;
         let rate = self.get_bytes_per_second();
+        if is_congested && delivered_rate > rate / 4 {
+            self.last_congestion = Some((self.window_start, delivered_rate));
+        }
         let used_rate =
             if rate < DEFAULT_UPLINK_BYTES_PER_SECOND { rate / 3 } else { rate * 2 / 3 };
         if is_saturated && self.was_saturated {
@@ -275,6 +319,19 @@ mod tests {
             add_window(&mut estimator, [idle_link; 7].into_iter().chain([slow_link; 5]));
         }
         assert_eq!(estimator.get_bytes_per_second(), 100 * MBIT);
+    }
+
+    #[test]
+    fn clients_get_what_peers_leave_of_a_limited_uplink() {
+        let start_time = Instant::now();
+        let mut estimator = UplinkEstimator::new(start_time);
+        assert_eq!(estimator.compute_spare_rate(start_time, 0), None);
+        (0..MIN_BURST_COUNT).for_each(|_| estimator.add_burst(40 * MBIT));
+        let rates = [(1, 0), (2, 20), (3, 60)].map(|(seconds, peer_mbit)| {
+            let now = start_time + Duration::from_secs(seconds);
+            estimator.compute_spare_rate(now, peer_mbit * MBIT).unwrap() / MBIT
+        });
+        assert_eq!(rates, [34, 14, 4]);
     }
 
     #[test]

@@ -120,8 +120,11 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let listener = bind_listener(&client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.create_backend());
     let index = start_index(&chain, &options, &client_runtime)?;
-    let limits =
-        ApiLimits { trusted_proxies: options.trusted_proxies.clone(), ..ApiLimits::default() };
+    let limits = ApiLimits {
+        trusted_proxies: options.trusted_proxies.clone(),
+        uplink: Some(Arc::new(peers.network.clone())),
+        ..ApiLimits::default()
+    };
     let server = serve_api(listener, backend, index, limits);
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {

@@ -10,7 +10,6 @@ use crate::quota::{Quotas, Resource};
 const SECOND: Duration = Duration::from_secs(1);
 const RECEIPTS_BYTES: usize = 10_000 - OVERHEAD_BYTES;
 
-#[derive(Debug)]
 struct FixedUplink {
     bytes_per_second: Option<u64>,
     sent_bytes: AtomicUsize,
