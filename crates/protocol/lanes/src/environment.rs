@@ -16,6 +16,9 @@ use crate::{Action, ChainTip, Content, Message, TermTip};
 const UPLOAD_FRACTION: f64 = 0.84;
 /// With fewer capable mesh peers in its region, a node takes the others as parents too.
 const MIN_PREFERRED_PARENT_COUNT: usize = 3;
+/// The part of the upload budget for the duties of a producer and a gateway, and then for the mesh's
+/// subscriptions.
+pub(crate) const PUSH_FRACTION: f64 = 76.0 / 84.0;
 
 /// Standby terms continue for a round and this many network delays after the last request.
 const STANDBY_DELAY_COUNT: u32 = 20;
@@ -122,6 +125,13 @@ impl Environment {
         self.clock.get_time_until(end_ms)
     }
 
+    /// Returns the most that a correct producer has outside final blocks. Once the round has ended, a
+    /// proposal holds one window, and the lane goes on with the block after it.
+    pub fn get_max_pending_bytes(&self) -> usize {
+        let quarter_count = if self.get_time_to_round_end().is_zero() { 7 } else { 4 };
+        self.limits.window_bytes * quarter_count / 4
+    }
+
     pub fn get_time(&self) -> Duration {
         self.clock.get_time()
     }
@@ -199,6 +209,12 @@ impl Environment {
 
     pub fn may_upload(&self, class: UploadClass) -> bool {
         self.upload_bucket.has_tokens(Duration::from_millis(class as u64), self.get_time())
+    }
+
+    /// Like [`Self::may_upload`], and otherwise schedules a poll for when it holds.
+    pub fn poll_upload(&mut self, class: UploadClass) -> bool {
+        self.clock
+            .has_reached(self.upload_bucket.get_ready_time(Duration::from_millis(class as u64)))
     }
 
     /// Sends to the connected ones among `recipients`, so no message waits for a dial.

@@ -32,7 +32,9 @@ pub(crate) struct Limits {
     pub idle_interval: Duration,
     /// Time without a batch after which a lane gets no entries.
     pub silence_timeout: Duration,
-    /// A lane's share of a full block, and the most that a correct producer has outside final ones.
+    /// Time for which an entry may wait at the producer of a full lane before it is sent again.
+    pub queue_timeout: Duration,
+    /// A lane's share of a full block.
     pub window_bytes: usize,
     /// Maximum weight of a correct batch's payload.
     pub max_payload_bytes: usize,
@@ -56,6 +58,7 @@ impl Limits {
             batch_interval: (delay * 2 / 5).min(round_interval / 4).max(min_interval),
             idle_interval: idle_interval.max(min_interval),
             silence_timeout: idle_interval.max(min_interval) * 5 / 2,
+            queue_timeout: round_interval.max(6 * delay),
             window_bytes: (block_bytes / LANE_COUNT).max(max_payload_bytes + overhead_bytes),
             max_payload_bytes,
             class_bytes: parameters.get_key_setup_budget() as usize / 4,

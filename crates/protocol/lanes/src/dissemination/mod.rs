@@ -1,6 +1,7 @@
 //! Moves each lane's batches to every node: pushed along trees, and pulled where a push is late.
 
 mod branches;
+mod deferred_responses;
 mod pull;
 mod regions;
 mod stripes;
@@ -19,8 +20,10 @@ use dervanta_overlay::{BanCause, Retry, is_guest};
 use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
+use self::deferred_responses::DeferredResponses;
 use self::pull::{Position, Puller};
 
+pub(crate) use self::regions::count_produced_copies;
 use self::stripes::StripeCollector;
 use self::subscribers::Subscribers;
 use self::term_log::TermLog;
@@ -28,7 +31,7 @@ use self::tree::Trees;
 use self::upload_budget::UploadBudget;
 pub(crate) use self::verifier::RoundPhase;
 use self::verifier::Verifier;
-use crate::environment::Environment;
+use crate::environment::{Environment, UploadClass};
 use crate::limits::INCLUSION_DELAY_COUNT;
 use crate::{Content, Message, TermTip};
 
@@ -70,6 +73,7 @@ pub(crate) struct Dissemination {
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
     budget: UploadBudget,
+    deferred_responses: DeferredResponses,
     pub verifier: Verifier,
     status_timer: Retry,
     /// Number of neighbours that get a status at the next poll.
@@ -88,6 +92,7 @@ impl Dissemination {
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
             budget: UploadBudget::new(env),
+            deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
             status_timer: Retry::default(),
             due_status_count: 0,
@@ -180,6 +185,9 @@ impl Dissemination {
     pub fn poll_reports(&mut self, env: &mut Environment) -> Vec<Report> {
         for index in 0..env.tip.schedule.get_terms().len() {
             self.announce_batches(env, env.tip.schedule.get_terms()[index].id, None);
+        }
+        while let Some((peer, batch)) = self.deferred_responses.poll_response(env) {
+            self.serve_batches(env, peer, vec![batch]);
         }
         self.poll_fetches(env);
         for (peer, (term, sequence)) in self.puller.poll_requests(env) {
@@ -368,6 +376,11 @@ impl Dissemination {
         batches: Vec<Arc<LaneBatch>>,
     ) {
         for batch in batches {
+            // A dropped request would cost its sender a timeout, which each further one doubles.
+            if env.mesh_peers.contains(&peer) && !env.may_upload(UploadClass::MeshResponse) {
+                self.deferred_responses.add_response(env, peer, batch);
+                continue;
+            }
             if !self.budget.charge_response(env, peer, &batch.header) {
                 return;
             }

@@ -21,6 +21,10 @@ const DELAY_DECAY: f64 = 0.977;
 const MAX_DELAY_COUNT: u32 = 8;
 /// The least pull delay is the network delay divided by this.
 const MIN_DELAY_DIVISOR: u32 = 6;
+/// A holder's *load* is its unanswered requests divided by this. The least loaded is asked first, so
+/// a backlog spreads over all holders, and a request waits for few others.
+const LOAD_STEP_COUNT: usize = 8;
+const MAX_LOAD: usize = 3;
 /// A late push counts for this many network delays.
 const LATE_PUSH_DELAY_COUNT: u32 = 60;
 
@@ -123,15 +127,25 @@ impl Puller {
         // neighbours or the holder's own response time confirm it.
         let confirmed_delay = self.compute_confirmed_delay(env);
         let limit_delay = |response_time: Duration| delay.min(confirmed_delay.max(response_time));
-        let mut requests = Vec::new();
+        let (mut requests, mut outstanding_counts) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for (peer, _) in self.missing_batches.values().filter_map(|missing| missing.request) {
+            *outstanding_counts.entry(peer).or_default() += 1;
+        }
         for (&position, missing) in &mut self.missing_batches {
             missing.holders.retain(|&peer, _| env.is_reachable(peer));
-            let mut best = None;
+            let (mut best, mut best_idle) = (None, None);
             for (&peer, &start_time) in &missing.holders {
                 let estimate = estimate_response_time(&self.response_times, env, peer);
                 if env.clock.has_reached(start_time + limit_delay(estimate)) {
                     let request_count = missing.request_counts.get(&peer).copied();
                     best = best.into_iter().chain([(request_count, estimate, peer)]).min();
+                    let load = outstanding_counts.get(&peer).unwrap_or(&0) / LOAD_STEP_COUNT;
+                    if load < MAX_LOAD {
+                        best_idle = best_idle
+                            .into_iter()
+                            .chain([(request_count, load, estimate, peer)])
+                            .min();
+                    }
                 }
             }
             if let Some((peer, request_time)) = missing.request {
@@ -142,11 +156,15 @@ impl Puller {
                 if env.is_reachable(peer) && !env.clock.has_reached(deadline) {
                     continue;
                 }
-                let estimate = (2 * estimate + delay).min(MAX_DELAY_COUNT * env.limits.delay);
+                // Requests that time out together count once.
+                let estimate =
+                    estimate.max(deadline - request_time).min(MAX_DELAY_COUNT * env.limits.delay);
+                outstanding_counts.entry(peer).and_modify(|count| *count -= 1);
                 self.response_times.insert(peer, estimate);
             }
-            missing.request = best.map(|(.., peer)| (peer, now));
-            if let Some((.., peer)) = best {
+            missing.request = best_idle.map(|(.., peer)| (peer, now));
+            if let Some((.., peer)) = best_idle {
+                *outstanding_counts.entry(peer).or_default() += 1;
                 *missing.request_counts.entry(peer).or_default() += 1;
                 missing.holders.remove(&peer);
                 self.last_requests.insert(position, (peer, now));

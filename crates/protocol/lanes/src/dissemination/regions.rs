@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use dervanta_types::{LANE_COUNT, LaneBatch, ValidatorId};
+use dervanta_types::{LANE_COUNT, LaneBatch, TermId, ValidatorId};
 
 use super::stripes::{DATA_STRIPE_COUNT, encode_stripes, is_well_formed};
 use super::{Delivery, Dissemination, MAX_LOOKAHEAD_COUNT};
@@ -23,21 +23,29 @@ fn filter_reachable(env: &Environment, gateways: &[ValidatorId]) -> Vec<Validato
     gateways.iter().copied().filter(|&gateway| env.is_reachable(gateway)).collect()
 }
 
+/// Returns the upload for one batch of the local producer's `term`, in stripes.
+fn count_produced_stripes(env: &Environment, term: TermId) -> usize {
+    let count_stripes = |gateways: &Vec<ValidatorId>| {
+        if gets_stripes(env, gateways) {
+            return GATEWAY_COUNT;
+        }
+        let roots = gateways.iter().take(ROOT_COUNT);
+        DATA_STRIPE_COUNT * roots.filter(|&&root| root != env.tip.local_id).count()
+    };
+    env.tip.topology.get_gateways(term.get_tree_index()).values().map(count_stripes).sum()
+}
+
+/// Returns how many copies of each batch of `term` the local producer sends.
+pub(crate) fn count_produced_copies(env: &Environment, term: TermId) -> usize {
+    count_produced_stripes(env, term).div_ceil(DATA_STRIPE_COUNT)
+}
+
 /// Returns how many copies of a striped lane the node sends as a producer and as a gateway.
 pub(super) fn count_duty_copies(env: &Environment) -> u32 {
     let (topology, local_id) = (&env.tip.topology, env.tip.local_id);
-    let count_stripes = |gateways: &Vec<ValidatorId>| {
-        if gets_stripes(env, gateways) {
-            GATEWAY_COUNT
-        } else {
-            DATA_STRIPE_COUNT * gateways.len().min(ROOT_COUNT)
-        }
-    };
     let produced_count: usize = (env.tip.schedule.get_scheduled_terms().iter())
         .filter(|term| term.producer == local_id && env.tip.height < term.end_height)
-        .flat_map(|term| {
-            topology.get_gateways(term.id.get_tree_index()).values().map(count_stripes)
-        })
+        .map(|term| count_produced_stripes(env, term.id))
         .sum();
     let relayed_count: usize = (0..LANE_COUNT as u8)
         .map(|lane| topology.get_regional_gateways(lane, local_id))

@@ -6,11 +6,8 @@ use dervanta_overlay::is_guest;
 use dervanta_types::{LaneBatchHeader, ValidatorId};
 
 use super::regions::count_duty_copies;
-use crate::environment::{Environment, UploadClass};
+use crate::environment::{Environment, PUSH_FRACTION, UploadClass};
 
-/// The part of the upload budget for the mesh's subscriptions, and for the duties of a producer and a
-/// gateway.
-const PUSH_FRACTION: f64 = 76.0 / 84.0;
 /// Bounds on the lanes that all mesh peers together may subscribe to. The mean need is 8.
 const MIN_MESH_SUBSCRIPTION_COUNT: u32 = 1;
 const MAX_MESH_SUBSCRIPTION_COUNT: u32 = 28;

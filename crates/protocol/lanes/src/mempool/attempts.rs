@@ -28,9 +28,14 @@ pub(super) type AvoidedTerms = BTreeMap<TermId, Duration>;
 /// Returns the index of the payer. An account and a validator may share one, which is harmless.
 pub(super) fn get_sender_index(entry: &Entry) -> u32 {
     match entry {
-        Entry::Account(transaction) => transaction.body.get_payer().0,
+        Entry::Account(transaction) => transaction.body.get_queue_index(),
         Entry::Validator(transaction) => transaction.body.validator.0,
     }
+}
+
+/// Returns whether `entry` fails if it reaches an earlier block than the one before it.
+pub(super) fn has_channel(entry: &Entry) -> bool {
+    matches!(entry, Entry::Account(transaction) if transaction.body.get_channel_number().is_some())
 }
 
 /// How likely a term is to publish an entry soon. The first is best.
@@ -74,14 +79,15 @@ impl<'a> Destinations<'a> {
         }
     }
 
-    /// Returns the terms in the order in which the entries of `sender_index` try them. Entry nodes
+    /// Returns the terms in the order in which `entry` tries them. Entry nodes
     /// of one region that avoid no lane derive the same order, so copies meet at one producer.
     fn order_terms(
         &self,
         env: &Environment,
         avoided_terms: &AvoidedTerms,
-        sender_index: u32,
+        entry: &Entry,
     ) -> Vec<Term> {
+        let sender_index = get_sender_index(entry);
         let is_stable = |term: &Term| self.coverage.is_lane_stable(env, term.id);
         let is_avoided = |term: &Term| avoided_terms.contains_key(&term.id);
         let working_count =
@@ -92,11 +98,16 @@ impl<'a> Destinations<'a> {
             let preference = match term.id.is_standby() {
                 true if 2 * working_count >= LANE_COUNT => Preference::Reserve,
                 false if !is_stable(term) => Preference::Unstable,
-                false if self.is_regional(env, term, hash.0[0]) => Preference::Regional,
+                false if !has_channel(entry) && self.is_regional(env, term, hash.0[0]) => {
+                    Preference::Regional
+                }
                 true | false => Preference::Normal,
             };
             (is_avoided(term), preference, hash)
         });
+        let choices = terms.iter().take_while(|term| !is_avoided(term) && !term.id.is_standby());
+        let choice_count = choices.count();
+        self.balance_terms(env, &mut terms[..choice_count], entry);
         terms
     }
 
@@ -108,6 +119,21 @@ impl<'a> Destinations<'a> {
             && !env.is_remote(term.producer)
             && !self.coverage.is_term_full(env, term.id)
             && self.coverage.get_lane_load(term.id) < max_load
+    }
+
+    /// Moves the full ones among `terms` to the end. If all are full, a payer's entries spread over
+    /// them, so that it gets its share of each.
+    fn balance_terms(&self, env: &Environment, terms: &mut [Term], entry: &Entry) {
+        // In another lane, a channel's entry would overtake those that wait for the full one.
+        if has_channel(entry) {
+            return;
+        }
+        let is_full = |term: &Term| self.coverage.is_term_full(env, term.id);
+        terms.sort_by_key(is_full);
+        if terms.first().is_some_and(is_full) {
+            let hash = hash_value("dervanta/lane-spread", entry);
+            terms.rotate_left(usize::from(hash.0[0]) % terms.len());
+        }
     }
 
     /// Returns whether copies of an entry of `weight` would displace no other entries.
@@ -147,7 +173,7 @@ impl Attempts {
     pub fn is_queued(&self, env: &Environment, destinations: &Destinations<'_>) -> bool {
         destinations.is_saturated
             && self.first_attempt.is_some_and(|(time, term)| {
-                term.is_some() && env.get_time() < time + env.limits.round_interval
+                term.is_some() && env.get_time() < time + env.limits.queue_timeout
             })
     }
 
@@ -159,7 +185,7 @@ impl Attempts {
         avoided_terms: &AvoidedTerms,
         entry: &Entry,
     ) -> bool {
-        let terms = destinations.order_terms(env, avoided_terms, get_sender_index(entry));
+        let terms = destinations.order_terms(env, avoided_terms, entry);
         terms.first().is_none_or(|term| self.tried_terms.contains(&term.id))
     }
 
@@ -172,6 +198,19 @@ impl Attempts {
     /// Returns whether the first attempt went to a standby term, whose links are all new.
     pub fn has_started_in_standby(&self) -> bool {
         matches!(self.first_attempt, Some((_, Some(term))) if term.is_standby())
+    }
+
+    /// Returns whether the first attempt probably still waits in the queue of its own full lane.
+    pub fn awaits_full_lane(&self, env: &Environment, coverage: &Coverage) -> bool {
+        self.first_attempt.is_some_and(|(time, term)| {
+            term.is_some_and(|term| coverage.is_term_full(env, term))
+                && env.get_time() < time + env.limits.queue_timeout
+        })
+    }
+
+    /// Returns whether the last attempt went to a lane that is full, which explains a timeout.
+    pub fn has_met_full_lane(&self, env: &Environment, coverage: &Coverage) -> bool {
+        self.tried_terms.last().is_some_and(|&term| coverage.is_term_full(env, term))
     }
 
     pub fn restart_backoff(&mut self) {
@@ -199,7 +238,7 @@ impl Attempts {
         {
             avoided_terms.insert(term, now + AVOIDANCE_DELAY_COUNT * env.limits.delay);
         }
-        let mut terms = destinations.order_terms(env, avoided_terms, get_sender_index(entry));
+        let mut terms = destinations.order_terms(env, avoided_terms, entry);
         if terms.iter().all(|term| self.tried_terms.contains(&term.id)) {
             self.tried_terms.clear();
         }

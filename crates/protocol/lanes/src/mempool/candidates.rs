@@ -1,6 +1,7 @@
 //! The checked entries that wait at a producer or a proposer for a batch.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use dervanta_types::{Entry, Height, TransactionId, ValidatorOperation};
 use foldhash::HashMap;
@@ -28,6 +29,8 @@ struct Record {
     admission: Admission,
     ticket: Ticket,
     check_height: Height,
+    /// With short rounds, blocks pass before the entry node would send a queued entry again.
+    retention_end: Duration,
 }
 
 type Queue = FairQueue<Payer, (TransactionId, Entry)>;
@@ -88,9 +91,12 @@ impl Candidates {
         self.costs.insert(payer, total_cost);
         let class = self.classes.entry(payer.class).or_default();
         class.has_limited_share = !matches!(payer.class, Payer::PLAIN_CLASS | Payer::LARGE_CLASS);
+        let retention =
+            if class.has_limited_share { Duration::ZERO } else { 2 * env.limits.queue_timeout };
+        let (check_height, retention_end) = (env.tip.height, env.get_time() + retention);
         let queue = class.get_queue(&admission);
         let ticket = queue.push_value(payer, priority, entry.get_weight(), (id, entry));
-        self.records.insert(id, Record { admission, ticket, check_height: env.tip.height });
+        self.records.insert(id, Record { admission, ticket, check_height, retention_end });
         self.has_new_entries = true;
 
         let evicted: Vec<_> =
@@ -160,6 +166,7 @@ impl Candidates {
                 && has_current_keys(env, self.records.get(&id), &entry)
             {
                 class.published_bytes += weight;
+                self.records.entry(id).and_modify(|record| record.retention_end = Duration::ZERO);
                 return Some((weight, id, entry));
             }
             // If the other lane fails, a retry must not be ignored as a repeat.
@@ -203,8 +210,10 @@ impl Candidates {
         if self.records.is_empty() {
             return *self = Self { verification: self.verification.take(), ..Self::default() };
         }
-        let is_stale =
-            |record: &Record| record.check_height.0 + RETAINED_HEIGHT_COUNT <= env.tip.height.0;
+        let is_stale = |record: &Record| {
+            record.check_height.0 + RETAINED_HEIGHT_COUNT <= env.tip.height.0
+                && record.retention_end <= env.get_time()
+        };
         let stale_records = self.records.iter().filter(|(_, record)| is_stale(record));
         let mut stale_ids: Vec<_> = stale_records.map(|(&id, _)| id).collect();
         stale_ids.sort_unstable();

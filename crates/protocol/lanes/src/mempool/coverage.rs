@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use dervanta_overlay::TokenBucket;
 use dervanta_types::{Height, LANE_COUNT, LaneBatchHeader, Term, TermId, TransactionId};
 use foldhash::HashMap;
 
@@ -18,6 +19,8 @@ const STABLE_DELAY_COUNT: u32 = 5;
 
 /// Time constant of a lane's average load, in network delays.
 const LOAD_DELAY_COUNT: u32 = 4;
+/// A lane may spend its rate divided by this on entries that another lane has.
+const DUPLICATE_RATE_DIVISOR: u32 = 32;
 
 /// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
 type IdPrefix = [u8; 16];
@@ -44,15 +47,22 @@ struct Progress {
     end_offset: u64,
     final_offset: u64,
     last_batch_time: Duration,
+    /// Whether the last batch states that entries wait at the producer.
+    has_backlog: bool,
     last_batch_bytes: usize,
+    duplicate_bucket: TokenBucket,
     has_equivocated: bool,
 }
 
 impl Progress {
+    fn is_silent(&self, env: &Environment) -> bool {
+        self.last_batch_time + env.limits.silence_timeout <= env.get_time()
+    }
+
     /// Returns whether the producer is, or soon will be, waiting for a block.
     fn is_window_full(&self, env: &Environment) -> bool {
         let pending_bytes = (self.end_offset - self.final_offset) as usize;
-        pending_bytes > env.limits.window_bytes * 7 / 8
+        pending_bytes > env.get_max_pending_bytes() - env.limits.window_bytes / 8
             || self.batches.len() >= WINDOW_BATCH_COUNT as usize / 2
     }
 }
@@ -90,18 +100,27 @@ impl Coverage {
                     .compute_lane_time(header.get_weight() as usize)
                     .div_duration_f64(period);
         }
+        progress.has_backlog = header.has_backlog();
         progress.last_batch_bytes = header.get_weight() as usize;
         progress.end_offset += u64::from(header.get_weight());
         progress.batches.push_back((header.sequence, progress.end_offset));
         let (term, end_offset, height) = (header.term, progress.end_offset, env.tip.height);
         self.last_batch_key = self.last_batch_key.wrapping_add(1);
         self.locations.insert(self.last_batch_key, Location { term, end_offset, height });
+        let mut duplicate_count = 0;
         for prefix in ids.iter().map(get_prefix) {
             if let Some(earlier_key) = self.batch_keys.insert(prefix, self.last_batch_key)
                 && self.is_reliable(env, earlier_key)
             {
                 self.batch_keys.insert(prefix, earlier_key);
+                duplicate_count += 1;
             }
+        }
+        let duplicate_bytes = header.get_weight() as usize * duplicate_count / ids.len().max(1);
+        let cost = DUPLICATE_RATE_DIVISOR * env.limits.compute_lane_time(duplicate_bytes);
+        let bucket = &mut self.terms.entry(term).or_default().duplicate_bucket;
+        if bucket.has_tokens(4 * env.limits.delay, env.get_time()) {
+            bucket.charge_cost(cost.min(env.limits.delay), env.get_time());
         }
     }
 
@@ -158,11 +177,9 @@ impl Coverage {
 
     /// Returns whether `term` carries all that it can.
     pub fn is_term_full(&self, env: &Environment, term: TermId) -> bool {
-        let full_bytes = env.limits.compute_lane_bytes(env.limits.batch_interval);
-        self.terms.get(&term).is_some_and(|progress| {
-            progress.is_window_full(env)
-                || progress.last_batch_bytes > full_bytes.min(env.limits.max_payload_bytes) * 7 / 8
-        })
+        self.terms
+            .get(&term)
+            .is_some_and(|progress| progress.has_backlog || progress.is_window_full(env))
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {
@@ -177,8 +194,7 @@ impl Coverage {
     /// Returns the terms that take entries, ascending by lane.
     pub fn list_live_terms(&self, env: &Environment) -> Vec<Term> {
         let is_live = |progress: &Progress| {
-            let is_recent = env.get_time() < progress.last_batch_time + env.limits.silence_timeout;
-            !progress.has_equivocated && (is_recent || progress.is_window_full(env))
+            !progress.has_equivocated && (!progress.is_silent(env) || progress.is_window_full(env))
         };
         // The last entry must leave a standby producer within 4 network delays of its ticket.
         // The node cannot tell whether its own ticket has reached anybody.
@@ -194,12 +210,21 @@ impl Coverage {
             .collect()
     }
 
-    /// Returns whether more than half of the lanes carry all that they can, or more than the node
-    /// verifies, so that a retry would only add load. Faulty producers alone rarely have that many.
+    /// Returns whether more than half of the lanes carry all that they can or many duplicates, or
+    /// more than the node verifies, so that a retry would only add load. Faulty producers alone
+    /// rarely have that many. While no block replaces the silent lanes, they count as full too.
     pub fn is_saturated(&self, env: &Environment) -> bool {
-        let full_terms =
-            self.iter_active_terms(env).filter(|(term, _)| self.is_term_full(env, term.id));
-        full_terms.count() > LANE_COUNT / 2 || env.get_time() < env.verification_overload_end
+        let (full_terms, other_terms): (Vec<_>, Vec<_>) =
+            self.iter_active_terms(env).partition(|(term, progress)| {
+                self.is_term_full(env, term.id)
+                    || !progress.duplicate_bucket.has_tokens(2 * env.limits.delay, env.get_time())
+            });
+        let mut full_count = full_terms.len();
+        if full_count > 0 && !env.get_pause_duration().is_zero() {
+            full_count +=
+                other_terms.iter().filter(|(_, progress)| progress.is_silent(env)).count();
+        }
+        full_count > LANE_COUNT / 2 || env.get_time() < env.verification_overload_end
     }
 
     pub fn follow_tip(&mut self, env: &Environment) {
@@ -227,7 +252,7 @@ impl Coverage {
         let progress = &self.terms[&location.term];
         !progress.has_equivocated
             && location.term.start_height <= env.tip.height
-            && location.end_offset - progress.final_offset <= env.limits.window_bytes as u64
+            && location.end_offset - progress.final_offset <= env.get_max_pending_bytes() as u64
             && env.tip.height.0 < location.height.0 + COVERED_HEIGHT_COUNT
     }
 

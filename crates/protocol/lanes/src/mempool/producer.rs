@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
     Batch, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch, LaneBatchHeader,
     LaneBatchId, Term, TermId, ValidatorId,
@@ -12,7 +13,8 @@ use dervanta_types::{
 use super::LIST_PREFIX_BYTES;
 use super::candidates::Candidates;
 use super::coverage::Coverage;
-use crate::environment::Environment;
+use crate::dissemination::count_produced_copies;
+use crate::environment::{Environment, PUSH_FRACTION};
 use crate::limits::{MAX_WHOLE_BATCH_BYTES, WINDOW_BATCH_COUNT};
 
 /// A standby producer publishes for this many network delays after it has revealed its ticket.
@@ -26,6 +28,8 @@ struct Lane {
     pending_sizes: VecDeque<usize>,
     total_bytes: usize,
     last_batch_time: Option<Duration>,
+    /// The time that the copies of the last batch take on the uplink.
+    upload_time: Duration,
 }
 
 impl Lane {
@@ -36,6 +40,7 @@ impl Lane {
             pending_sizes: VecDeque::new(),
             total_bytes: 0,
             last_batch_time: None,
+            upload_time: Duration::ZERO,
         }
     }
 
@@ -64,14 +69,17 @@ impl Lane {
             (false, _) => limits.idle_interval,
         };
         let rate_interval = limits.compute_lane_time(*self.pending_sizes.back().unwrap_or(&0));
-        self.last_batch_time
-            .is_none_or(|time| env.clock.has_reached(time + interval.max(rate_interval)))
+        let interval = interval.max(rate_interval).max(self.upload_time);
+        self.last_batch_time.is_none_or(|time| env.clock.has_reached(time + interval))
     }
 
+    /// The uplink carries the copies of `max_bytes_per_second`. More would wait in the transport,
+    /// where it delays votes, and reach some nodes long after a proposal has named it.
     fn poll_batch(
         &mut self,
         env: &mut Environment,
         term: &Term,
+        max_bytes_per_second: f64,
         candidates: &mut Candidates,
         coverage: &Coverage,
     ) -> Option<Arc<LaneBatch>> {
@@ -80,24 +88,40 @@ impl Lane {
         let used_bytes =
             self.pending_sizes.iter().sum::<usize>() + LANE_BATCH_OVERHEAD_BYTES as usize;
         let payload_bytes =
-            env.limits.window_bytes.checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
+            env.get_max_pending_bytes().checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
         let mut free_bytes = payload_bytes.checked_sub(LIST_PREFIX_BYTES)?;
         if !self.poll_interval(env, term.id, candidates.sum_ready_bytes(env)) {
             return None;
         }
-        let mut entries = Vec::new();
-        while let Some((weight, _, entry)) = candidates.take_entry(env, coverage, free_bytes) {
+        let max_size_bytes = max_bytes_per_second * env.limits.batch_interval.as_secs_f64();
+        let (mut entries, mut size_bytes) = (Vec::new(), 0.0);
+        // The lane's rate would turn a larger batch into a long wait for the next entries.
+        let min_free_bytes =
+            free_bytes.saturating_sub(env.limits.compute_lane_bytes(2 * env.limits.batch_interval));
+        while size_bytes < max_size_bytes
+            && free_bytes >= min_free_bytes
+            && let Some((weight, _, entry)) = candidates.take_entry(env, coverage, free_bytes)
+        {
             free_bytes -= weight;
+            size_bytes += get_encoded_size(&entry) as f64;
             entries.push(entry);
         }
         let payload = Batch::from_entries(&entries);
-        let header = LaneBatchHeader {
+        let mut header = LaneBatchHeader {
             term: term.id,
             sequence: self.batch_count,
             previous_id: self.tip_id,
             check_height: env.tip.height,
             payload: payload.compute_reference(),
         };
+        if candidates.sum_ready_bytes(env) > header.get_weight() as usize / 2
+            && term.id.start_height >= env.tip.first_weighted_height
+        {
+            header.set_backlog_flag();
+        }
+        // One large entry must not make the lane look silent.
+        self.upload_time = Duration::from_secs_f64(size_bytes / max_bytes_per_second)
+            .min(env.limits.idle_interval);
         (self.batch_count, self.tip_id) = (self.batch_count + 1, header.compute_id());
         self.pending_sizes.push_back(header.get_weight() as usize);
         self.total_bytes += header.get_weight() as usize;
@@ -140,11 +164,17 @@ impl Producer {
         let terms: Vec<_> =
             self.iter_terms(env).filter(|term| term.is_active(env.tip.height)).collect();
         self.lanes.retain(|&id, _| terms.iter().any(|term| term.id == id));
+        let copy_count: usize = terms.iter().map(|term| count_produced_copies(env, term.id)).sum();
+        let max_bytes_per_second =
+            PUSH_FRACTION * env.get_upload_bytes_per_second() / copy_count.max(1) as f64;
         let poll_term = |term: &Term| {
-            self.lanes
-                .entry(term.id)
-                .or_insert_with(Lane::new)
-                .poll_batch(env, term, candidates, coverage)
+            self.lanes.entry(term.id).or_insert_with(Lane::new).poll_batch(
+                env,
+                term,
+                max_bytes_per_second,
+                candidates,
+                coverage,
+            )
         };
         terms.iter().filter_map(poll_term).collect()
     }

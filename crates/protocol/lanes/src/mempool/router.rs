@@ -7,7 +7,7 @@ use dervanta_overlay::TokenBucket;
 use dervanta_types::{Entry, PreconditionKey, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
-use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index};
+use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index, has_channel};
 use super::backlog::Backlog;
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
@@ -220,10 +220,14 @@ impl Router {
             else {
                 continue;
             };
-            if !coverage.covers_entry(env, &id) && !held.attempts.is_queued(env, &destinations) {
+            let is_queued = held.attempts.is_queued(env, &destinations)
+                || has_channel(&held.entry) && held.attempts.awaits_full_lane(env, coverage);
+            if !coverage.covers_entry(env, &id) && !is_queued {
                 let is_retry = held.attempts.has_started();
                 let is_cheap = destinations.are_copies_cheap(weight);
-                let may_widen = is_cheap && self.budget.has_reserve(env);
+                let may_widen = is_cheap
+                    && self.budget.has_reserve(env)
+                    && !held.attempts.has_met_full_lane(env, coverage);
                 let routes = held.attempts.start_attempt(
                     env,
                     &destinations,
@@ -244,7 +248,7 @@ impl Router {
                     timeout = timeout.max(2 * env.limits.delay);
                 }
                 timeout *= held.attempts.get_backoff_factor();
-                timeout = if is_cheap { timeout } else { timeout.max(env.limits.round_interval) };
+                timeout = if is_cheap { timeout } else { timeout.max(env.limits.queue_timeout) };
             }
             held.deadline = Some(now + timeout);
             self.timers.insert((now + timeout, held.arrival_index, id));

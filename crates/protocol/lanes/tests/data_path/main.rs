@@ -10,6 +10,7 @@ mod mempool;
 mod network;
 mod node;
 mod overload;
+mod recovery;
 mod routing;
 mod standby;
 mod weights;

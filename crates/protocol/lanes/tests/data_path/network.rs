@@ -1,12 +1,12 @@
 //! Eight regions with 100 Mbit/s uplinks. Each round, one node's verified batches become final.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_lanes::*;
-use dervanta_overlay::{Grid, Now};
+use dervanta_overlay::{BYTES_PER_MBIT, Grid, Now};
 use dervanta_test_keys::IdentityKeys;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
@@ -21,12 +21,17 @@ pub const BLOCK_BYTES: usize = 20 << 20;
 const VERIFICATION_TIME: Duration = Duration::from_millis(13);
 /// A message that would wait for longer at its sender is dropped.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
+/// A block without a quorum is replaced after this time.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(3);
+const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+const REDIAL_DELAY: Duration = Duration::from_secs(1);
 
 enum Event {
     Input(ValidatorId, Input),
     Timer(ValidatorId),
     Hedge(ValidatorId, TransactionId, Entry),
     Seal,
+    Vote(Vec<Vec<Arc<LaneBatch>>>),
     Execute(Vec<Vec<Arc<LaneBatch>>>),
 }
 
@@ -36,6 +41,7 @@ pub struct Network {
     pub topology: Arc<Topology>,
     pub time: Duration,
     pub height: Height,
+    /// Nodes know this rate, or assume 100 Mbit/s if it is higher.
     pub uplink_mbit_per_second: u32,
     /// Total size of the messages that forward entries.
     pub forwarded_bytes: usize,
@@ -43,6 +49,8 @@ pub struct Network {
     pub hedge_count: usize,
     /// Whether nodes refuse the entries beyond their admission limit.
     pub has_admission_control: bool,
+    /// Whether a block holds at most `max_block_bytes`.
+    pub has_block_limit: bool,
     first_weighted_height: Height,
     /// The entries that their first node has refused.
     pub refused_ids: HashSet<TransactionId>,
@@ -56,6 +64,13 @@ pub struct Network {
     pub heartbeat_height: Option<Height>,
     /// Whether no block becomes final.
     pub is_paused: bool,
+    /// Whether a block needs votes, which take `vote_time` once two thirds of the nodes have
+    /// verified it and emptied their uplinks.
+    pub has_votes: bool,
+    pub vote_time: Duration,
+    /// The nodes that exchange no message with the others.
+    partitioned_ids: HashSet<ValidatorId>,
+    links: BTreeSet<(ValidatorId, ValidatorId)>,
     seal_time: Duration,
     /// Added to the delay of each pushed batch.
     pub push_delay: Duration,
@@ -95,6 +110,7 @@ impl Network {
             forwarded_bytes: 0,
             hedge_count: 0,
             has_admission_control: false,
+            has_block_limit: false,
             first_weighted_height: Height(0),
             refused_ids: HashSet::new(),
             clock_offset: Duration::ZERO,
@@ -102,6 +118,10 @@ impl Network {
             sender_creation_height: Height(0),
             heartbeat_height: None,
             is_paused: false,
+            has_votes: false,
+            vote_time: SECOND * 2 / 5,
+            partitioned_ids: HashSet::new(),
+            links: BTreeSet::new(),
             seal_time: Duration::ZERO,
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
@@ -151,10 +171,29 @@ impl Network {
 
     pub fn connect_nodes(&mut self, first: ValidatorId, second: ValidatorId) {
         for (id, peer) in [(first, second), (second, first)] {
+            self.links.insert((id, peer));
+            if self.is_cut(id, peer) {
+                continue;
+            }
             self.schedule_event(
                 self.time,
                 Event::Input(id, Input::LinkChanged { peer, is_connected: true }),
             );
+        }
+    }
+
+    /// Cuts the nodes `ids` off from the others, and stops consensus. Without `ids`, it heals that.
+    pub fn set_partition(&mut self, ids: HashSet<ValidatorId>) {
+        let is_connected = ids.is_empty();
+        let side = &std::mem::replace(&mut self.partitioned_ids, ids) | &self.partitioned_ids;
+        let time = self.time + if is_connected { REDIAL_DELAY } else { LINK_TIMEOUT };
+        for (id, peer) in self.links.clone() {
+            if side.contains(&id) != side.contains(&peer) {
+                self.schedule_event(
+                    time,
+                    Event::Input(id, Input::LinkChanged { peer, is_connected }),
+                );
+            }
         }
     }
 
@@ -233,7 +272,11 @@ impl Network {
         id
     }
 
-    fn admit_entry(&mut self, node: ValidatorId, id: TransactionId, entry: Entry) -> bool {
+    /// Returns whether `node` accepts the entry.
+    pub fn admit_entry(&mut self, node: ValidatorId, id: TransactionId, entry: Entry) -> bool {
+        if self.latencies.contains_key(&id) {
+            return true;
+        }
         let is_admitted =
             !self.has_admission_control || self.nodes.get_mut(&node).unwrap().charge_entry(&entry);
         if is_admitted {
@@ -277,6 +320,7 @@ impl Network {
                 Event::Hedge(node, id, entry) => _ = self.admit_entry(node, id, entry),
                 Event::Seal if self.is_paused => {}
                 Event::Seal => self.seal_block(),
+                Event::Vote(segments) => self.collect_votes(segments),
                 Event::Execute(segments) => self.execute_block(segments),
             }
         }
@@ -292,7 +336,10 @@ impl Network {
     fn create_tip(&self, local_id: ValidatorId) -> ChainTip {
         ChainTip {
             height: self.height,
-            timestamp_ms: (self.height.0 - 1) * self.parameters.round_interval_ms,
+            timestamp_ms: match self.has_votes {
+                false => (self.height.0 - 1) * self.parameters.round_interval_ms,
+                true => self.seal_time.as_millis() as u64,
+            },
             parameters: self.parameters.clone(),
             first_weighted_height: self.first_weighted_height,
             local_id,
@@ -310,15 +357,60 @@ impl Network {
         }
         let terms = schedule.get_terms().iter();
         let segments = terms.map(|term| self.nodes[&proposer].list_pending_batches(term));
-        let segments =
-            segments.filter(|batches| LaneSegment::from_batches(batches).is_some()).collect();
-        let round_interval = Duration::from_millis(self.parameters.round_interval_ms);
+        let segments = segments.filter(|batches| LaneSegment::from_batches(batches).is_some());
+        let mut segments = Vec::from_iter(segments);
+        let sum_weights = |batches: &Vec<Arc<LaneBatch>>| -> u32 {
+            batches.iter().map(|batch| batch.header.get_weight()).sum()
+        };
+        while self.has_block_limit
+            && segments.iter().map(sum_weights).sum::<u32>() > self.parameters.max_block_bytes
+        {
+            segments.iter_mut().max_by_key(|batches| sum_weights(batches)).unwrap().pop();
+        }
         self.seal_time = self.time;
+        if self.has_votes {
+            return self.propose_block(proposer, segments);
+        }
+        let round_interval = Duration::from_millis(self.parameters.round_interval_ms);
         self.schedule_event(
             self.time + SECOND.min(round_interval * 4 / 5),
             Event::Execute(segments),
         );
         self.schedule_event(self.time + round_interval, Event::Seal);
+    }
+
+    fn propose_block(&mut self, proposer: ValidatorId, segments: Vec<Vec<Arc<LaneBatch>>>) {
+        let named =
+            Vec::from_iter(segments.iter().filter_map(|list| LaneSegment::from_batches(list)));
+        for id in Vec::from_iter(self.nodes.keys().copied()) {
+            let (segments, holders) = (named.clone(), vec![proposer]);
+            self.send_request(
+                id,
+                LaneRequest::FetchSegments { segments, holders, is_chosen: false },
+            );
+        }
+        self.collect_votes(segments);
+    }
+
+    fn collect_votes(&mut self, segments: Vec<Vec<Arc<LaneBatch>>>) {
+        let tip_ids =
+            segments.iter().filter_map(|batches| Some(batches.last()?.header.compute_id()));
+        let tip_ids = Vec::from_iter(tip_ids);
+        let voters = (self.nodes.values())
+            .filter(|node| tip_ids.iter().all(|id| node.batches.contains_key(id)));
+        let mut vote_times = Vec::from_iter(voters.map(|node| node.uplink_free_time));
+        vote_times.sort_unstable();
+        match vote_times.get(self.nodes.len() * 2 / 3) {
+            Some(&time) if self.partitioned_ids.is_empty() => {
+                let final_time = time.max(self.time) + self.vote_time;
+                let round_interval = Duration::from_millis(self.parameters.round_interval_ms);
+                self.schedule_event(final_time, Event::Execute(segments));
+                let seal_time = (final_time + SECOND / 10).max(self.seal_time + round_interval);
+                self.schedule_event(seal_time, Event::Seal);
+            }
+            _ if self.time > self.seal_time + VIEW_TIMEOUT => self.seal_block(),
+            _ => self.schedule_event(self.time + SECOND / 50, Event::Vote(segments)),
+        }
     }
 
     fn execute_block(&mut self, batches: Vec<Vec<Arc<LaneBatch>>>) {
@@ -362,6 +454,8 @@ impl Network {
             unix_ms: (self.time + self.clock_offset).as_millis() as u64,
         };
         let node = self.nodes.get_mut(&id).unwrap();
+        node.data_path
+            .set_uplink_rate(u64::from(self.uplink_mbit_per_second.min(100)) * BYTES_PER_MBIT);
         input.into_iter().for_each(|input| node.data_path.handle_input(now, input));
         let (actions, deadline) =
             (node.data_path.poll_actions(now), node.data_path.get_next_deadline());
@@ -430,9 +524,9 @@ impl Network {
     }
 
     fn send_message(&mut self, sender: ValidatorId, recipient: ValidatorId, message: &Message) {
-        let size_bytes = get_encoded_size(message);
+        let (size_bytes, is_cut) = (get_encoded_size(message), self.is_cut(sender, recipient));
         let uplink = &mut self.nodes.get_mut(&sender).unwrap().uplink_free_time;
-        if *uplink > self.time + MAX_QUEUE_TIME {
+        if is_cut || *uplink > self.time + MAX_QUEUE_TIME {
             return;
         }
         *uplink = self.time.max(*uplink)
@@ -458,6 +552,10 @@ impl Network {
             arrival_time,
             Event::Input(recipient, Input::Message(sender, message.clone())),
         );
+    }
+
+    fn is_cut(&self, first: ValidatorId, second: ValidatorId) -> bool {
+        self.partitioned_ids.contains(&first) != self.partitioned_ids.contains(&second)
     }
 
     fn schedule_event(&mut self, time: Duration, event: Event) {

@@ -3,12 +3,13 @@
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::node::create_entry;
 
 const BLOCK_BYTES: usize = 5 << 20;
 
 fn start_network(node_count: u32) -> Network {
     let mut network = Network::start(node_count);
-    network.has_admission_control = true;
+    (network.has_admission_control, network.has_block_limit) = (true, true);
     network.parameters.max_block_bytes = BLOCK_BYTES as u32;
     network.run_for(ROUND_INTERVAL);
     network
@@ -39,7 +40,7 @@ fn refuses_the_excess_of_twice_the_capacity_and_recovers_at_once() {
         "goodput {goodput_percent}%, copies {copy_percent}%, forward_ratio {forward_ratio:.1}, \
          latency {latency:?}, later_latency {later_latency:?}"
     );
-    assert!(goodput_percent >= 62 && copy_percent <= 103);
+    assert!(goodput_percent >= 90 && copy_percent <= 103);
     assert!(latency < 3 * ROUND_INTERVAL && later_latency < ROUND_INTERVAL + SECOND);
 }
 
@@ -109,4 +110,26 @@ fn admits_players_while_1000_accounts_flood() {
     println!("{refused_count} of {total_count} refusals are of players, latency {latency:?}");
     assert!(total_count > 10_000 && refused_count <= 10);
     assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2);
+}
+
+/// The payer offers 1.5 times a lane's rate for 4 s, so its lane is full and the others are idle.
+#[test]
+fn moves_a_payer_to_other_lanes_unless_its_entries_form_a_channel() {
+    for has_channel in [false, true] {
+        let mut network = start_network(12);
+        let submit_entry = |number: usize| {
+            let mut transaction = create_entry(7, number, 1000).into_transaction().unwrap();
+            if has_channel {
+                let key = PreconditionKey::Channel(AccountId(7), ChannelId(0));
+                transaction.body =
+                    transaction.body.with_preconditions([Precondition::new(key, number as u64)]);
+            }
+            network.run_for(SECOND / 200);
+            network.submit_created_entry(ValidatorId(0), Entry::Account(transaction))
+        };
+        let ids = Vec::from_iter((0..800).map(submit_entry));
+        network.run_for(3 * ROUND_INTERVAL);
+        assert_eq!(network.latencies.len(), ids.len());
+        assert_eq!(network.final_batches.concat() == ids, has_channel);
+    }
 }

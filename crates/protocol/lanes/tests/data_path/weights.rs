@@ -10,8 +10,6 @@ use crate::node::{create_entry, create_group, extend_to_group};
 struct Load {
     block_bytes: usize,
     load_percent: usize,
-    /// The least goodput, in full blocks. Payers that use few lanes at a time get less.
-    min_block_count: f64,
     /// Takes a payer, a salt and an expiry.
     create_entry: fn(u32, usize, Height) -> Entry,
     select_payer: fn(usize) -> usize,
@@ -22,7 +20,6 @@ struct Load {
 const LARGE_GROUPS: Load = Load {
     block_bytes: 5 << 20,
     load_percent: 250,
-    min_block_count: 12.0,
     create_entry: |payer, salt, expiry| extend_to_group(create_entry(payer, salt, 80), 15, expiry),
     select_payer: |salt| salt,
     select_node: None,
@@ -53,7 +50,7 @@ fn convert_to_plain(group: Entry) -> Entry {
 impl Load {
     fn offer_entries(self, convert_entry: fn(Entry) -> Entry) -> Outcomes {
         let mut network = Network::start(8);
-        network.has_admission_control = true;
+        (network.has_admission_control, network.has_block_limit) = (true, true);
         network.parameters.max_block_bytes = self.block_bytes as u32;
         network.run_for(ROUND_INTERVAL);
         let block_entry_count =
@@ -80,8 +77,8 @@ impl Load {
         Outcomes { refused_salts, executed_count, block_count, expired_count }
     }
 
-    /// Checks that no accepted group expires, and that the other counts are those of plain
-    /// transactions, within 5% of the executed ones.
+    /// Checks that blocks are full, that no accepted group expires, and that the other counts are
+    /// those of plain transactions, within 5% of the executed ones.
     fn compare_with_plain_transactions(self) -> Outcomes {
         let (groups, plain) =
             (self.offer_entries(|group| group), self.offer_entries(convert_to_plain));
@@ -89,17 +86,8 @@ impl Load {
         assert!(groups.executed_count.abs_diff(plain.executed_count) <= tolerance);
         assert!(groups.refused_salts.len().abs_diff(plain.refused_salts.len()) <= tolerance);
         assert_eq!((groups.expired_count, plain.expired_count), (0, 0));
-        assert!(
-            (self.min_block_count..=16.0).contains(&groups.block_count),
-            "block_count {}",
-            groups.block_count
-        );
+        assert!((14.0..=16.0).contains(&groups.block_count), "block_count {}", groups.block_count);
         groups
-    }
-
-    /// Also checks the goodput, for a load whose payers spread evenly over the lanes.
-    fn check_full_blocks(self) {
-        Self { min_block_count: 14.0, ..self }.compare_with_plain_transactions();
     }
 }
 
@@ -112,18 +100,18 @@ fn each_further_operation_weighs_at_least_one_space_unit() {
 
 #[test]
 fn refuses_the_groups_of_heavy_payers_beyond_the_capacity() {
-    Load { select_payer: |salt| salt % 40, ..SMALL_GROUPS }.check_full_blocks();
+    Load { select_payer: |salt| salt % 40, ..SMALL_GROUPS }.compare_with_plain_transactions();
 }
 
 #[test]
 fn refuses_the_groups_of_light_payers_beyond_the_capacity() {
-    Load { select_payer: |salt| salt % 10_000, ..SMALL_GROUPS }.check_full_blocks();
+    Load { select_payer: |salt| salt % 10_000, ..SMALL_GROUPS }.compare_with_plain_transactions();
 }
 
 #[test]
 fn refuses_the_large_groups_of_light_payers_at_5_times_the_capacity() {
     Load { load_percent: 500, select_payer: |salt| salt % 30_000, ..LARGE_GROUPS }
-        .check_full_blocks();
+        .compare_with_plain_transactions();
 }
 
 #[test]
@@ -136,7 +124,7 @@ fn refuses_the_groups_of_new_payers_with_bursts_of_40() {
 #[test]
 fn refuses_the_groups_of_new_payers_with_bursts_of_400() {
     let select_payer = |salt| salt / 400;
-    Load { min_block_count: 9.0, select_payer, select_node: Some(select_payer), ..LARGE_GROUPS }
+    Load { select_payer, select_node: Some(select_payer), ..LARGE_GROUPS }
         .compare_with_plain_transactions();
 }
 
@@ -153,7 +141,7 @@ fn no_group_expires_after_bursts_through_several_nodes() {
 #[test]
 fn no_accepted_group_expires_after_a_burst_of_15_times_the_capacity() {
     let load = Load { load_percent: 1500, ..SMALL_GROUPS };
-    load.check_full_blocks();
+    load.compare_with_plain_transactions();
 }
 
 /// Checks that `load` refuses no group whose salt is a multiple of `salt_period`.
@@ -165,10 +153,7 @@ fn check_light_payers(load: Load, salt_period: usize) {
 #[test]
 fn admits_the_groups_of_light_payers_while_each_block_has_one_new_heavy_payer() {
     let select_payer = |salt| if salt % 100 == 0 { 100 + salt } else { salt / 12_600 };
-    check_light_payers(
-        Load { load_percent: 500, min_block_count: 8.0, select_payer, ..LARGE_GROUPS },
-        100,
-    );
+    check_light_payers(Load { load_percent: 500, select_payer, ..LARGE_GROUPS }, 100);
 }
 
 #[test]
@@ -198,10 +183,9 @@ fn admits_one_group_that_exceeds_the_allowance_of_its_light_payer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lanes stay idle")]
-fn known_issue_overload_by_few_payers_leaves_lanes_idle() {
+fn overload_by_few_payers_leaves_no_lane_idle() {
     let select_payer = |salt| salt / 400;
     let load = Load { select_payer, select_node: Some(select_payer), ..LARGE_GROUPS };
     let block_count = load.offer_entries(|group| group).block_count;
-    assert!(block_count >= 13.0, "known issue: lanes stay idle: block_count {block_count}");
+    assert!(block_count >= 14.0, "block_count {block_count}");
 }
