@@ -248,7 +248,7 @@ pub struct BlockResponse {
     pub timestamp_ms: u64,
     /// Number of account transactions in the body.
     pub transaction_count: u32,
-    /// Account that received the fees; `None` at height 0.
+    /// Account that received the fees; `None` at height 0, or if unknown for a block from a history store.
     pub fee_recipient: Option<AccountId>,
     /// The preimage of `block_id`; `None` at height 0.
     pub header: Option<Header>,

@@ -111,6 +111,11 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
+    /// Returns whether execution can record the effects of each transaction.
+    pub fn has_traces(self) -> bool {
+        self >= Self::V2
+    }
+
     /// Returns whether the royalty guard counts purchases and prizes as payments to a seller.
     pub fn guards_indirect_payments(self) -> bool {
         self >= Self::V3

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
 use dervanta_state::{State, Tip};
-use dervanta_types::{BlockId, ChainId, DrawRecord, Height, SettledDraw, TransactionId};
+use dervanta_types::{BlockId, ChainId, Height, TransactionId};
 
 use super::execution_records::{ExecutionRecord, ExecutionRecords};
 use super::recovery::{is_connected, load_snapshot};
@@ -207,18 +207,7 @@ impl StateReplay {
         let mut state = ChainState::from(state.clone());
         let AppliedBlock { mut results, trace, .. } =
             state.trace_block(&chain.options.rules, &block, true);
-        if trace.is_none() {
-            let results = Arc::make_mut(&mut results);
-            // The node's current state may have dropped these draws.
-            let load_record = |settled: &SettledDraw| {
-                let draw = state.ledger.load_version1_draw(settled.draw);
-                DrawRecord {
-                    draw_id: settled.draw,
-                    draw: draw.expect("version 1 keeps every draw"),
-                }
-            };
-            results.finished_draws = results.settled_draws.iter().map(load_record).collect();
-        }
+        crate::version1::complete_finished_draws(&state, &mut results);
         let tip = chain.head.read_state();
         if tip.get_statement() == state.get_statement() {
             state.replicated.clone_from(&tip.replicated);

@@ -31,6 +31,7 @@ mod stored_ids;
 mod sync_source;
 mod upgrade;
 mod verification;
+mod version1;
 mod writer;
 
 use std::path::{Path, PathBuf};

@@ -78,7 +78,8 @@ impl ChainState {
         block: &Block,
         has_trace: bool,
     ) -> AppliedBlock {
-        let has_trace = has_trace && block.header.version > 1;
+        let has_trace =
+            has_trace && ProtocolVersion::from_number(block.header.version).has_traces();
         if has_trace {
             self.replicated.ledger.start_trace();
         }

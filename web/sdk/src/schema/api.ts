@@ -420,7 +420,7 @@ export interface Block {
   timestampMs: number;
   /** Number of account transactions in the body. */
   transactionCount: number;
-  /** Account that received the fees; `null` at height 0. */
+  /** Account that received the fees; `null` at height 0, or if unknown for a block from a history store. */
   feeRecipient: number | null;
   /** The preimage of `block_id`; `null` at height 0. */
   header: Header | null;

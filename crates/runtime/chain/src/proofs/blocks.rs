@@ -124,12 +124,8 @@ impl ProofService {
         let group = match recorded_group.flatten() {
             Some(group) => group,
             None => {
-                // The parent's beacon selects among the groups that were active before its block.
-                let height = parent_height.get_previous().unwrap_or_default();
-                let keys = self.list_version1_keys(&reader, height, access)?;
-                let randomness =
-                    compute_randomness(&self.genesis.chain_id, previous_beacon.as_ref());
-                keys[select_group_index(&randomness, keys.len())]
+                let parent = (parent_height, previous_beacon.as_ref());
+                self.unrecorded_groups.select_group(&self.head, &reader, parent, access)?
             }
         };
         Ok(self.head.read_state().describe_beacon(height, beacon, previous_beacon.as_ref(), group))

@@ -7,7 +7,6 @@ mod receipts;
 mod records;
 mod tickets;
 mod validator_owners;
-mod version1_keys;
 mod views;
 
 use std::sync::Arc;
@@ -19,12 +18,12 @@ use parking_lot::Mutex;
 pub(crate) use self::finished_draws::DroppedDraws;
 use self::receipts::ScanCursors;
 use self::validator_owners::ValidatorOwners;
-use self::version1_keys::Version1Keys;
 use crate::ChainState;
 use crate::genesis::Genesis;
 use crate::head::{AnswerBasis, ChainHead};
 use crate::mempool::Mempool;
 use crate::stored_chain::StoredChain;
+use crate::version1::UnrecordedGroups;
 
 /// Answers clients' reads from the head and the stored blocks.
 pub(crate) struct ProofService {
@@ -33,7 +32,7 @@ pub(crate) struct ProofService {
     stored: Arc<StoredChain>,
     mempool: Arc<Mempool>,
     pub validator_owners: ValidatorOwners,
-    version1_keys: Version1Keys,
+    unrecorded_groups: UnrecordedGroups,
     dropped_draws: DroppedDraws,
     scan_cursors: ScanCursors,
     /// It bounds the memory and the CPU time of ticket proofs, and is never held for a disk read.
@@ -61,14 +60,13 @@ impl ProofService {
         let (genesis, head) = (stored.genesis.clone(), stored.head.clone());
         let validator_owners = ValidatorOwners::open(stored.get_directory(), genesis.chain_id);
         validator_owners.record_new_validators(&head.read_state().membership);
-        let version1_keys = Version1Keys::default();
         Self {
             genesis,
             head,
             stored,
             mempool,
             validator_owners,
-            version1_keys,
+            unrecorded_groups: UnrecordedGroups::default(),
             dropped_draws,
             scan_cursors: ScanCursors::default(),
             ticket_tree_lock: Mutex::default(),

@@ -82,13 +82,7 @@ impl StoredChain {
             }
             let BlockOutput { executed_block, mut history_records, .. } =
                 state.execute_block_with(&self.options.rules, &block);
-            if block.header.version == 1
-                && self.head.read_state().tip.version > 1
-                && height.0 == self.find_version1_history_source()
-            {
-                let last_height = self.get_version_2_height().get_previous().unwrap_or_default();
-                history_records = state.compute_version1_records(last_height);
-            }
+            history_records.extend(self.compute_deferred_records(&state));
             let missing_heights = self.get_missing_heights(&store.logs.history);
             // The highest comes first, so that each write joins the segment of the previous one.
             (history_records.iter().rev())
@@ -124,27 +118,11 @@ impl StoredChain {
         if !self.is_archive() {
             return HeightSet::new();
         }
-        let (source_height, version_2_height) =
-            (self.find_version1_history_source(), self.get_version_2_height().0);
-        let find_source = |height: u64| match height <= source_height {
-            true => source_height,
-            false => height.max(version_2_height),
-        };
+        let find_source = self.map_record_sources();
         let mut heights = self.get_missing_heights(&self.store.logs.results);
         for gap in self.get_missing_heights(&self.store.logs.history) {
             heights.insert(find_source(*gap.start())..=find_source(*gap.end()));
         }
         heights
-    }
-
-    /// Returns the height whose execution yields the history records of protocol version 1 up to it: the
-    /// first of version 2, or else the highest one below whose block is stored.
-    fn find_version1_history_source(&self) -> u64 {
-        let height = self.get_version_2_height().0;
-        self.get_missing_block_heights().get(&height).map_or(height, |gap| gap.start() - 1)
-    }
-
-    fn get_version_2_height(&self) -> Height {
-        self.head.read_state().membership.get_version_2_height()
     }
 }

@@ -3,32 +3,48 @@
 use std::sync::Arc;
 
 use dervanta_api::{Access, ReadResult};
-use dervanta_types::{GroupKey, Height, HistoryRecord};
+use dervanta_crypto::BlsSignature;
+use dervanta_types::{GroupKey, Height, HistoryRecord, compute_randomness, select_group_index};
 use parking_lot::Mutex;
 
-use super::ProofService;
-use crate::HistoryReader;
+use crate::{ChainHead, HistoryReader};
 
 /// The highest height that has been scanned, and the records up to it that change a key.
 #[derive(Default)]
-pub(crate) struct Version1Keys(Mutex<(Height, Vec<Arc<HistoryRecord>>)>);
+pub(crate) struct UnrecordedGroups(Mutex<(Height, Vec<Arc<HistoryRecord>>)>);
 
-impl ProofService {
-    /// Returns the keys that were active after `height`, ascending by ID.
-    pub(crate) fn list_version1_keys(
+impl UnrecordedGroups {
+    /// Returns the group that the `beacon` of `height` selects. Height 0 has no beacon.
+    pub fn select_group(
         &self,
+        head: &ChainHead,
+        reader: &HistoryReader,
+        (height, beacon): (Height, Option<&BlsSignature>),
+        access: Access,
+    ) -> ReadResult<GroupKey> {
+        // A beacon selects among the groups that were active before its block.
+        let keys =
+            self.list_active_keys(head, reader, height.get_previous().unwrap_or_default(), access)?;
+        let randomness = compute_randomness(&head.get_genesis().chain_id, beacon);
+        Ok(keys[select_group_index(&randomness, keys.len())])
+    }
+
+    /// Returns the keys that were active after `height`, ascending by ID.
+    fn list_active_keys(
+        &self,
+        head: &ChainHead,
         reader: &HistoryReader,
         height: Height,
         access: Access,
     ) -> ReadResult<Vec<GroupKey>> {
-        let state = self.head.read_state();
+        let state = head.read_state();
         // The state keeps a retired group's term for the evidence period, and version 1 kept all.
         let age = state.tip.height.0.saturating_sub(height.0);
         if state.tip.version > 1 && age > state.get_parameters().evidence_period {
             drop(state);
             access.require_disk()?;
-            let genesis_keys = &self.genesis.header.group_keys;
-            return self.version1_keys.list_active_keys(reader, genesis_keys, height);
+            let genesis_keys = &head.get_genesis().header.group_keys;
+            return self.scan_active_keys(reader, genesis_keys, height);
         }
         let terms = state.membership.get_group_terms().iter().filter(|term| {
             term.activation_height <= height
@@ -38,11 +54,9 @@ impl ProofService {
         keys.sort_by_key(|key| key.group_id);
         Ok(keys)
     }
-}
 
-impl Version1Keys {
-    /// Returns the keys that were active after `height`, ascending by ID. It reads each record once.
-    fn list_active_keys(
+    /// Performs [`Self::list_active_keys`] on the history. It reads each record once.
+    fn scan_active_keys(
         &self,
         reader: &HistoryReader,
         genesis_keys: &[GroupKey],

@@ -3,13 +3,14 @@
 //! A BLS signature is unique for its key and message. The history fixes both, so a beacon stays
 //! verifiable however long ago its group retired.
 
+mod version1;
+
 use std::time::Duration;
 
 use dervanta_crypto::BlsSignature;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use crate::VerificationError as Error;
@@ -18,9 +19,6 @@ use crate::{
     Client, ClientError, EventFilter, NodeClient, NodeError, VerifiedBeacon, VerifiedState,
     Verifier,
 };
-
-/// Maximum number of headers of protocol version 1 that are requested at once.
-const MAX_CONCURRENT_HEADER_COUNT: usize = 16;
 
 impl Verifier {
     /// Checks that `beacon` has `height`, and that the group which the previous beacon selected
@@ -121,18 +119,11 @@ fn verify_inputs(
     let HistoryBlock::Recorded(block) = history.leaf.block else {
         return Err(Error::MissingField("recorded block"));
     };
-    let Some(first_header) = headers.first() else {
-        check_height(height, entry_height.get_next())?;
-        return Ok((block.beacon, block.group));
-    };
-    headers.iter().rev().try_fold(block.block_id, get_verified_parent_id)?;
-    check_height(height, first_header.height)?;
-    if first_header.beacon != beacon.signature {
-        return Err(Error::InvalidBeacon { height, field: "signature" });
+    if !headers.is_empty() {
+        return version1::verify_inputs(block.block_id, headers, beacon);
     }
-    // Nobody can find a second key or message that the true signature verifies under.
-    let group = GroupKey { group_id: beacon.group_id, public_key: beacon.group_public_key };
-    Ok((parse_previous_beacon(beacon)?, group))
+    check_height(height, entry_height.get_next())?;
+    Ok((block.beacon, block.group))
 }
 
 fn parse_previous_beacon(beacon: &BeaconResponse) -> Result<BlsSignature, Error> {
@@ -143,12 +134,6 @@ fn parse_previous_beacon(beacon: &BeaconResponse) -> Result<BlsSignature, Error>
 /// Returns the height after whose block the signer of the beacon of `height` is selected.
 pub fn get_beacon_key_height(height: Height) -> Height {
     Height(height.0.saturating_sub(2))
-}
-
-/// Returns the parent ID of `header`, if that has `block_id` and protocol version 1.
-fn get_verified_parent_id(block_id: BlockId, header: &Header) -> Result<BlockId, Error> {
-    let is_linked = header.version == 1 && header.compute_id() == block_id;
-    if is_linked { Ok(header.parent_id) } else { Err(Error::DisconnectedHeader(header.height)) }
 }
 
 impl Client {
@@ -240,20 +225,10 @@ impl Client {
             return Ok(Some((root, BeaconProof { history, headers: Vec::new() })));
         };
         let (_, history) = self.fetch_history_entry(node, last_height, Some(root)).await?;
-        let HistoryBlock::Recorded(BlockRecord { mut block_id, .. }) = history.leaf.block else {
+        let HistoryBlock::Recorded(BlockRecord { block_id, .. }) = history.leaf.block else {
             return Err(Error::MissingField("recorded block").into());
         };
-        // Each header is verified as it arrives, so a node cannot fill the memory with false ones.
-        let mut blocks = stream::iter((height.0..=last_height.0).rev())
-            .map(|height| node.get_block(Height(height)))
-            .buffered(MAX_CONCURRENT_HEADER_COUNT);
-        let mut headers = Vec::new();
-        while let Some(block) = blocks.try_next().await? {
-            let header = block.header.ok_or(Error::MissingField("header"))?;
-            block_id = get_verified_parent_id(block_id, &header)?;
-            headers.push(header);
-        }
-        headers.reverse();
+        let headers = version1::fetch_headers(node, height, (last_height, block_id)).await?;
         Ok(Some((root, BeaconProof { history, headers })))
     }
 }
