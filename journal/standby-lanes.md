@@ -30,8 +30,13 @@ Account transactions no longer go to proposers, and proposers no longer [wait fo
 | --- | --- | --- | --- | --- | --- |
 | `ed399e11` | 5 s | 6.9 s | 4.5 / 7.5 s | 98.9% | 1.35 |
 | `ed399e11` | 500 ms | 4.5 s | 3.0 / 6.2 s | 98.9% | 1.55 |
+| `5e71733f` | 500 ms | 5.0 s | 2.5 / 4.3 s | 98.9% | 1.57 |
 
-The goals are 12 s and 5 s. With short rounds a height took 1.4 s, and over a third of the batches' bytes were pulled, probably because paused nodes still count as gateways.
+The goals are 12 s and 5 s. In the second row a height took 1.4 s, and over a third of the batches' bytes were pulled, probably because paused nodes still count as gateways. The third also has collectors that replace silent ones.
+
+In `dervanta-simulate study latency --minority chosen-producers`, the attacker also pauses standby producers. With 100 validators and seed 0 at `5e71733f`, the simulated p99 is 3.1 s with 500 ms rounds and 6.3 s with 5 s rounds. If half of the 30% censor instead, it is 3.9 s and 8.7 s.
+
+Killing 4 of 14 nodes at 12,000 tx/s had given an infinite p99 in two of four runs. At `ed399e11` it gave 2.9 s with resets. Silent crashes gave an infinite p99 once, with 1.6% unanswered and heights of 1.7 s, and 3.0 s once. Three silent runs at `5e71733f` gave 2.8 to 2.9 s. The cause of the bad run is unknown.
 
 ## What failed
 
