@@ -65,6 +65,7 @@ export {
 export type { ChainParameters, Genesis, PreviousChainEnd } from './schema/genesis.js';
 export { MAX_PRIZE_COUNT, MAX_WINNER_COUNT } from './schema/draw.js';
 export { MAX_NAME_BYTES } from './schema/ledger.js';
+export { isUnsupported } from './network/read-failures.js';
 export type { Listing } from './schema/listing.js';
 export type {
   Draw,

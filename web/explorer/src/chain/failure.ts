@@ -1,7 +1,14 @@
-import { ClientError, DervantaError, FormatError, VerificationError } from '@dervanta/sdk';
+import {
+  ClientError,
+  DervantaError,
+  FormatError,
+  VerificationError,
+  isUnsupported,
+} from '@dervanta/sdk';
 
 /** The causes of a failed read that a page distinguishes. */
 export type FailureKind =
+  | 'unsupported'
   | 'absent'
   | 'unknown'
   | 'not_final'
@@ -49,6 +56,7 @@ export function getRootCause(error: unknown): unknown {
 }
 
 export function classifyFailure(error: unknown): FailureKind {
+  if (isUnsupported(error)) return 'unsupported';
   if (error instanceof ClientError && error.code === 'not_found') return 'absent';
   const cause = getRootCause(error);
   if (cause instanceof ClientError && cause.code === 'checkpoint_unavailable')

@@ -42,6 +42,11 @@ const APPEARANCE_BY_KIND: Record<FailureKind, { tone: Tone; title: string; text?
     title: 'Check the clock of your device',
     text: 'It is over an hour behind the chain, so your browser cannot tell which keys are current. If your clock is right, the chain’s is wrong: try again later.',
   },
+  unsupported: {
+    tone: 'neutral',
+    title: 'Not supported',
+    text: 'The nodes report that this uses a feature that the site cannot show, such as an asset or fixed odds.',
+  },
   invalid_input: { tone: 'neutral', title: 'Invalid request' },
   false_answer: { tone: 'danger', title: 'Verification failed' },
   unavailable: {

@@ -8,12 +8,11 @@ import {
   redactUrl,
   ResponseError,
 } from '../errors.js';
-import { isUnknownName } from '../schema/codec.js';
 import { NODE_STATUS } from '../schema/api.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 import { ReadAttempts } from './read-attempts.js';
-import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
+import { isDataAbsent, isNodeIncapable, isUnsupported, ReadFailures } from './read-failures.js';
 import { ReceiptPoller } from './receipt-poller.js';
 import { RegionProbe } from './region-probe.js';
 import { surveyNodes } from './survey.js';
@@ -220,7 +219,11 @@ export class Endpoints {
           deadline.signal.throwIfAborted();
           const error = requireNodeFault(thrown);
           this.#recordReadError(node, error);
-          if (isNodeIncapable(error) || PERMANENT_CODES.includes(error.code)) {
+          if (
+            isNodeIncapable(error) ||
+            isUnsupported(error) ||
+            PERMANENT_CODES.includes(error.code)
+          ) {
             rotation.excludeNode(node, error);
           } else if (isDataAbsent(error)) missingCount++;
           failures.recordError(node, error);
@@ -287,7 +290,7 @@ export class Endpoints {
   #recordReadError(node: Endpoint, error: DervantaError): void {
     if (error.code === 'not_indexed')
       node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
-    else if (!isNodeIncapable(error) && !isDataAbsent(error) && !isUnknownName(error.cause))
+    else if (!isNodeIncapable(error) && !isDataAbsent(error) && !isUnsupported(error))
       this.recordFailure(node, error);
   }
 }

@@ -1,6 +1,7 @@
 /** The failures of one read, and the one among them that the read reports. */
 
 import { type DervantaError, NodeError, ResponseError, VerificationError } from '../errors.js';
+import { isUnknownName } from '../schema/codec.js';
 
 /** The answers by which a node says that it cannot serve a request that another node may serve. */
 const INCAPABLE_CODES = ['pruned', 'not_indexed'];
@@ -15,6 +16,12 @@ export function isNodeIncapable({ code }: DervantaError): boolean {
 /** Returns whether the node says that the data does not exist, as a healthy node also may. */
 export function isDataAbsent({ code }: DervantaError): boolean {
   return ABSENT_CODES.includes(code);
+}
+
+/** Returns whether a read failed because its answer has a variant that this SDK cannot decode. */
+export function isUnsupported(error: unknown): boolean {
+  if (error instanceof NodeError) return isUnknownName(error.cause);
+  return error instanceof Error && isUnsupported(error.cause);
 }
 
 /** The most informative error of each node. */
