@@ -60,7 +60,7 @@ Simulated with `study latency --minority chosen-...`: eight regions, 100 transac
 
 With short rounds, only a role that outlasts a height is worth a victim. The run against producers and aggregators at 128 validators has no figure, because one transaction expired. Its probable cause is the study's client, which submits to one node that the attacker can then pause for good.
 
-On 32 real processes, with 9 victims, 500 ms rounds and 1,500 tx/s on a busy machine, one run of each class gave 3.3 to 4.0 s. **Aggregators gave 5.2 s, which misses the target.** The suspected cause is an aggregator's wait of `D / 2` for half of its row, twice in each height.
+On 32 real processes, with 9 victims, 500 ms rounds and 1,500 tx/s on a busy machine, one run of each class gave 3.3 to 4.0 s. **Aggregators gave 5.2 s, which misses the target.** The suspected cause is an aggregator's wait of `D / 2` for half of its row, twice in each height. On `c97e9362`, which still has that wait, aggregators gave 3.4 s, but **producers and proposers together gave 5.47 s**, for an unknown reason.
 
 ## What remains
 
