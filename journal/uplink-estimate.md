@@ -26,3 +26,16 @@ A busy processor also delays pongs, so a burst only distinguishes rates below 50
 ## Dialability
 
 The absence of inbound connections proves nothing, because a restarted node usually dials all its neighbours before they redial it. It therefore asks them to dial. They stop after the handshake's first exchange, since a complete one would replace the working connection.
+
+## The mixed fleet
+
+The p99 in seconds, on 32 emulated nodes at 3,000 tx/s with epochs of 10 s, on a shared machine. Each row is one run, in which 6 nodes crash.
+
+| Rounds | Commit | Crashes | Healthy | First 35 s | Next 25 s | Late packets, at most |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500 ms | `4468ef83` | With resets | 1.91 | 2.90 | 2.34 | 0.5% |
+| 500 ms | `c97e9362` | Silent | 1.57 | 2.24 | 2.31 | 0.5% |
+| 5 s | `4468ef83` | With resets | 6.51 | 6.35 | 6.51 | 4.9% |
+| 5 s | `c97e9362` | Silent | 6.23 | 8.16 | 6.25 | 9.1% |
+
+In the second run the slow nodes last declared 15 to 33. Among 14 nodes with 100 Mbit/s at 15,000 tx/s, none lowered its capacity.
