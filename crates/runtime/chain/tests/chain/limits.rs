@@ -87,6 +87,29 @@ async fn refuses_submissions_beyond_the_verification_queue() {
 }
 
 #[tokio::test]
+async fn refuses_submissions_while_earlier_ones_wait_for_a_thread() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let (release_sender, release_receiver) = std::sync::mpsc::channel::<()>();
+    let release_receiver = parking_lot::Mutex::new(release_receiver);
+    fixture.options.verification_pool.spawn_broadcast(move |_| _ = release_receiver.lock().recv());
+    let mut submissions = JoinSet::new();
+    let first_result = loop {
+        assert!(submissions.len() < 500, "500 submissions wait, and none is refused");
+        let (api, transaction) = (node.api.clone(), fixture.sign_transfer(0, 5, 1));
+        submissions.spawn(async move { api.submit_transactions(&[transaction]).await });
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        if let Some(result) = submissions.try_join_next() {
+            break result.unwrap();
+        }
+    };
+    assert_eq!(first_result, Err((429, Overloaded)));
+    drop(release_sender);
+    assert!(submissions.join_all().await.iter().any(Result::is_ok));
+    assert!(node.api.submit_transactions(&[fixture.sign_transfer(0, 5, 2)]).await.is_ok());
+}
+
+#[tokio::test]
 async fn closes_incomplete_requests_and_frees_their_connections() {
     let mut fixture = Fixture::new();
     fixture.limits.header_timeout = Duration::from_millis(500);
