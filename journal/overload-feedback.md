@@ -42,7 +42,7 @@ The HTTP threads took 0.27 of a node's 0.48 core, against 0.12 of 0.37.
 
 In those runs the uplinks fell from 100 to 30 Mbit/s after the nodes had measured them, and in the last, half of the nodes never noticed. `plans/overload.toml` has 30 Mbit/s from the start, and a partition of 20 s. With up to 9% late packets, its p99 was 2.08 s from 25 s after the heal, and 1.84 s from 25 s after a burst of 15,000 tx/s, whose goodput was 10,000. Nodes received at most 1.35 bytes for each block byte in a phase with blocks.
 
-With 5 s rounds, the same partition left a p99 of 6.8 s. A third of the transactions then still got a 429, probably while a block's receipts were being sent. At `08969709` with the clients' backoff disabled, it left 1.60 s, as before the partition.
+With 5 s rounds, the same partition left a p99 of 6.8 s. A third of the transactions then still got a 429, probably while a block's receipts were being sent. At `08969709` with the clients' backoff disabled, it left 1.60 s, as before the partition. With backoff but without the pacing of responses, it left 12.6 s, and uplinks dropped 8% of the packets.
 
 `tests/data_path/recovery.rs` of the lanes simulates clients that never back off. Without one change at a time:
 
