@@ -76,6 +76,9 @@ struct StoredBlock {
     views: BTreeSet<View>,
 }
 
+/// Boxed because ascending insertions leave half of a B-tree's slots empty.
+type ViewCertificate = Box<(Certificate, Option<BlsSignature>)>;
+
 /// What the log holds about one height.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct HeightSafety {
@@ -83,14 +86,14 @@ pub(crate) struct HeightSafety {
     pub proposed_view: Option<View>,
     pub commit_certificate: Option<Certificate>,
     /// Prepare and skip certificates, each with its notarization if it needs one.
-    certificates: BTreeMap<(View, VoteKind), (Certificate, Option<BlsSignature>)>,
+    certificates: BTreeMap<(View, VoteKind), ViewCertificate>,
     blocks: BTreeMap<BlockId, StoredBlock>,
 }
 
 impl HeightSafety {
     /// Returns a prepare or skip certificate.
     pub fn get_certificate(&self, view: View, kind: VoteKind) -> Option<Artifact> {
-        let (certificate, notarization) = self.certificates.get(&(view, kind))?.clone();
+        let (certificate, notarization) = self.certificates.get(&(view, kind))?.as_ref().clone();
         Some(Artifact::from_certificate(certificate, notarization))
     }
 
@@ -132,7 +135,7 @@ impl HeightSafety {
     ) {
         let Vote { view, kind, .. } = certificate.vote;
         self.finality.record_certificate(view, kind);
-        self.certificates.insert((view, kind), (certificate, notarization));
+        self.certificates.insert((view, kind), Box::new((certificate, notarization)));
         if kind == VoteKind::Skip {
             // No block is final in a skipped view, and this certificate justifies proposing
             // without its block. Dropping the bodies keeps a long pause from filling the log.
@@ -144,7 +147,7 @@ impl HeightSafety {
     }
 
     fn append_records(&self, height: Height, records: &mut Vec<SafetyRecord>) {
-        for (certificate, notarization) in self.certificates.values().cloned() {
+        for (certificate, notarization) in self.certificates.values().map(Box::as_ref).cloned() {
             records.push(SafetyRecord::from_certificate(certificate, notarization));
         }
         for StoredBlock { block, views } in self.blocks.values() {

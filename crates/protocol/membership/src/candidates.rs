@@ -60,7 +60,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use dervanta_types::encoding::{decode, encode};
+    use dervanta_types::encoding::{decode_prefix, encode};
     use dervanta_types::{AccountId, Parameters};
 
     use super::*;
@@ -76,7 +76,7 @@ mod tests {
         let parameters = Parameters { group_count: 2, ..Parameters::default() };
         let ceremony = Ceremony::new(parameters, registrations.collect(), 1).unwrap();
         let membership = run_local_ceremony(ceremony, &identities, drop).unwrap().membership;
-        let mut state: State = decode(&encode(&membership)).unwrap();
+        let mut state: State = decode_prefix(&encode(&membership)).unwrap();
         state.churn.exit_queue = vec![ValidatorId(6), ValidatorId(2)];
         state.version_2_height = Height(1);
         for (index, expected) in [(0, None), (1, Some(ValidatorId(6)))] {
