@@ -65,13 +65,14 @@ impl ValidatorKeys for BlsValidatorKeys {
 }
 
 /// The keys of a group.
-pub(crate) struct BlsGroupKeys {
+pub struct BlsGroupKeys {
     group_key: VerifyingKey,
     threshold: usize,
     member_keys: Option<Arc<MemberKeys>>,
 }
 
 impl BlsGroupKeys {
+    /// `member_keys` is present if the local validator is a member of `group`.
     pub fn new(group: &Group, member_keys: Option<Arc<MemberKeys>>) -> Self {
         Self {
             group_key: VerifyingKey::decode_trusted(&group.public_key).expect(KEYS_ARE_VALID),

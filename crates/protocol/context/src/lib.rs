@@ -11,7 +11,7 @@ mod validator_sets;
 
 pub use admission::find_admission;
 pub use height_context::{ContextBuilder, describe_tip};
-pub use keys::IdentitySigner;
+pub use keys::{BlsGroupKeys, IdentitySigner};
 pub use member_keys::{MemberKeyCache, MemberKeys};
 pub use overlay::{build_overlay, find_local_id};
 pub use tip::TipBuilder;
