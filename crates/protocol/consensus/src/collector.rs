@@ -22,6 +22,9 @@ struct RowAggregate {
 #[derive(Default)]
 struct Tally {
     rows: BTreeMap<usize, BTreeMap<ValidatorId, RowAggregate>>,
+    /// An upper bound on the signers of the largest aggregate of each row, so that a poll below the
+    /// quorum visits no row.
+    max_signer_count: usize,
     has_changed: bool,
     /// Whether the largest aggregate of each row has been verified.
     is_count_verified: bool,
@@ -42,13 +45,13 @@ impl Tally {
         vote: Vote,
     ) -> Option<Certificate> {
         let keys = validators.get_keys();
-        loop {
+        while self.max_signer_count >= validators.get_quorum() {
             self.remove_banned_aggregates(env);
-            let largest: Vec<_> = self.iter_largest().map(|(_, aggregate)| &*aggregate).collect();
-            let signer_count: usize = largest.iter().map(|held| held.positions.len()).sum();
-            if signer_count < validators.get_quorum() {
-                return None;
+            self.max_signer_count = self.iter_largest().map(|(_, held)| held.positions.len()).sum();
+            if self.max_signer_count < validators.get_quorum() {
+                break;
             }
+            let largest: Vec<_> = self.iter_largest().map(|(_, aggregate)| &*aggregate).collect();
             let signers = largest.iter().flat_map(|held| held.positions.iter().copied()).collect();
             let signatures: Vec<_> = largest.iter().map(|held| held.signature).collect();
             if let Some(signature) = keys.aggregate_votes(&signatures) {
@@ -59,9 +62,10 @@ impl Tally {
             }
             // Valid aggregates have an invalid sum only if the keys of a whole quorum cancel.
             if !self.ban_invalid_senders(env, validators, vote) {
-                return None;
+                break;
             }
         }
+        None
     }
 
     /// Bisects the largest aggregates, and returns whether that has banned a sender. None counts as
@@ -147,6 +151,8 @@ impl Collector {
         let tally = self.tallies.entry(vote).or_default();
         let aggregates = tally.rows.entry(row).or_default();
         if aggregates.get(&sender).is_none_or(|held| held.positions.len() < positions.len()) {
+            let largest_count = aggregates.values().map(|held| held.positions.len()).max();
+            tally.max_signer_count += positions.len().saturating_sub(largest_count.unwrap_or(0));
             aggregates.insert(sender, RowAggregate { positions, signature, is_verified: false });
             (tally.has_changed, tally.is_count_verified) = (true, false);
         }
