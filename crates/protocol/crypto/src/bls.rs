@@ -1,6 +1,7 @@
 //! BLS signatures and multisignatures on BLS12-381, with signatures in G1 and keys in G2.
 
 use std::fmt;
+use std::sync::{Arc, Mutex};
 
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
@@ -177,13 +178,30 @@ pub fn aggregate_signatures<'a>(
     Some(BlsSignature(sum.to_compressed()))
 }
 
+/// The sum of some keys of a [`KeySet`].
+#[derive(Debug)]
+struct KeySum {
+    has_signed: Vec<bool>,
+    point: G2Affine,
+}
+
+/// The points that a sum adds, and those that it subtracts.
+#[derive(Default)]
+struct Terms<'a> {
+    added: Vec<&'a G2Affine>,
+    subtracted: Vec<&'a G2Affine>,
+}
+
 /// An ordered list of decompressed keys, for the verification of multisignatures.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct KeySet {
     keys: Vec<G2Affine>,
     /// The sums of the keys whose indices agree modulo the square root of their number. Those are
     /// the rows of the overlay's grid, and a certificate mostly has all of a row or none.
     row_sums: Vec<G2Affine>,
+    /// The newest sum of more than half of the keys. While many validators are down, every row has
+    /// gaps, but consecutive certificates have nearly the same signers.
+    last_majority: Mutex<Option<Arc<KeySum>>>,
 }
 
 impl KeySet {
@@ -205,7 +223,11 @@ impl KeySet {
     fn from_points(keys: Vec<G2Affine>) -> Self {
         let row_count = keys.len().isqrt();
         let sum_row = |row| sum_g2(keys[row..].iter().step_by(row_count)).into();
-        Self { row_sums: (0..row_count).map(sum_row).collect(), keys }
+        Self {
+            row_sums: (0..row_count).map(sum_row).collect(),
+            keys,
+            last_majority: Mutex::default(),
+        }
     }
 
     /// Returns whether `signature` aggregates one vote on `message` from each signer.
@@ -225,22 +247,57 @@ impl KeySet {
                 .verify_vote(scheme, message, signature)
     }
 
-    /// In each row, adds up the signers or subtracts the non-signers, whichever are fewer.
+    /// Starts from the row sums or from the last majority, whichever needs fewer terms.
     fn sum_keys(&self, signer_indices: &[usize]) -> G2Projective {
+        if signer_indices.len() <= self.row_sums.len() {
+            return sum_g2(signer_indices.iter().map(|&index| &self.keys[index]));
+        }
         let mut has_signed = vec![false; self.keys.len()];
         signer_indices.iter().for_each(|&index| has_signed[index] = true);
-        let (mut added_keys, mut subtracted_keys) = (Vec::new(), Vec::new());
-        for (row, row_sum) in self.row_sums.iter().enumerate() {
-            let indices = (row..self.keys.len()).step_by(self.row_sums.len());
-            let (signers, others): (Vec<_>, Vec<_>) = indices.partition(|&index| has_signed[index]);
-            if signers.len() <= others.len() {
-                added_keys.extend(signers.into_iter().map(|index| &self.keys[index]));
-            } else {
-                added_keys.push(row_sum);
-                subtracted_keys.extend(others.into_iter().map(|index| &self.keys[index]));
+        let lock_majority = || self.last_majority.lock().expect("no holder of the lock panics");
+        let base = lock_majority().clone();
+        let changes = base.as_deref().map(|base| self.list_changed_terms(base, &has_signed));
+        let Terms { added, subtracted } =
+            (changes.into_iter().chain([self.list_row_terms(&has_signed)]))
+                .min_by_key(|terms| terms.added.len() + terms.subtracted.len())
+                .unwrap_or_default();
+        let sum = sum_g2(added) - sum_g2(subtracted);
+        if 2 * signer_indices.len() > self.keys.len() {
+            let majority = Arc::new(KeySum { has_signed, point: sum.into() });
+            *lock_majority() = Some(majority);
+        }
+        sum
+    }
+
+    fn list_changed_terms<'a>(&'a self, base: &'a KeySum, has_signed: &[bool]) -> Terms<'a> {
+        let mut terms = Terms { added: vec![&base.point], subtracted: Vec::new() };
+        for (key, change) in self.keys.iter().zip(base.has_signed.iter().zip(has_signed)) {
+            match change {
+                (false, true) => terms.added.push(key),
+                (true, false) => terms.subtracted.push(key),
+                _ => {}
             }
         }
-        sum_g2(added_keys) - sum_g2(subtracted_keys)
+        terms
+    }
+
+    /// In each row, adds up the signers or subtracts the non-signers, whichever are fewer.
+    fn list_row_terms(&self, has_signed: &[bool]) -> Terms<'_> {
+        let mut terms = Terms::default();
+        for (row, row_sum) in self.row_sums.iter().enumerate() {
+            let cells =
+                self.keys[row..].iter().zip(&has_signed[row..]).step_by(self.row_sums.len());
+            let iter_keys = |is_signer| {
+                cells.clone().filter(move |cell| *cell.1 == is_signer).map(|cell| cell.0)
+            };
+            if 2 * iter_keys(true).count() <= cells.len() {
+                terms.added.extend(iter_keys(true));
+            } else {
+                terms.added.push(row_sum);
+                terms.subtracted.extend(iter_keys(false));
+            }
+        }
+        terms
     }
 }
 
@@ -253,7 +310,8 @@ mod tests {
         let keys: Vec<_> =
             (0..10).map(|seed| SecretKey::from_seed(&[seed; 32]).get_public_key()).collect();
         let key_set = KeySet::decode_trusted(&keys).unwrap();
-        for subset in 0..1 << keys.len() {
+        // Consecutive subsets are similar in the first pass, and unrelated in the second.
+        for subset in (0..1024).chain((0..1024).map(|index| index * 619 % 1024)) {
             let indices: Vec<_> =
                 (0..keys.len()).filter(|index| subset >> index & 1 == 1).collect();
             let expected = sum_g2(indices.iter().map(|&index| &key_set.keys[index]));

@@ -80,11 +80,11 @@ impl Fixture {
             .collect()
     }
 
-    /// Returns a certificate with the first validators of each row, which has the costliest key sum.
-    pub fn create_certificate(&self, vote: Vote) -> Certificate {
-        let quorum = self.context.validators.get_quorum();
-        let signature = aggregate_signatures(&self.sign_votes(vote)[..quorum]).unwrap();
-        Certificate { vote, signers: (0..quorum).collect(), signature }
+    pub fn create_certificate(&self, vote: Vote, signers: Bitmap) -> Certificate {
+        let votes = self.sign_votes(vote);
+        let signature =
+            aggregate_signatures(signers.iter_positions().map(|position| &votes[position]));
+        Certificate { vote, signers, signature: signature.unwrap() }
     }
 
     /// Returns a replica that is connected to its neighbours and has accepted `artifacts`.

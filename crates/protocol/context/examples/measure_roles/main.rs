@@ -9,7 +9,7 @@
 mod fixture;
 mod run;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
@@ -17,7 +17,7 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
 use crate::fixture::{CHAIN_ID, Fixture};
-use crate::run::{Arrival, Outcome, run_replica};
+use crate::run::{Arrival, Outcome, read_cpu_time, run_replica};
 
 const BLOCK_ID: BlockId = BlockId([1; 32]);
 const PREPARE: Vote = Vote { height: Height(1), view: View(0), kind: VoteKind::Prepare(BLOCK_ID) };
@@ -45,8 +45,8 @@ fn sample_fraction(domain: &'static str, id: ValidatorId) -> f64 {
     (Sampler::new(hash_value(domain, &id)).sample_below(1_000_000) + 1) as f64 / 1e6
 }
 
-fn sample_signing_time(id: ValidatorId) -> Duration {
-    MEAN_SIGNING_DELAY.mul_f64(sample_fraction("example/delay", id).ln().abs())
+fn sample_signing_time(step: &'static str, id: ValidatorId) -> Duration {
+    MEAN_SIGNING_DELAY.mul_f64(sample_fraction(step, id).ln().abs())
 }
 
 struct Benchmark {
@@ -97,7 +97,11 @@ impl Benchmark {
     }
 
     fn measure_collector(&self, role: &str, id: ValidatorId, arrivals: &[Arrival]) {
+        let (keys, positions) =
+            (self.fixture.context.validators.get_keys(), Vec::from_iter(0..self.votes.len()));
         let run_once = |charges_time| {
+            // Replaces the key sum of the previous repetition, which would make this one's free.
+            keys.verify_votes(&positions, &Hash::ZERO, &self.beacon);
             let Outcome { busy_time, sent_messages } = self.run_role(id, arrivals, charges_time);
             let result = sent_messages.iter().find(|sent| matches!(sent.1, Message::Artifact(..)));
             (result.expect("the collector has a result").0, busy_time)
@@ -115,9 +119,11 @@ impl Benchmark {
         let create_message = |share| Message::Share(Subject::Beacon(Height(2)), share);
         let shares = roles.group.members.iter().zip(self.fixture.sign_shares(&message));
         let arrivals = shares.filter_map(|(&id, share)| match scenario.get_behaviour(id) {
-            Scenario::Healthy => {
-                Some((sample_signing_time(id) + self.get_delay(id), id, create_message(share)))
-            }
+            Scenario::Healthy => Some((
+                sample_signing_time("example/share", id) + self.get_delay(id),
+                id,
+                create_message(share),
+            )),
             Scenario::Crashed => None,
             Scenario::Invalid => Some((self.get_delay(id), id, create_message(self.beacon))),
         });
@@ -128,14 +134,14 @@ impl Benchmark {
         );
     }
 
-    fn list_row_votes(&self, scenario: Scenario, row: usize) -> Vec<Arrival> {
+    fn list_row_votes(&self, scenario: Scenario, step: &'static str, row: usize) -> Vec<Arrival> {
         let voters = self
             .grid
             .iter_row(row)
             .map(|position| (self.fixture.get_ids()[position], self.votes[position]));
         Vec::from_iter(voters.filter_map(|(id, signature)| match scenario.get_behaviour(id) {
             Scenario::Healthy => {
-                Some((sample_signing_time(id), id, Message::Vote(PREPARE, signature)))
+                Some((sample_signing_time(step, id), id, Message::Vote(PREPARE, signature)))
             }
             Scenario::Crashed => None,
             Scenario::Invalid => Some((Duration::ZERO, id, Message::Vote(PREPARE, self.beacon))),
@@ -143,13 +149,14 @@ impl Benchmark {
     }
 
     /// Runs one aggregator of each row, and sends its reports from all of that row's aggregators.
-    fn measure_vote_path(&self, scenario: Scenario) {
+    /// Also returns the median CPU time of an aggregator.
+    fn list_row_sums(&self, scenario: Scenario, step: &'static str) -> (Vec<Arrival>, Duration) {
         let (ids, mut arrivals, mut busy_times) = (self.fixture.get_ids(), Vec::new(), Vec::new());
         for row in self.grid.iter_column(0) {
             let aggregators = self.get_vote_roles(ids[row]).aggregators;
             let mut outcome = self.run_role(
                 find_correct_id(&aggregators),
-                &self.list_row_votes(scenario, row),
+                &self.list_row_votes(scenario, step, row),
                 true,
             );
             outcome.sent_messages.retain(|sent| matches!(sent.1, Message::RowAggregate { .. }));
@@ -173,20 +180,33 @@ impl Benchmark {
             }
         }
         busy_times.sort_unstable();
-        println!("  aggregator: median CPU {:.1?}", busy_times[busy_times.len() / 2]);
-        self.measure_collector(
-            "vote collector",
-            find_correct_id(&self.get_vote_roles(ids[0]).collectors),
-            &arrivals,
-        );
+        (arrivals, busy_times[busy_times.len() / 2])
+    }
+
+    fn measure_vote_path(&self, scenario: Scenario) {
+        let id = find_correct_id(&self.get_vote_roles(ValidatorId(0)).collectors);
+        let steps =
+            ["example/prepare", "example/commit"].map(|step| self.list_row_sums(scenario, step));
+        println!("  aggregator: median CPU {:.1?}", steps[0].1);
+        self.measure_collector("vote collector", id, &steps[0].0);
+        self.measure_ordinary_validator(steps.map(|(arrivals, _)| {
+            let mut messages = self.run_role(id, &arrivals, false).sent_messages.into_iter();
+            let signers = messages.find_map(|(_, message)| match message {
+                Message::Artifact(_, Artifact::NotarizedCertificate(held, _)) => Some(held.signers),
+                _ => None,
+            });
+            signers.expect("the collector has a result")
+        }));
     }
 
     /// Measures the steps of a height whose cost depends on the number of validators.
-    fn measure_ordinary_validator(&self) {
-        let commit =
-            self.fixture.create_certificate(Vote { kind: VoteKind::Commit(BLOCK_ID), ..PREPARE });
+    fn measure_ordinary_validator(&self, [prepare_signers, commit_signers]: [Bitmap; 2]) {
+        let commit = self.fixture.create_certificate(
+            Vote { kind: VoteKind::Commit(BLOCK_ID), ..PREPARE },
+            commit_signers,
+        );
         let prepare = Artifact::NotarizedCertificate(
-            self.fixture.create_certificate(PREPARE),
+            self.fixture.create_certificate(PREPARE, prepare_signers),
             self.notarization.signature,
         );
         let mut context = Box::new(self.fixture.context.clone());
@@ -204,20 +224,19 @@ impl Benchmark {
                 Input::Executed(context.clone()),
             ];
             for (input, duration) in inputs.into_iter().zip(&mut durations) {
-                let start = Instant::now();
+                let start = read_cpu_time();
                 replica.handle_input(Now::default(), input);
                 let actions = replica.poll_actions(Now::default());
-                *duration = start.elapsed().min(*duration);
+                *duration = (read_cpu_time() - start).min(*duration);
                 assert!(!actions.iter().any(|action| matches!(action, Action::BanPeer { .. })));
             }
         }
-        println!("Any validator");
         for (step, duration) in
             ["beacon and roles", "prepare certificate", "commit certificate", "next height"]
                 .iter()
                 .zip(durations)
         {
-            println!("  {step}: CPU {duration:.2?}");
+            println!("  any validator, {step}: CPU {duration:.2?}");
         }
     }
 }
@@ -232,7 +251,6 @@ fn main() {
         std::env::args().skip(1).map(|text| text.parse().expect("arguments are integers"));
     let benchmark =
         Benchmark::new(arguments.next().unwrap_or(10_000), arguments.next().unwrap_or(5));
-    benchmark.measure_ordinary_validator();
     rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(|| {
         for scenario in [Scenario::Healthy, Scenario::Crashed, Scenario::Invalid] {
             println!("{scenario:?}");

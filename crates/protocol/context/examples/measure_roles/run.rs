@@ -1,10 +1,11 @@
 //! Runs a replica as a node with one core would, on a virtual clock.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use dervanta_consensus::{Action, Input, Message, Now, Replica};
 use dervanta_types::ValidatorId;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A node polls its replica after at most this many messages.
 const MAX_MESSAGES_PER_POLL: usize = 128;
@@ -26,7 +27,7 @@ pub fn run_replica(replica: &mut Replica, arrivals: &[Arrival], charges_time: bo
     queue.make_contiguous().sort_by_key(|arrival| arrival.0);
     let (mut time, mut outcome) = (Duration::ZERO, Outcome::default());
     while time < END_TIME {
-        let (now, start) = (Now { monotonic: time, ..Now::default() }, Instant::now());
+        let (now, start) = (Now { monotonic: time, ..Now::default() }, read_cpu_time());
         let due_count = queue.partition_point(|arrival| arrival.0 <= time);
         for (_, sender, message) in queue.drain(..due_count.min(MAX_MESSAGES_PER_POLL)) {
             replica.handle_input(now, Input::Message(sender, message));
@@ -42,7 +43,7 @@ pub fn run_replica(replica: &mut Replica, arrivals: &[Arrival], charges_time: bo
                 _ => {}
             }
         }
-        let duration = start.elapsed();
+        let duration = read_cpu_time() - start;
         outcome.busy_time += duration;
         time += duration * u32::from(charges_time);
         outcome.sent_messages.extend(messages.into_iter().map(|message| (time, message)));
@@ -51,4 +52,9 @@ pub fn run_replica(replica: &mut Replica, arrivals: &[Arrival], charges_time: bo
         time = time.max(next_times.min().unwrap_or(END_TIME));
     }
     outcome
+}
+
+/// Returns the CPU time of the calling thread.
+pub fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
