@@ -29,8 +29,9 @@ struct Tally {
 
 impl Tally {
     /// A quorum needs two thirds of the average row, so a sum of less than half of a row rarely
-    /// completes one. Each report costs a pairing here, and a message at every collector.
-    fn is_verification_due(&self, env: &mut Environment) -> bool {
+    /// completes one. Each report costs a pairing here, and a message at every collector. A backup or
+    /// volunteer gets votes only after a timeout, so it does not wait for half of its row.
+    fn is_verification_due(&self, env: &mut Environment, is_primary: bool) -> bool {
         if self.unverified_votes.is_empty() {
             return false;
         }
@@ -38,7 +39,7 @@ impl Tally {
         let is_large = 2 * voter_count > env.count_row_members();
         voter_count >= env.count_reachable_row_members()
             || (env.clock.has_reached(self.verification_deadline)
-                && (is_large || env.clock.has_reached(self.first_report_deadline)))
+                && (is_large || !is_primary || env.clock.has_reached(self.first_report_deadline)))
     }
 
     /// Adds the unverified votes to the sum, with one pairing check unless one is invalid.
@@ -152,7 +153,7 @@ impl Aggregator {
             if !is_plausible(vote, tally.signatures.len()) {
                 continue;
             }
-            let has_grown = tally.is_verification_due(env);
+            let has_grown = tally.is_verification_due(env, aggregators.is_primary(env.local_id));
             if has_grown {
                 tally.verify_votes(env, validators, vote);
             }

@@ -67,6 +67,26 @@ fn aggregator_reports_most_of_its_row_after_the_aggregation_interval() {
     assert_eq!(signer_count, Some(half + 1));
 }
 
+#[test]
+fn backup_aggregator_does_not_wait_for_half_of_its_row() {
+    let id = *get_vote_roles(ValidatorId(0)).aggregators.get_all_ids().last().unwrap();
+    let mut host = Host::new(id);
+    let kind = notarize_block(&mut host);
+    assert_eq!(
+        aggregate_votes_for(&mut host, &list_row_peers(id)[2..5], kind, SHORT_DELAY),
+        Some(3)
+    );
+}
+
+#[test]
+fn aggregator_bisects_its_row_for_an_invalid_vote() {
+    let (mut host, row_peers) = start_aggregator();
+    let (kind, liar) = (notarize_block(&mut host), row_peers[20]);
+    host.deliver_message(liar, Message::Vote(create_vote(kind), sign_vote(liar, VoteKind::Skip)));
+    assert_eq!(aggregate_votes(&mut host, &row_peers, kind), Some(row_peers.len() - 1));
+    assert!(get_pairing_count() <= 15, "pairing_count is {}", get_pairing_count());
+}
+
 /// A collector would ban the sender of the identity.
 #[test]
 fn aggregator_withholds_a_sum_of_votes_whose_keys_cancel() {
