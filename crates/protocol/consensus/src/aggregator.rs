@@ -12,6 +12,9 @@ use crate::environment::Environment;
 use crate::roles::VoteRoles;
 use crate::{Action, Grid, Message, ValidatorSet};
 
+/// Fewer new votes are not worth a report before the aggregation interval ends.
+const MIN_EARLY_REPORT_COUNT: usize = 8;
+
 #[derive(Default)]
 struct Tally {
     /// Every vote that has arrived, valid or not, by position.
@@ -37,7 +40,9 @@ impl Tally {
         }
         let voter_count = self.signatures.len();
         let is_large = 2 * voter_count > env.count_row_members();
-        voter_count >= env.count_reachable_row_members()
+        let missing_count = env.count_reachable_row_members().saturating_sub(voter_count);
+        missing_count == 0
+            || self.unverified_votes.len() >= MIN_EARLY_REPORT_COUNT.max(2 * missing_count)
             || (env.clock.has_reached(self.verification_deadline)
                 && (is_large || !is_primary || env.clock.has_reached(self.first_report_deadline)))
     }

@@ -68,6 +68,15 @@ fn aggregator_reports_most_of_its_row_after_the_aggregation_interval() {
 }
 
 #[test]
+fn aggregator_reports_two_thirds_of_the_outstanding_votes_at_once() {
+    let (mut host, row_peers) = start_aggregator();
+    let kind = notarize_block(&mut host);
+    let signer_counts = [0..26, 26..27, 27..35, 35..36, 36..39]
+        .map(|range| aggregate_votes_for(&mut host, &row_peers[range], kind, Duration::ZERO));
+    assert_eq!(signer_counts, [None, Some(27), None, Some(36), None]);
+}
+
+#[test]
 fn backup_aggregator_does_not_wait_for_half_of_its_row() {
     let id = *get_vote_roles(ValidatorId(0)).aggregators.get_all_ids().last().unwrap();
     let mut host = Host::new(id);
