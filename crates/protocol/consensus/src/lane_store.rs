@@ -64,6 +64,8 @@ pub(crate) struct LaneStore {
     /// By term and sequence number. The branches of an equivocation are in order of arrival.
     batches: BTreeMap<(TermId, u32), Vec<HeldBatch>>,
     equivocated_terms: BTreeSet<TermId>,
+    /// Whether the data path holds further batches, whose verification it has postponed.
+    pub has_deferred_batches: bool,
 }
 
 impl LaneStore {

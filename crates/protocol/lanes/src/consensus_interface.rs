@@ -19,6 +19,9 @@ pub enum LaneEvent {
     Equivocated(TermId),
     /// Replaces the verified entries that the local validator adds to its proposal of a height.
     ProposerBatch(Height, Arc<Batch>),
+    /// Whether the node holds batches whose verification it has postponed. A proposer gets them
+    /// within milliseconds of [`LaneRequest::SetProposers`].
+    VerificationDeferred(bool),
 }
 
 /// From the replica, or from the host, to the data path.
@@ -28,7 +31,7 @@ pub enum LaneRequest {
     Submit(Vec<(TransactionId, Entry)>),
     /// Stops routing entries.
     Withdraw(Vec<TransactionId>),
-    /// Pulls the missing batches of a proposal at once, and retries until the height is final.
+    /// Pulls and verifies the missing batches of a proposal at once, and retries until the height is final.
     FetchSegments {
         /// The lane segments of the proposal.
         segments: Vec<LaneSegment>,

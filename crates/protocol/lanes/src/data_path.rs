@@ -7,7 +7,7 @@ use dervanta_crypto::Hash;
 use dervanta_overlay::{Now, is_guest};
 use dervanta_types::{ChainId, ValidatorId};
 
-use crate::dissemination::{Dissemination, Report, RoundPhase};
+use crate::dissemination::{Dissemination, Report};
 use crate::environment::Environment;
 use crate::mempool::Mempool;
 use crate::standby::LocalTicket;
@@ -71,7 +71,6 @@ impl DataPath {
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
             Input::ExecutionStarted(height) => {
-                dissemination.verifier.phase = RoundPhase::Proposing;
                 mempool.set_execution_height(height);
             }
             Input::Executed { tip, included_ids } => {
@@ -112,7 +111,8 @@ impl DataPath {
             };
             env.actions.push(Action::Notify(event));
         }
-        let is_blocking = dissemination.poll_verification(env, mempool.awaits_entries(env));
+        let is_blocking =
+            dissemination.poll_verification(env, |env, batch| mempool.awaits_batch(env, batch));
         let previous_relays = env.fallback_relays.peers.clone();
         mempool.move_entries(env, !is_blocking);
         if env.fallback_relays.peers != previous_relays {
@@ -147,18 +147,19 @@ impl DataPath {
             LaneRequest::Submit(entries) => mempool.submit_entries(env, entries),
             LaneRequest::Withdraw(ids) => mempool.withdraw_entries(env, &ids),
             LaneRequest::FetchSegments { segments, holders, is_chosen } => {
+                dissemination.verifier.start_assembly();
                 for segment in segments {
                     dissemination.fetch_segment(env, segment, &holders, is_chosen);
                 }
             }
             LaneRequest::DeferVerification(height) => {
                 if height > env.tip.height {
-                    dissemination.verifier.phase = RoundPhase::Voting;
+                    dissemination.verifier.start_votes();
                 }
             }
             LaneRequest::RestoreBatches(batches) => dissemination.restore_batches(env, batches),
             LaneRequest::SetProposers { height, proposers } => {
-                dissemination.verifier.end_votes();
+                dissemination.verifier.start_view(proposers.contains(&env.tip.local_id));
                 mempool.set_proposers(env, height, proposers);
             }
             LaneRequest::SetFenceHeight(height) => mempool.set_fence_height(env, height),

@@ -219,8 +219,8 @@ impl Mailbox {
     /// Queues an event of the data path.
     pub fn post_lane_event(&self, event: LaneEvent) {
         let mut queues = self.queues.lock();
-        let is_urgent =
-            queues.is_awaiting_batches || !matches!(event, LaneEvent::BatchVerified(..));
+        let is_urgent = queues.is_awaiting_batches
+            || !matches!(event, LaneEvent::BatchVerified(..) | LaneEvent::VerificationDeferred(_));
         queues.local_events.push(Event::Input(ConsensusInput::Replica(Input::Lane(event))));
         drop(queues);
         if is_urgent {

@@ -176,10 +176,11 @@ impl Replica {
         self.is_member() && self.fence.is_final()
     }
 
-    /// Returns whether a known block lacks part of its body. Otherwise a verified lane batch needs no
-    /// poll of its own.
+    /// Returns whether a known block lacks part of its body, or the local proposal may wait for
+    /// batches. Otherwise a verified lane batch needs no poll of its own.
     pub fn is_awaiting_batches(&self) -> bool {
         self.round.blocks.values().any(|pending| pending.block.is_none())
+            || self.get_batch_deadline().is_some_and(|time| self.env.clock.get_time() < time)
     }
 
     /// Returns the content of the safety log, for compaction.
@@ -266,6 +267,9 @@ impl Replica {
                 self.round.own_batch = Some(batch);
             }
             LaneEvent::ProposerBatch(..) => {}
+            LaneEvent::VerificationDeferred(is_deferred) => {
+                self.lanes.has_deferred_batches = is_deferred
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Proposals: making and accepting them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_overlay::BanCause;
 use dervanta_types::{
@@ -54,6 +55,13 @@ impl Round {
 }
 
 impl Replica {
+    /// Returns until when the local proposal waits for the batches that the data path has deferred.
+    pub(super) fn get_batch_deadline(&self) -> Option<Duration> {
+        let slots = self.round.get_slots().filter(|_| self.lanes.has_deferred_batches)?;
+        slots.find_rank(self.env.local_id)?;
+        Some(slots.schedule.get_proposal_time(0) + self.env.timing.network_delay / 50)
+    }
+
     /// Proposes once the local rank's time has come, unless a better rank supersedes it.
     pub(super) fn propose_block(&mut self) {
         let Some(slots) = self.round.get_slots() else { return };
@@ -62,7 +70,9 @@ impl Replica {
             return;
         }
         let Some(rank) = self.round.find_local_rank(&mut self.env) else { return };
-        if !self.env.clock.has_reached(schedule.get_proposal_time(rank.index)) {
+        if !self.env.clock.has_reached(schedule.get_proposal_time(rank.index))
+            || self.get_batch_deadline().is_some_and(|time| !self.env.clock.has_reached(time))
+        {
             return;
         }
         let is_fresh = safety.finality.get_skip_floor() == View(0);

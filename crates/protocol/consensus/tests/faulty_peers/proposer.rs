@@ -113,3 +113,17 @@ fn proposal_omits_a_term_whose_producer_has_equivocated() {
     host.deliver_input(Input::Lane(LaneEvent::Equivocated(equivocated[0].header.term)));
     assert_eq!(run_until_proposal(&mut host).lanes, LaneSegment::from_batches(&batches).as_slice());
 }
+
+#[test]
+fn proposer_waits_briefly_for_deferred_batches() {
+    let is_proposal =
+        |message: &Message| matches!(message, Message::Artifact(_, Artifact::Proposal(_)));
+    for (is_still_deferred, delay_ms) in [(false, 0), (true, 10)] {
+        let mut host = Host::new(get_proposer(0));
+        host.deliver_input(Input::Lane(LaneEvent::VerificationDeferred(true)));
+        assert!(host.poll_messages(ROUND_INTERVAL, is_proposal).is_empty());
+        assert!(host.replica.is_awaiting_batches());
+        host.deliver_input(Input::Lane(LaneEvent::VerificationDeferred(is_still_deferred)));
+        assert!(!host.poll_messages(Duration::from_millis(delay_ms), is_proposal).is_empty());
+    }
+}

@@ -11,7 +11,7 @@ use dervanta_types::{
 };
 
 use super::term_log::{Link, Trace};
-use super::{Dissemination, Report, RoundPhase};
+use super::{Dissemination, Report};
 use crate::environment::Environment;
 use crate::{Action, Content};
 
@@ -38,7 +38,6 @@ impl Dissemination {
             return;
         }
         self.add_standby_term(env, segment.term);
-        self.verifier.phase = RoundPhase::Proposing;
         let fetch = self.fetches.entry(segment).or_default();
         fetch.is_chosen |= is_chosen;
         for &holder in holders.iter().filter(|&&holder| holder != env.tip.local_id) {

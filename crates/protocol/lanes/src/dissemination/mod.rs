@@ -29,7 +29,6 @@ use self::subscribers::Subscribers;
 use self::term_log::TermLog;
 use self::tree::Trees;
 use self::upload_budget::UploadBudget;
-pub(crate) use self::verifier::RoundPhase;
 use self::verifier::Verifier;
 use crate::environment::{Environment, UploadClass};
 use crate::limits::INCLUSION_DELAY_COUNT;
@@ -137,8 +136,12 @@ impl Dissemination {
     }
 
     /// Starts the verification that is due, and returns whether new entries should wait for it.
-    pub fn poll_verification(&mut self, env: &mut Environment, awaits_entries: bool) -> bool {
-        self.verifier.start_verification(env, &self.logs, awaits_entries);
+    pub fn poll_verification(
+        &mut self,
+        env: &mut Environment,
+        is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
+    ) -> bool {
+        self.verifier.start_verification(env, &self.logs, is_awaited);
         self.verifier.is_blocking(env)
     }
 

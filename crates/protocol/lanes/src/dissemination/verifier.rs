@@ -4,24 +4,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_types::{LaneBatchId, TermId};
+use dervanta_types::{LaneBatch, LaneBatchId, TermId};
 
 use super::term_log::TermLog;
-use crate::Action;
 use crate::environment::Environment;
 use crate::limits::INCLUSION_DELAY_COUNT;
+use crate::{Action, LaneEvent};
 
 /// More signatures in one verification save nothing.
 const TARGET_ENTRY_COUNT: usize = 4096;
 
 /// How soon the replica needs verified batches.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum RoundPhase {
+enum RoundPhase {
     /// By the round's end.
     #[default]
     Waiting,
-    /// At once.
-    Proposing,
+    /// At once, because a proposal names them.
+    Assembling,
     /// When the votes are over.
     Voting,
 }
@@ -38,17 +38,25 @@ pub(crate) struct Verifier {
     busy_time: Option<Duration>,
     /// Until when the verification in progress holds back the entries that the node forwards.
     blocking_deadline: Duration,
-    pub phase: RoundPhase,
+    phase: RoundPhase,
+    /// Whether the node is known to have no public rank in the current view.
+    is_unranked: bool,
+    /// Whether a view has started since the start of the last verification.
+    has_view_started: bool,
+    /// The value of the newest [`LaneEvent::VerificationDeferred`].
+    is_deferring: bool,
+    /// Whether the mempool awaits each due batch, as far as it has been asked.
+    awaited_batches: BTreeMap<LaneBatchId, bool>,
 }
 
 impl Verifier {
-    /// Starts a verification if one is due. `awaits_entries` states that the node has entries that
-    /// it sends or publishes unless a verified batch holds them.
+    /// Starts a verification if one is due. `is_awaited` returns whether a batch may hold an entry
+    /// that the node would otherwise send or publish.
     pub(super) fn start_verification(
         &mut self,
         env: &mut Environment,
         logs: &BTreeMap<TermId, TermLog>,
-        awaits_entries: bool,
+        is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
     ) {
         if self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay) {
             env.verification_overload_end = env.get_time() + 2 * env.limits.delay;
@@ -59,20 +67,33 @@ impl Verifier {
         let lists = logs.values().map(|log| log.list_due_batches(env));
         let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
         if due_batches.is_empty() {
-            return (self.due_time, self.busy_time) = (None, None);
+            (self.due_time, self.busy_time, self.has_view_started) = (None, None, false);
+            self.awaited_batches.clear();
+            return self.report_deferral(env, false);
         }
         let (now, short_delay) = (env.get_time(), env.limits.delay / 5);
         let due_time = *self.due_time.get_or_insert(now);
+        let awaits_entries = due_batches.iter().any(|(_, (id, batch))| {
+            *self.awaited_batches.entry(*id).or_insert_with(|| is_awaited(env, batch))
+        });
         let delay = if awaits_entries { short_delay } else { 2 * env.limits.delay };
         let entry_counts = due_batches.iter().map(|(_, (_, batch))| batch.payload.count_entries());
         let deadline = match self.phase {
-            RoundPhase::Waiting => compute_deadline(env, due_time).min(due_time + delay),
-            RoundPhase::Proposing => now,
+            RoundPhase::Waiting => {
+                let deadline = compute_deadline(env, due_time).min(due_time + delay);
+                // Late in a round, an unranked node needs a batch only when a proposal names it.
+                let may_wait = self.is_unranked && !self.has_view_started && !awaits_entries;
+                if may_wait { deadline.max(due_time + delay / 4) } else { deadline }
+            }
+            RoundPhase::Assembling => now,
             RoundPhase::Voting => due_time + delay / 4,
         };
         if entry_counts.sum::<usize>() < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
-            return;
+            self.has_view_started = false;
+            return self.report_deferral(env, true);
         }
+        self.has_view_started = false;
+        self.awaited_batches.clear();
         // Terms take turns, so that one term's backlog delays no other.
         due_batches.sort_by_key(|&(index, _)| index);
         let (mut batches, mut entry_count, due_count) = (Vec::new(), 0, due_batches.len());
@@ -96,11 +117,27 @@ impl Verifier {
         (self.phase, self.has_tip_advanced) = (RoundPhase::Waiting, true);
     }
 
-    /// Ends the deferral for the votes, because a view has started.
-    pub fn end_votes(&mut self) {
-        if self.phase == RoundPhase::Voting {
-            self.phase = RoundPhase::Proposing;
+    fn report_deferral(&mut self, env: &mut Environment, is_deferring: bool) {
+        if std::mem::replace(&mut self.is_deferring, is_deferring) != is_deferring {
+            env.actions.push(Action::Notify(LaneEvent::VerificationDeferred(is_deferring)));
         }
+    }
+
+    /// If the proposal is due, the node verifies what it holds now, which leaves little for the
+    /// proposal's arrival.
+    pub fn start_view(&mut self, has_public_rank: bool) {
+        if self.phase == RoundPhase::Voting {
+            self.phase = RoundPhase::Waiting;
+        }
+        (self.is_unranked, self.has_view_started) = (!has_public_rank, true);
+    }
+
+    pub fn start_assembly(&mut self) {
+        self.phase = RoundPhase::Assembling;
+    }
+
+    pub fn start_votes(&mut self) {
+        (self.phase, self.is_unranked) = (RoundPhase::Voting, true);
     }
 
     pub(super) fn finish_verification(

@@ -207,9 +207,9 @@ impl Mempool {
         self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
     }
 
-    /// Returns whether the node sends or publishes entries unless a verified batch holds them.
-    pub fn awaits_entries(&self, env: &Environment) -> bool {
-        !self.router.backlog.is_empty() || self.producer.is_producing(env)
+    /// Returns whether `batch` may hold an entry that the node would otherwise send or publish.
+    pub fn awaits_batch(&self, env: &Environment, batch: &LaneBatch) -> bool {
+        self.producer.is_producing(env) || self.router.backlog.awaits_batch(env, &batch.payload)
     }
 
     /// Moves every entry that is due one step toward a batch. The node's own wait unless `may_route`.

@@ -13,4 +13,5 @@ mod overload;
 mod recovery;
 mod routing;
 mod standby;
+mod verification;
 mod weights;

@@ -514,6 +514,7 @@ impl Network {
                     "reported twice"
                 );
             }
+            Action::Notify(LaneEvent::VerificationDeferred(_)) => {}
             Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
             Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
             Action::ReportEvidence(evidence) => node.evidence.push(*evidence),
