@@ -25,6 +25,38 @@ fn failed_header_update_keeps_a_safety_log_intact() {
     }
 }
 
+/// Combines every prefix of a header update with every truncation at a record boundary.
+#[test]
+fn partial_header_update_hides_no_loss_of_a_synced_safety_record() {
+    const HEADER_BYTES: usize = 28;
+    // Some record boundaries differ only in their second or third byte.
+    let records = [1, 240, 255, 65_520, 7].map(|size_bytes| vec![1; size_bytes]);
+    for (synced_count, prefix_bytes) in
+        (0..records.len()).flat_map(|count| (0..=HEADER_BYTES).map(move |bytes| (count, bytes)))
+    {
+        for kept_count in 0..=synced_count + 1 {
+            let path = MemoryFileSystem::new(0).get_path("/safety.log");
+            let mut log = SafetyLog::create(path.clone(), &[]).unwrap();
+            let file = DataFile::open_writable(&path).unwrap();
+            let (mut boundaries, mut old_header) = (vec![log.get_size_bytes()], Vec::new());
+            for record in &records[..=synced_count] {
+                old_header = file.read_at(0, HEADER_BYTES).unwrap();
+                log.append(record).unwrap();
+                log.sync().unwrap();
+                boundaries.push(log.get_size_bytes());
+            }
+            file.write_at(prefix_bytes as u64, &old_header[prefix_bytes..]).unwrap();
+            file.set_size(boundaries[kept_count]).unwrap();
+            let is_intact =
+                matches!(SafetyLog::open(path).unwrap(), OpenedSafetyLog::Intact { .. });
+            assert!(
+                kept_count == synced_count || is_intact == (kept_count > synced_count),
+                "synced_count {synced_count}, prefix_bytes {prefix_bytes}, kept_count {kept_count}"
+            );
+        }
+    }
+}
+
 #[test]
 fn failed_header_update_loses_no_record_after_a_damaged_one() {
     for seed in 0..SEED_COUNT {
