@@ -66,6 +66,9 @@ pub(crate) struct LaneStore {
     equivocated_terms: BTreeSet<TermId>,
     /// Whether the data path holds further batches, whose verification it has postponed.
     pub has_deferred_batches: bool,
+    /// The standby terms that the node knows from a proposal, and that no final block has named.
+    /// They may have no ticket, so a correct proposer may be unable to get their batches.
+    fetched_terms: BTreeSet<TermId>,
 }
 
 impl LaneStore {
@@ -84,6 +87,9 @@ impl LaneStore {
         };
         self.batches.retain(|&(term_id, sequence), _| is_pending(term_id, sequence));
         self.equivocated_terms.retain(|&term_id| is_pending(term_id, u32::MAX));
+        self.fetched_terms.retain(|&term_id| {
+            is_pending(term_id, u32::MAX) && schedule.get_term(term_id).is_none()
+        });
         for term_id in BTreeSet::from_iter(self.batches.keys().map(|&(term_id, _)| term_id)) {
             self.add_standby_term(context, term_id);
         }
@@ -116,6 +122,12 @@ impl LaneStore {
     pub fn find_batch(&self, header: &LaneBatchHeader) -> Option<&Arc<LaneBatch>> {
         let branches = self.batches.get(&(header.term, header.sequence))?;
         branches.iter().map(|held| &held.batch).find(|batch| batch.header == *header)
+    }
+
+    /// Records that the data path now accepts the batches of the terms of `segments`.
+    pub fn record_fetch(&mut self, segments: &[LaneSegment]) {
+        let is_unknown = |id: &TermId| self.terms.binary_search_by_key(id, |term| term.id).is_err();
+        self.fetched_terms.extend(segments.iter().map(|segment| segment.term).filter(is_unknown));
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {
@@ -165,7 +177,9 @@ impl LaneStore {
     /// Lists what was verified before `cutoff_time`, up to each term's share.
     pub fn build_inclusion_list(&self, cutoff_time: Duration) -> InclusionList {
         let is_due = |held: &&HeldBatch| held.verification_time < cutoff_time;
-        let terms = self.terms.iter().filter(|term| !self.equivocated_terms.contains(&term.id));
+        let terms = self.terms.iter().filter(|term| {
+            !self.equivocated_terms.contains(&term.id) && !self.fetched_terms.contains(&term.id)
+        });
         let mut counts = Vec::from_iter(
             terms.map(|term| (term.id, self.iter_share(term).take_while(is_due).count())),
         );

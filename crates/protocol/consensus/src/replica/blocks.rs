@@ -198,6 +198,7 @@ impl Replica {
         let mut holders: Vec<_> = proposer.into_iter().chain(pending.sender).collect();
         holders.dedup();
         if !segments.is_empty() {
+            self.lanes.record_fetch(&segments);
             env.send_lane_request(LaneRequest::FetchSegments { segments, holders, is_chosen });
         }
     }

@@ -72,6 +72,26 @@ fn incomplete_proposal_waits_three_delays() {
     assert_eq!(list_shares(&mut host, 2000), [(block_id, 1500)]);
 }
 
+/// Only the nodes that fetched the faulty proposal accept that term's batches.
+#[test]
+fn proposal_may_omit_a_standby_term_that_only_a_losing_proposal_named() {
+    for (is_named_first, expected_offset_ms) in [(false, 1500), (true, 0)] {
+        let mut host = Host::start_with(MEMBER_ID, |context| context.version = PROTOCOL_VERSION);
+        let batches = create_batches(LANE_COUNT as u32, 1, 100);
+        host.poll_after(ROUND_INTERVAL);
+        if is_named_first {
+            propose_batches(&mut host, 0, &batches);
+            host.poll_after(Duration::ZERO);
+        }
+        host.deliver_batches(&batches);
+        host.start_next_height();
+        // A node without a final fence seals half a round after the height's start.
+        host.poll_after(ROUND_INTERVAL / 2);
+        let block_id = propose_batches(&mut host, 0, &[]);
+        assert_eq!(list_shares(&mut host, 2000), [(block_id, expected_offset_ms)]);
+    }
+}
+
 #[test]
 fn short_rounds_halve_the_wait_for_a_missing_batch() {
     let mut host =
