@@ -81,6 +81,7 @@ impl TipBuilder {
             false => Height(u64::MAX),
         };
         ChainTip {
+            epoch_randomness: membership.get_epoch_randomness(),
             height: tip.height,
             timestamp_ms: tip.timestamp_ms,
             parameters: state.get_parameters().clone(),

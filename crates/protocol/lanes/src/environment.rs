@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_crypto::{Ed25519Signature, Hash, Sampler};
 use dervanta_overlay::{BanCause, Clock, DEFAULT_UPLINK_BYTES_PER_SECOND, TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, TermId, ValidatorId};
+use dervanta_types::{ChainId, Height, LANE_BATCH_NAMESPACE, LaneBatchId, TermId, ValidatorId};
 
 use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
 use crate::limits::Limits;
@@ -32,6 +32,11 @@ pub(crate) enum UploadClass {
     MeshPush = 500,
 }
 
+/// Returns the epoch of the block after `height`.
+pub(crate) fn get_next_epoch(tip: &ChainTip, height: Height) -> u64 {
+    height.get_next().0 / tip.parameters.epoch_length
+}
+
 pub(crate) struct Environment {
     pub chain_id: ChainId,
     /// Its schedule also holds the known standby terms that no block has named yet.
@@ -55,6 +60,8 @@ pub(crate) struct Environment {
     pub parent_duration: Duration,
     /// When the node got the ticket of each standby term.
     pub ticket_times: BTreeMap<TermId, Duration>,
+    /// By epoch. It outlives the tip, since a ticket can arrive after its epoch has ended.
+    pub epoch_randomness: BTreeMap<u64, Option<Hash>>,
     /// Until when the node reveals its tickets.
     standby_end_time: Duration,
     sampler: Sampler,
@@ -67,6 +74,9 @@ impl Environment {
             chain_id,
             limits: Limits::new(&tip.parameters),
             mesh_peers: tip.topology.list_mesh_peers(tip.local_id),
+            epoch_randomness: (get_next_epoch(&tip, tip.height)..)
+                .zip(tip.epoch_randomness)
+                .collect(),
             tip,
             clock: Clock::default(),
             actions: Vec::new(),
@@ -89,6 +99,9 @@ impl Environment {
             tip.schedule.add_standby_term(&tip.parameters, tip.height, term.id);
         }
         self.ticket_times.retain(|&id, _| tip.schedule.get_term(id).is_some());
+        let epoch = get_next_epoch(&tip, tip.height);
+        self.epoch_randomness.retain(|&held_epoch, _| held_epoch + 1 == epoch);
+        self.epoch_randomness.extend((epoch..).zip(tip.epoch_randomness));
         let is_same_topology = std::sync::Arc::ptr_eq(&tip.topology, &self.tip.topology);
         if !is_same_topology || tip.local_id != self.tip.local_id {
             self.mesh_peers = tip.topology.list_mesh_peers(tip.local_id);

@@ -55,6 +55,9 @@ pub struct ChainTip {
     /// The batches of a term that starts at or above this height must state their weight. An
     /// earlier term can have batches of protocol version 3, which state none.
     pub first_weighted_height: Height,
+    /// The randomness of the blocks that fixed the validators of the next height's epoch, and of the
+    /// epoch after it.
+    pub epoch_randomness: [Option<Hash>; 2],
     /// The local validator, or [`UNREGISTERED_ID`](dervanta_overlay::UNREGISTERED_ID).
     pub local_id: ValidatorId,
     /// The producers.

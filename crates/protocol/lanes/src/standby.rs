@@ -11,7 +11,7 @@ use dervanta_overlay::BanCause;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TermId, ValidatorId};
 
-use crate::environment::Environment;
+use crate::environment::{Environment, get_next_epoch};
 use crate::limits::Limits;
 
 /// Mean number of tickets that become due in a network delay.
@@ -20,12 +20,14 @@ const TICKETS_PER_DELAY: u32 = 2;
 const MAX_MEAN_TICKET_COUNT: u32 = 16;
 /// A height that outlasts its round by this many network delays has no further tickets.
 const MAX_OVERRUN_DELAY_COUNT: u32 = 8;
-/// Faulty validators can choose keys whose tickets all qualify at one height.
+/// Bounds the terms that start at one height.
 const MAX_HEIGHT_TICKET_COUNT: usize = 48;
 
-/// Returns what the producer of the standby term `id` signs with its vote key.
-fn compute_ticket_message(env: &Environment, id: TermId) -> Hash {
-    hash_value("dervanta/standby-ticket", &(env.chain_id, id))
+/// Returns what the producer of the standby term `id` signs with its vote key, unless the randomness
+/// of its epoch is unknown. That follows the key's registration, so no choice of a key wins tickets.
+fn compute_ticket_message(env: &Environment, id: TermId) -> Option<Hash> {
+    let randomness = env.epoch_randomness.get(&get_next_epoch(&env.tip, id.start_height))?;
+    Some(hash_value("dervanta/standby-ticket", &(env.chain_id, id, randomness)))
 }
 
 /// Returns the time from the term's start until its producer reveals `ticket`, unless the next
@@ -66,7 +68,8 @@ pub(crate) fn check_ticket(
     {
         return false;
     }
-    let is_valid = env.tip.keys.verify_ticket(producer, &compute_ticket_message(env, id), ticket);
+    let Some(message) = compute_ticket_message(env, id) else { return false };
+    let is_valid = env.tip.keys.verify_ticket(producer, &message, ticket);
     if !is_valid {
         env.ban_peer(peer, BanCause::InvalidStandbyTicket(id));
     }
@@ -89,7 +92,9 @@ impl LocalTicket {
         }
         let id = TermId::from_standby_producer(env.tip.local_id, env.tip.height);
         if std::mem::replace(&mut self.height, env.tip.height) != env.tip.height {
-            let ticket = env.tip.keys.sign_ticket(&compute_ticket_message(env, id));
+            let message =
+                compute_ticket_message(env, id).expect("the tip has its epoch's randomness");
+            let ticket = env.tip.keys.sign_ticket(&message);
             self.pending = compute_ticket_delay(env, &ticket).map(|delay| (ticket, delay));
         }
         let tip_time = env.tip_time;

@@ -179,6 +179,7 @@ impl Membership {
 
     fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
         ChainTip {
+            epoch_randomness: state.membership.get_epoch_randomness(),
             first_weighted_height: Height(0),
             height: state.tip.height,
             timestamp_ms: state.tip.timestamp_ms,

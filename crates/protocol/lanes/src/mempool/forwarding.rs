@@ -226,6 +226,7 @@ mod tests {
     fn create_environment() -> Environment {
         let members = (0..10_000).map(|id| (ValidatorId(id), Region(0))).collect();
         let tip = ChainTip {
+            epoch_randomness: [None; 2],
             first_weighted_height: Height(0),
             height: Height(1),
             timestamp_ms: 0,

@@ -26,6 +26,11 @@ const VIEW_TIMEOUT: Duration = Duration::from_secs(3);
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
 const REDIAL_DELAY: Duration = Duration::from_secs(1);
 
+/// No block fixes the validators of the first two epochs.
+pub fn get_epoch_randomness(epoch: u64) -> Option<Hash> {
+    (epoch >= 2).then_some(Hash([epoch as u8; 32]))
+}
+
 enum Event {
     Input(ValidatorId, Input),
     Timer(ValidatorId),
@@ -334,7 +339,9 @@ impl Network {
     }
 
     fn create_tip(&self, local_id: ValidatorId) -> ChainTip {
+        let epoch = self.height.get_next().0 / self.parameters.epoch_length;
         ChainTip {
+            epoch_randomness: [epoch, epoch + 1].map(get_epoch_randomness),
             height: self.height,
             timestamp_ms: match self.has_votes {
                 false => (self.height.0 - 1) * self.parameters.round_interval_ms,

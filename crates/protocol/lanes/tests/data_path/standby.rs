@@ -5,13 +5,14 @@ use dervanta_test_keys::IdentityKeys;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
-use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::network::{Network, ROUND_INTERVAL, SECOND, get_epoch_randomness};
 use crate::node::CHAIN_ID;
 
 /// Returns the ticket that `signer` signs for the standby term of `producer` from `height`.
-fn sign_ticket(signer: u32, producer: u32, height: u64) -> Content {
+fn sign_ticket(signer: u32, producer: u32, height: u64, epoch: u64) -> Content {
     let id = TermId::from_standby_producer(ValidatorId(producer), Height(height));
-    let message = hash_value("dervanta/standby-ticket", &(CHAIN_ID, id));
+    let message =
+        hash_value("dervanta/standby-ticket", &(CHAIN_ID, id, get_epoch_randomness(epoch)));
     Content::StandbyTicket(id, IdentityKeys(ValidatorId(signer)).sign_ticket(&message))
 }
 
@@ -49,7 +50,7 @@ fn accepts_only_the_recent_tickets_that_qualify() {
     let node = ValidatorId(0);
     let peer = *network.topology.list_mesh_peers(node).first().unwrap();
     for (producer, height) in (0..60).flat_map(|producer| [(producer, 1), (producer, 3)]) {
-        network.inject_message(peer, node, sign_ticket(producer, producer, height));
+        network.inject_message(peer, node, sign_ticket(producer, producer, height, 0));
     }
     network.run_for(SECOND);
     let terms = list_standby_terms(&network, node);
@@ -59,12 +60,33 @@ fn accepts_only_the_recent_tickets_that_qualify() {
     assert!(network.nodes.keys().all(|&other| list_standby_terms(&network, other) == terms));
 }
 
+/// Otherwise a faulty validator could choose a key whose tickets qualify at many heights.
+#[test]
+fn ticket_is_valid_only_with_the_randomness_of_its_epoch() {
+    for (height_offset, epoch_offset) in
+        [-1, 0, 1].into_iter().flat_map(|offset| [(offset, 0), (offset, 1)])
+    {
+        let mut network = Network::start(8);
+        network.parameters.epoch_length = 1;
+        network.run_for(3 * ROUND_INTERVAL);
+        network.is_paused = true;
+        network.run_for(SECOND);
+        let (node, height) =
+            (ValidatorId(0), network.height.0.saturating_add_signed(height_offset));
+        let peer = *network.topology.list_mesh_peers(node).first().unwrap();
+        network.inject_message(peer, node, sign_ticket(2, 2, height, height + 1 + epoch_offset));
+        network.run_for(SECOND);
+        assert_eq!(list_standby_terms(&network, node).len(), usize::from(epoch_offset == 0));
+        assert_eq!(network.nodes[&node].banned_peers.is_empty(), epoch_offset == 0);
+    }
+}
+
 #[test]
 fn bans_a_peer_that_sends_a_forged_ticket() {
     let mut network = Network::start(8);
     let node = ValidatorId(0);
     let peer = *network.topology.list_mesh_peers(node).first().unwrap();
-    network.inject_message(peer, node, sign_ticket(1, 2, 1));
+    network.inject_message(peer, node, sign_ticket(1, 2, 1, 0));
     network.run_for(SECOND);
     assert_eq!(network.nodes[&node].banned_peers, [peer].into());
     assert_eq!(list_standby_terms(&network, node), []);
