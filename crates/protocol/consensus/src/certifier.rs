@@ -39,8 +39,12 @@ impl CertificateBuilder {
     }
 
     pub fn add_sum(&mut self, votes: &HeightVotes, sender: ValidatorId, sum: RowSum) {
-        if let Some(row) = votes.find_row(sender).filter(|&row| row >= self.next_row)
-            && sum.columns.is_bounded_by(votes.get_grid().iter_row(row).len())
+        let (grid, row) = (votes.get_grid(), sum.row as usize);
+        // The first cell of an existing row has the position `row`.
+        if row >= self.next_row
+            && grid.get_row(row) == row
+            && sum.columns.is_bounded_by(grid.iter_row(row).len())
+            && votes.may_aggregate(sender, row)
         {
             self.rows.entry(row).or_default().insert(sender, sum);
         }

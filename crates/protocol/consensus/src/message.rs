@@ -185,10 +185,12 @@ pub enum Message {
     AggregatorOffer,
     /// The sender's commit vote, which the recipient only keeps for a sample.
     SampleVote(Vote, BlsSignature),
-    /// The commit votes of the sender's row at a sampled height, for a certifier.
+    /// The commit votes of one row at a sampled height, for a certifier.
     SampleSum {
         /// The vote.
         vote: Vote,
+        /// Row of the signers.
+        row: u32,
         /// Columns of the signers.
         columns: Bitmap,
         /// Sum of their signatures.

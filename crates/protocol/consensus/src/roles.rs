@@ -17,7 +17,7 @@ pub(crate) const COLLECTOR_COUNT: usize = SECTOR_COUNT;
 /// Validators of each sector from which the heights of an epoch select a vote collector. Every
 /// primary aggregator keeps a link to each.
 const SECTOR_POOL_SIZE: usize = 16;
-const AGGREGATOR_COUNT: usize = 6;
+pub(crate) const AGGREGATOR_COUNT: usize = 6;
 /// Retries add one of this many further sets of recipients. With 30% faulty, 32 collectors are all
 /// faulty with probability 2^-55, which is about the chance that a group cannot sign.
 const BACKUP_SET_COUNT: usize = 3;
@@ -110,6 +110,20 @@ impl EpochSeed {
         ids.sort_unstable_by_key(|&id| compute_priority(&seed, id));
         ids.truncate(AGGREGATOR_COUNT);
         ids
+    }
+
+    /// Returns the validators from which `row` takes its sample backups in `period`. They are
+    /// enough even if they include every primary aggregator.
+    ///
+    /// They come from the whole set, because faulty validators can fill a row by declaring its region.
+    pub(crate) fn sample_backup_candidates(
+        self,
+        ids: &[ValidatorId],
+        period: u64,
+        row: usize,
+    ) -> Vec<ValidatorId> {
+        let seed = hash_value("dervanta/sample-backups", &(self.0, period, row as u64));
+        sample_validators(seed, ids, 2 * AGGREGATOR_COUNT)
     }
 
     /// Returns the pool of vote collectors if `local_id` is a primary aggregator in this epoch.

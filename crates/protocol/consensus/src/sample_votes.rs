@@ -6,20 +6,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_crypto::{BlsSignature, Sampler};
-use dervanta_types::encoding::hash_value;
-use dervanta_types::{Bitmap, Height, ValidatorId, Vote};
+use dervanta_crypto::BlsSignature;
+use dervanta_types::{Bitmap, ChainId, ValidatorId, Vote};
 
 use crate::aggregator::sum_row_votes;
 use crate::environment::Environment;
-use crate::roles::{EpochSeed, list_row_ids};
-use crate::{Grid, ValidatorSet};
+use crate::roles::{AGGREGATOR_COUNT, EpochSeed, list_row_ids};
+use crate::{Grid, HeightContext, ValidatorSet};
 
 /// The validators that keep the commit votes of one row at one height.
 pub(crate) struct SampleAggregators {
     /// The row's primary aggregators.
     pub primary_ids: Vec<ValidatorId>,
-    /// As many others, which change with each height.
+    /// As many others from the whole set, which change with each sample interval.
     pub backup_ids: Vec<ValidatorId>,
 }
 
@@ -32,29 +31,38 @@ impl SampleAggregators {
 /// A sum of the votes of one row.
 #[derive(Clone)]
 pub(crate) struct RowSum {
+    pub row: u32,
     pub columns: Bitmap,
     pub signature: BlsSignature,
 }
 
 /// What a node keeps of one height for a sample.
 pub(crate) struct HeightVotes {
-    pub height: Height,
     pub validators: Arc<ValidatorSet>,
     /// The vote of the commit certificate, once the height has ended.
     pub decision: Option<Vote>,
     /// The end of the late votes.
     deadline: Duration,
     epoch: EpochSeed,
+    /// The height divided by the sample interval.
+    backup_period: u64,
     /// By position and by the parity of the view. A validator can commit in two consecutive views
     /// before it learns which of them has a certificate.
     votes: BTreeMap<(usize, u32), (Vote, BlsSignature)>,
-    sum: Option<RowSum>,
+    sums: Vec<RowSum>,
 }
 
 impl HeightVotes {
-    pub fn new(height: Height, validators: Arc<ValidatorSet>, epoch: EpochSeed) -> Self {
-        let (decision, votes, sum) = Default::default();
-        Self { height, validators, decision, deadline: Duration::MAX, epoch, votes, sum }
+    pub fn new(chain_id: &ChainId, context: &HeightContext) -> Self {
+        Self {
+            validators: context.validators.clone(),
+            decision: None,
+            deadline: Duration::MAX,
+            epoch: EpochSeed::new(chain_id, context),
+            backup_period: context.get_height().0 / context.parameters.get_sample_interval(),
+            votes: BTreeMap::new(),
+            sums: Vec::new(),
+        }
     }
 
     pub fn finish_height(&mut self, decision: Option<Vote>, deadline: Duration) {
@@ -72,13 +80,21 @@ impl HeightVotes {
 
     pub fn select_aggregators(&self, row: usize) -> SampleAggregators {
         // The first cell of a row has the position `row`.
-        let mut row_ids = list_row_ids(self.validators.get_ids(), Some(row));
+        let row_ids = list_row_ids(self.validators.get_ids(), Some(row));
         let primary_ids = self.epoch.select_aggregators(&row_ids);
-        row_ids.retain(|id| !primary_ids.contains(id));
-        let seed = hash_value("dervanta/sample-backups", &(self.height, &primary_ids));
-        let indices = Sampler::new(seed).sample_distinct(row_ids.len() as u64, primary_ids.len());
-        let backup_ids = indices.into_iter().map(|index| row_ids[index as usize]).collect();
+        let mut backup_ids = self.sample_backup_candidates(row);
+        backup_ids.retain(|id| !primary_ids.contains(id));
+        backup_ids.truncate(AGGREGATOR_COUNT);
         SampleAggregators { primary_ids, backup_ids }
+    }
+
+    /// Returns `false` only if `id` is no aggregator of `row`. It does not rank the row.
+    pub fn may_aggregate(&self, id: ValidatorId, row: usize) -> bool {
+        self.find_row(id) == Some(row) || self.sample_backup_candidates(row).contains(&id)
+    }
+
+    fn sample_backup_candidates(&self, row: usize) -> Vec<ValidatorId> {
+        self.epoch.sample_backup_candidates(self.validators.get_ids(), self.backup_period, row)
     }
 
     /// Returns the positions of `columns` in `row`, ascending.
@@ -87,7 +103,7 @@ impl HeightVotes {
         columns.iter_positions().filter_map(|column| grid.get_position(row, column)).collect()
     }
 
-    /// Keeps a commit vote from the local row, unless the late votes have ended.
+    /// Keeps a commit vote from a row that the node may aggregate, unless the late votes have ended.
     pub fn add_vote(
         &mut self,
         env: &Environment,
@@ -96,27 +112,33 @@ impl HeightVotes {
         signature: BlsSignature,
     ) {
         if let Some(position) = self.validators.get_position(voter)
-            && self.find_row(env.local_id) == Some(self.get_grid().get_row(position))
+            && self.may_aggregate(env.local_id, self.get_grid().get_row(position))
             && env.clock.get_time() < self.deadline
         {
             self.votes.insert((position, vote.view.0 % 2), (vote, signature));
         }
     }
 
-    /// Returns the verified sum of the votes for the decision. The first call ends the late votes,
-    /// because everybody can know by then that this height is sampled.
-    pub fn load_sum(&mut self, env: &mut Environment) -> Option<&RowSum> {
+    /// Returns the verified sum of the votes for the decision in each row that the node aggregates.
+    /// The first call ends the late votes, because everybody can know by then that this height is
+    /// sampled.
+    pub fn load_sums(&mut self, env: &mut Environment) -> Vec<RowSum> {
         self.deadline = Duration::ZERO;
-        let decision = self.decision?;
-        let votes = std::mem::take(&mut self.votes).into_iter();
-        let signatures =
-            BTreeMap::from_iter(votes.filter_map(|((position, _), (vote, signature))| {
-                (vote == decision).then_some((position, signature))
-            }));
-        if !signatures.is_empty() {
-            let sum = sum_row_votes(env, &self.validators, &decision, signatures);
-            self.sum = sum.map(|(columns, signature)| RowSum { columns, signature });
+        let Some(decision) = self.decision else { return Vec::new() };
+        let (grid, mut rows) = (self.get_grid(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        for ((position, _), (vote, signature)) in std::mem::take(&mut self.votes) {
+            if vote == decision {
+                rows.entry(grid.get_row(position)).or_default().insert(position, signature);
+            }
         }
-        self.sum.as_ref()
+        for (row, signatures) in rows {
+            if self.select_aggregators(row).contains(env.local_id)
+                && let Some((columns, signature)) =
+                    sum_row_votes(env, &self.validators, &decision, signatures)
+            {
+                self.sums.push(RowSum { row: row as u32, columns, signature });
+            }
+        }
+        self.sums.clone()
     }
 }

@@ -110,8 +110,8 @@ impl Replica {
                 self.handle_row_aggregate(peer, vote, &columns, signature);
             }
             Message::SampleVote(..) => {}
-            Message::SampleSum { vote, columns, signature } => {
-                self.handle_sample_sum(peer, vote, RowSum { columns, signature });
+            Message::SampleSum { vote, row, columns, signature } => {
+                self.handle_sample_sum(peer, vote, RowSum { row, columns, signature });
             }
             Message::AggregatorOffer => {
                 if self.env.is_row_member(peer) {

@@ -10,7 +10,6 @@ use dervanta_types::{Height, TransactionId, ValidatorId, ValidatorOperation, Vot
 
 use super::Replica;
 use crate::certifier::CertificateBuilder;
-use crate::roles::EpochSeed;
 use crate::sample_votes::{HeightVotes, RowSum};
 use crate::{Message, SafetyRecord};
 
@@ -49,8 +48,7 @@ impl Replica {
         let sampled_height = sample.map(|sample| sample.height);
         let oldest_height = Height(*env.parameters.get_sample_window(height).start());
         heights.retain(|&held, _| held >= oldest_height || Some(held) == sampled_height);
-        let epoch = EpochSeed::new(&env.chain_id, context);
-        heights.insert(height, HeightVotes::new(height, context.validators.clone(), epoch));
+        heights.insert(height, HeightVotes::new(&env.chain_id, context));
 
         if duties.height != sampled_height {
             if let Some(id) = duties.transaction_id {
@@ -110,7 +108,7 @@ impl Replica {
         self.safety.decide_late_commit(self.round.height).filter(|_| may_vote)
     }
 
-    /// Sends the local row's sum to each certifier whose turn has come, if it would add a signer.
+    /// Sends the sums that would add a signer to each certifier whose turn has come.
     pub(super) fn send_sample_sum(&mut self) {
         let (env, Participation { heights, duties, .. }) = (&mut self.env, &mut self.participation);
         let Some(sample) = &self.round.context.open_sample else { return };
@@ -121,13 +119,15 @@ impl Replica {
         let recipients = Vec::from_iter(due_certifiers.map(|certifier| certifier.validator));
         if !recipients.is_empty()
             && let Some(votes) = heights.get_mut(&sample.height)
-            && let Some((vote, row)) = votes.decision.zip(votes.find_row(env.local_id))
-            && votes.select_aggregators(row).contains(env.local_id)
-            && let Some(RowSum { columns, signature }) = votes.load_sum(env).cloned()
-            && (votes.list_positions(row, &columns).into_iter())
-                .any(|position| !sample.signers.contains(position))
+            && let Some(vote) = votes.decision
         {
-            env.send_message(&recipients, Message::SampleSum { vote, columns, signature });
+            for RowSum { row, columns, signature } in votes.load_sums(env) {
+                let positions = votes.list_positions(row as usize, &columns);
+                if positions.into_iter().any(|position| !sample.signers.contains(position)) {
+                    let message = Message::SampleSum { vote, row, columns, signature };
+                    env.send_message(&recipients, message);
+                }
+            }
         }
     }
 
@@ -137,8 +137,8 @@ impl Replica {
         let Some(votes) = votes.filter(|votes| votes.decision == Some(vote)) else { return };
         if Some(vote.height) > duties.height {
             // The sender may have executed the selecting block before this node.
-            let RowSum { columns, signature } = sum;
-            self.deferred.defer_message(peer, Message::SampleSum { vote, columns, signature });
+            let RowSum { row, columns, signature } = sum;
+            self.deferred.defer_message(peer, Message::SampleSum { vote, row, columns, signature });
         } else if let Some(builder) = &mut duties.builder {
             builder.add_sum(votes, peer, sum);
         }

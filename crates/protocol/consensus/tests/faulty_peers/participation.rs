@@ -39,7 +39,7 @@ fn create_sum(voters: &[ValidatorId]) -> Message {
     let signatures = Vec::from_iter(voters.iter().map(|&id| sign_vote(id, COMMIT)));
     let signature = create_context(CERTIFIER).validators.get_keys().aggregate_votes(&signatures);
     let columns = voters.iter().map(|id| (id.0 / ROW_LENGTH) as usize).collect();
-    Message::SampleSum { vote: create_vote(COMMIT), columns, signature: signature.unwrap() }
+    Message::SampleSum { vote: create_vote(COMMIT), row: 0, columns, signature: signature.unwrap() }
 }
 
 fn poll_sums(host: &mut Host) -> Vec<(ValidatorId, Message)> {
@@ -136,8 +136,20 @@ fn validator_that_missed_a_sample_also_sends_its_commit_vote_to_backups() {
             host.poll_messages(Duration::ZERO, |sent| matches!(sent, Message::SampleVote(..)));
         assert_eq!(votes.len(), expected_count);
         let (row_peers, roles) = (list_row_peers(id), get_vote_roles(id));
-        for (peer, _) in votes {
-            assert!(row_peers.contains(&peer) && !roles.aggregators.is_primary(peer));
-        }
+        assert!(votes.iter().all(|&(peer, _)| !roles.aggregators.is_primary(peer)));
+        assert_eq!(votes.iter().any(|(peer, _)| !row_peers.contains(peer)), has_missed_sample);
     }
+}
+
+#[test]
+fn certifier_ignores_sums_of_a_row_that_is_missing_or_has_other_aggregators() {
+    let (aggregators, voters) = split_row();
+    let sums = [1, ROW_LENGTH, VALIDATOR_COUNT, u32::MAX].map(|stated_row| {
+        let mut sum = create_sum(&voters[..5]);
+        if let Message::SampleSum { row, .. } = &mut sum {
+            *row = stated_row;
+        }
+        (aggregators[0], sum)
+    });
+    assert_eq!(certify_sums(sums.to_vec()), (Vec::new(), Vec::new()));
 }

@@ -1,7 +1,7 @@
 //! Faults that concern the samples of commit votes.
 
 use dervanta_consensus::{Grid, Message};
-use dervanta_types::{ValidatorId, VoteKind};
+use dervanta_types::{Bitmap, ValidatorId, VoteKind};
 
 use super::environment::Environment;
 use crate::behaviour::Behaviour;
@@ -12,18 +12,24 @@ const VOTE_PERIOD: u64 = 8;
 /// Returns whether the replica must not see `message`.
 pub fn intercept_message(env: &Environment, peer: ValidatorId, message: &Message) -> bool {
     let rival = env.control.get_hidden_validator();
+    // A sum without `stated_row` is of its sender's row.
+    let is_in_sum = |height, stated_row: Option<u32>, columns: &Bitmap| {
+        env.rounds.get(&height).is_some_and(|round| {
+            let validators = &round.context.validators;
+            let grid = Grid::new(validators.get_ids().len());
+            let positions = validators.get_position(peer).zip(validators.get_position(rival));
+            positions.is_some_and(|(sender_position, position)| {
+                let row = stated_row.map_or(grid.get_row(sender_position), |row| row as usize);
+                row == grid.get_row(position) && columns.contains(grid.get_column(position))
+            })
+        })
+    };
     let has_rival = match message {
         Message::Vote(..) | Message::SampleVote(..) => peer == rival,
-        Message::RowAggregate { vote, columns, .. } | Message::SampleSum { vote, columns, .. } => {
-            env.rounds.get(&vote.height).is_some_and(|round| {
-                let validators = &round.context.validators;
-                let grid = Grid::new(validators.get_ids().len());
-                let positions = validators.get_position(peer).zip(validators.get_position(rival));
-                positions.is_some_and(|(sender_position, position)| {
-                    grid.get_row(sender_position) == grid.get_row(position)
-                        && columns.contains(grid.get_column(position))
-                })
-            })
+        Message::RowAggregate { vote, columns, .. } => is_in_sum(vote.height, None, columns),
+        // The round of a sampled height is gone, but few positions change with an epoch.
+        Message::SampleSum { row, columns, .. } => {
+            is_in_sum(env.get_round().context.get_height(), Some(*row), columns)
         }
         _ => return false,
     };

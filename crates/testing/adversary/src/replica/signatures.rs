@@ -17,6 +17,10 @@ pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<
     if is_signature(&envelope.message) && control.trigger_action(Behaviour::Withhold) {
         return None;
     }
+    let stated_row = match envelope.message {
+        Message::SampleSum { row, .. } => Some(row as usize),
+        _ => None,
+    };
     match &mut envelope.message {
         Message::Share(_, share) if control.trigger_action(Behaviour::InvalidShares) => {
             *share = env.sample_invalid_signature();
@@ -33,7 +37,7 @@ pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<
             // A collector prefers the largest aggregate of a row, so this one claims the whole row.
             let validators = &env.get_round().context.validators;
             let grid = Grid::new(validators.get_ids().len());
-            let row = grid.get_row(validators.get_position(env.local_id)?);
+            let row = stated_row.unwrap_or(grid.get_row(validators.get_position(env.local_id)?));
             *columns = (0..grid.iter_row(row).len()).collect();
             *signature = env.sample_invalid_signature();
         }

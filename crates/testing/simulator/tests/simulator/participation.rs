@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Message};
+use dervanta_consensus::{Artifact, Grid, Message};
 use dervanta_simulator::{Behaviour, Fault, NodeIndex, Simulation, SimulationConfig};
 use dervanta_types::{ExtensionParameter, Height, ValidatorId};
 
@@ -11,8 +11,8 @@ use crate::support::*;
 const VALIDATOR_COUNT: usize = 7;
 const SAMPLE_INTERVAL: u64 = 2;
 
-fn start_sampled_network() -> TestResult<Simulation> {
-    let mut config = SimulationConfig::new(1, VALIDATOR_COUNT);
+fn start_sampled_network(validator_count: usize) -> TestResult<Simulation> {
+    let mut config = SimulationConfig::new(1, validator_count);
     config.has_real_keys = true;
     config.parameters.extension = (config.parameters.extension)
         .with_value(&ExtensionParameter::SAMPLE_INTERVAL, SAMPLE_INTERVAL);
@@ -36,7 +36,7 @@ fn count_next_signers(simulation: &mut Simulation) -> TestResult<u32> {
 
 #[test]
 fn crashed_validator_and_free_rider_are_not_live_until_they_vote() -> TestResult {
-    let mut simulation = start_sampled_network()?;
+    let mut simulation = start_sampled_network(VALIDATOR_COUNT)?;
     assert_eq!(count_next_signers(&mut simulation)?, 7);
     simulation.apply_fault(Fault::Crash(5));
     simulation.corrupt_node(6, [Behaviour::FreeRide].into());
@@ -51,7 +51,7 @@ fn crashed_validator_and_free_rider_are_not_live_until_they_vote() -> TestResult
 /// Node 0 gets no prepare certificate, so each of its commit votes is a late one.
 #[test]
 fn samples_hold_a_late_voter_that_its_rivals_hide() -> TestResult {
-    let mut simulation = start_sampled_network()?;
+    let mut simulation = start_sampled_network(VALIDATOR_COUNT)?;
     for index in [5, 6] {
         simulation.corrupt_node(index, [Behaviour::HideVotes].into());
     }
@@ -88,5 +88,38 @@ fn validator_that_votes_at_one_height_in_eight_stays_live() -> TestResult {
         membership.get_participation().sample_count >= 3
             && membership.has_missed_sample(ValidatorId(3))
     })?;
+    Ok(())
+}
+
+/// Rows are sorted by declared region, so faulty validators can fill those of a small region.
+#[test]
+fn samples_hold_a_validator_whose_whole_row_hides_it() -> TestResult {
+    let mut simulation = start_sampled_network(24)?;
+    let height = simulation.get_final_height();
+    let ids = simulation.get_state().membership.get_validator_set(height).to_vec();
+    let (grid, victim) = (Grid::new(ids.len()), ValidatorId(0));
+    let row = grid.get_row(ids.iter().position(|&id| id == victim).unwrap());
+    let row_ids = grid.iter_row(row).map(|position| ids[position]);
+    let liars = Vec::from_iter(row_ids.filter(|&id| id != victim).map(|id| id.to_index()));
+    liars.iter().for_each(|&index| simulation.corrupt_node(index, [Behaviour::HideVotes].into()));
+    // With their votes, a certifier would take the victim's own sum.
+    simulation.set_filter(move |envelope| {
+        let is_vote =
+            matches!(envelope.get_message(), Some(Message::Vote(..) | Message::SampleVote(..)));
+        !(is_vote && envelope.recipient == victim.to_index() && liars.contains(&envelope.sender))
+    });
+    count_next_signers(&mut simulation)?;
+    let get_record = |state: &Simulation| {
+        state.get_state().membership.get_validator_participation(victim).unwrap()
+    };
+    simulation.run_until(TIMEOUT, "a missed sample", |state| {
+        get_record(state).last_missed_height.is_some()
+    })?;
+    count_next_signers(&mut simulation)?;
+    let first_record = get_record(&simulation);
+    simulation.run_until(TIMEOUT, "three samples", |state| {
+        get_record(state).sample_count == first_record.sample_count + 3
+    })?;
+    assert_eq!(get_record(&simulation).signed_sample_count, first_record.signed_sample_count + 3);
     Ok(())
 }
