@@ -18,7 +18,7 @@ Only the last was built. The figures of the others are computed.
 
 A term's lane was one byte below 8, which is also a valid LEB128 integer. Lane `8 + v` therefore needed no new header format. The ledger never sees a ticket, which only limits what nodes relay.
 
-A ticket signs the height and no beacon, so nodes at different heights can all verify it. A faulty validator can grind its key to win at a few chosen heights. That excludes no correct ticket unless 48 do so at one height.
+A ticket first signed the height and no beacon, so that nodes at different heights could all verify it. Grinding keys seemed harmless, but [was not](roles-safety-review.md), so it now also signs its epoch's randomness.
 
 Account transactions no longer go to proposers, and proposers no longer [wait for them](silent-lanes-with-short-rounds.md). Restart fences still take that path, since a validator without a final fence could sign a standby term twice.
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_consensus::{Action, Artifact, CollectorOffer, Message, TicketRole};
 use dervanta_test_keys::get_pairing_count;
-use dervanta_types::{Height, ValidatorId};
+use dervanta_types::{Height, ValidatorId, VoteKind};
 
 use crate::support::*;
 
@@ -94,4 +94,27 @@ fn volunteer_aggregator_gets_a_vote_only_once_it_is_overdue() {
     let is_vote = |message: &Message| matches!(message, Message::Vote(..));
     assert_eq!(list_recipients(&mut host, 999, is_vote), []);
     assert_eq!(list_recipients(&mut host, 1, is_vote), [row_peer]);
+}
+
+/// A volunteer aggregator has no ticket, so a collector that waits takes any validator's sum.
+#[test]
+#[should_panic(
+    expected = "known issue: every faulty validator costs a waiting collector a pairing"
+)]
+fn known_issue_invalid_sums_of_unselected_aggregators_delay_a_collector() {
+    let mut host = start_voter(get_vote_roles(ValidatorId(0)).collectors.get_primary_ids()[0]);
+    host.poll_after(Duration::from_millis(500));
+    let (faulty_count, initial_count) = (VALIDATOR_COUNT * 3 / 10, get_pairing_count());
+    for peer in (0..faulty_count).map(ValidatorId) {
+        let (vote, signature) = (create_vote(VoteKind::Skip), sign_vote(peer, VoteKind::Skip));
+        let columns = (0..ROW_LENGTH as usize).collect();
+        host.deliver_message(peer, Message::RowAggregate { vote, columns, signature });
+    }
+    host.poll_after(Duration::ZERO);
+    let pairing_count = (get_pairing_count() - initial_count) as u32;
+    assert!(
+        pairing_count < faulty_count * 3 / 4,
+        "known issue: every faulty validator costs a waiting collector a pairing: \
+         pairing_count {pairing_count}, faulty_count {faulty_count}"
+    );
 }
