@@ -22,6 +22,7 @@ pub fn find_admission(
 ) -> Option<Admission> {
     match entry {
         Entry::Account(transaction) => {
+            state.ledger.check_grant(&transaction.body, state.tip.timestamp_ms).ok()?;
             let charge = state.ledger.check_transaction(state.get_parameters(), id, transaction);
             Some(create_account_admission(state, transaction, charge.ok()?, order_secret))
         }

@@ -84,7 +84,8 @@ impl Ledger {
     }
 
     /// Performs [`Self::check_transaction`] at the node that a client submits to. By its clock
-    /// `now_ms`, that node refuses a purchase from half the close tolerance after the close time.
+    /// `now_ms`, that node refuses a purchase from half the close tolerance after the close time,
+    /// and a scoped key from the expiry of its grant.
     pub fn check_submission(
         &self,
         parameters: &Parameters,
@@ -105,7 +106,8 @@ impl Ledger {
                 return Err(Refusal::DrawClosed { draw, close_time_ms });
             }
         }
-        self.check_transaction(parameters, id, transaction)
+        let charge = self.check_transaction(parameters, id, transaction)?;
+        self.check_grant(body, now_ms).map(|()| charge)
     }
 
     /// Returns what `body` uses in the next block, which has `version`.

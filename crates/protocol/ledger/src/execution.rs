@@ -44,6 +44,11 @@ pub struct BlockContext<'a> {
 }
 
 impl BlockContext<'_> {
+    /// Returns the time by which a listing, an offer or a grant expires in this block.
+    pub(crate) fn get_latest_time_ms(&self) -> u64 {
+        self.timestamp_ms.max(self.closing_time_ms)
+    }
+
     /// Returns `transactions` as checked at the parent, for a caller that has no block.
     pub fn identify_transactions(
         &self,
@@ -316,7 +321,7 @@ impl Ledger {
         let BlockContext { version, height, .. } = *scope.context;
         if self.get_key_records().has_stale_signer(body, check_height)
             || body.get_min_version() > version
-            || self.lacks_grant(body, scope.context)
+            || self.check_grant(body, scope.context.get_latest_time_ms()).is_err()
             || exceeds_sequence_validity(body, version, height)
         {
             return None;

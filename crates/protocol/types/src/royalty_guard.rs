@@ -111,8 +111,12 @@ impl RoyaltyGuard {
                 self.record_transfer(recipient, amount);
             }
             MarketOperation::ListItem { item, .. } => self.listed_items.push(item),
-            MarketOperation::BuyItem { item, price, .. } => {
-                self.record_sale(records, signer, item, price, self.listed_items.contains(&item));
+            MarketOperation::BuyItem { item, asset, price } => {
+                // Nobody else can buy an earlier listing in an asset that only the group supplies.
+                let is_funded = asset != AssetId::COIN
+                    && self.payments.iter().any(|&(payee, _)| payee == signer);
+                let is_private = is_funded || self.listed_items.contains(&item);
+                self.record_sale(records, signer, item, price, is_private);
                 self.record_commission(signer, price, records.find_commission(item));
             }
             MarketOperation::AcceptOffer { offer, item, .. } => {

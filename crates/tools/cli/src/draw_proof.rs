@@ -216,6 +216,8 @@ fn write_proof(
 
 fn describe_draw(chain_id: ChainId, draw_id: DrawId, result: &VerifiedDraw) -> Value {
     let winners: Vec<_> = (result.winners.iter().zip(result.draw.iter_awarded_prizes()))
+        // With fixed odds, the prize of an unsold ticket returns to the creator.
+        .filter(|(winner, _)| winner.ticket < result.draw.ticket_count)
         .map(|(winner, prize)| {
             json!({ "ticket": winner.ticket, "account": winner.account, "prize": prize })
         })

@@ -35,8 +35,7 @@ impl SharedRecord for Offer {
 }
 
 impl SharedRecord for Grant {
-    /// The complement of an ID is a queue index, which must differ from that of every account.
-    const MAX_COUNT: u64 = 1 << 31;
+    const MAX_COUNT: u64 = MAX_GRANT_COUNT as u64;
 
     fn get_state_bytes(&self) -> u64 {
         self.terms.get_record_bytes()

@@ -7,7 +7,7 @@ use dervanta_types::*;
 use super::sales::check_expiry;
 use crate::execution::BlockScope;
 use crate::market::list_expired_ids;
-use crate::{BlockContext, Ledger};
+use crate::{BlockContext, Ledger, Refusal};
 
 /// Maximum number of expired grants that one block removes.
 const MAX_GRANT_REMOVAL_COUNT: usize = 4_096;
@@ -85,14 +85,15 @@ impl Ledger {
         })
     }
 
-    /// Returns whether `body` has a scoped key that cannot sign in the block of `context`.
+    /// Fails if `body` has a scoped key that cannot sign at `time_ms`. An expired grant stays in the
+    /// state until the closing time reaches its expiry.
     #[inline]
-    pub(crate) fn lacks_grant(&self, body: &TransactionBody, context: &BlockContext) -> bool {
-        body.get_scoped_key().is_some_and(|key| {
-            (self.find_grant(body.sender, key)).is_none_or(|grant| {
-                check_expiry(Some(grant.terms.expiry_time_ms), context).is_err()
-            })
-        })
+    pub fn check_grant(&self, body: &TransactionBody, time_ms: u64) -> Result<(), Refusal> {
+        let Some(key) = body.get_scoped_key() else { return Ok(()) };
+        (self.find_grant(body.sender, key))
+            .filter(|grant| time_ms < grant.terms.expiry_time_ms)
+            .map(drop)
+            .ok_or(Refusal::InvalidGrant { sender: body.sender, grant: key.grant })
     }
 
     /// Applies the only operation of `body`, which the key of the valid grant `id` signs.

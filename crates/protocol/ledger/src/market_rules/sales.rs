@@ -65,7 +65,7 @@ pub(super) fn check_expiry(
     expiry_time_ms: Option<u64>,
     context: &BlockContext,
 ) -> Result<(), Failure> {
-    let time_ms = context.timestamp_ms.max(context.closing_time_ms);
+    let time_ms = context.get_latest_time_ms();
     let is_unexpired = expiry_time_ms.is_none_or(|expiry_time_ms| time_ms < expiry_time_ms);
     is_unexpired.then_some(()).ok_or(Failure::ExpiryTimePassed)
 }

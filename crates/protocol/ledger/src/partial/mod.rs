@@ -192,7 +192,7 @@ impl PartialLedger {
         for signer in body.iter_signers().filter_map(Cosigner::get_account) {
             ledger.accounts.check_existence(signer)?;
         }
-        if ledger.lacks_grant(body, context) {
+        if ledger.check_grant(body, context.get_latest_time_ms()).is_err() {
             return Err(Failure::UnknownGrant);
         }
         let (payer, usage) =

@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 use crate::encoding::deserialize_bounded_list;
 use crate::{AccountId, Amount, AssetId, CollectionId, Failure, GrantId, RecordVersion};
 
+/// Number of grant IDs. The complement of each is a queue index above those of the accounts.
+pub const MAX_GRANT_COUNT: u32 = 1 << 31;
 /// Maximum length of each list in [`GrantTerms`].
 pub const MAX_GRANT_LIST_LENGTH: usize = 16;
 /// Maximum of [`AccountGrants::live_count`]. Nodes queue each grant against the same balance.

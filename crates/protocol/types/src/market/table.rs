@@ -16,7 +16,9 @@ pub const MAX_PRIZE_SOURCE_COUNT: usize = 8;
 pub const MAX_PLAY_COUNT: u32 = 32;
 /// Weight of the settlement of one play.
 pub(crate) const PLAY_WEIGHT: u64 = 128;
-/// Maximum weight of the work that one transaction leaves to the next block. Closing a table has it.
+/// Weight of the work that a purchase of plays causes once: its table, sampler and reservations.
+pub(crate) const PLAY_PURCHASE_WEIGHT: u64 = 256;
+/// Maximum weight of the prizes that one transaction leaves to the next block. Closing a table has it.
 pub const MAX_SETTLEMENT_WEIGHT: u64 = PLAY_WEIGHT * MAX_PLAY_COUNT as u64;
 
 /// How a table samples its outcomes.

@@ -74,7 +74,15 @@ impl MarketOperation {
 }
 
 impl TransactionBody {
-    /// Returns the weight of the work that the transaction leaves to the next block.
+    /// Returns the weight that the market's operations add to the size of the transaction.
+    #[inline]
+    pub(super) fn get_market_surcharge(&self) -> u64 {
+        let purchases = (self.iter_operations().filter_map(Operation::get_market_operation))
+            .filter(|operation| matches!(operation, MarketOperation::Play(_)));
+        PLAY_PURCHASE_WEIGHT * purchases.count() as u64 + self.get_settlement_weight()
+    }
+
+    /// Returns the weight of the prizes that the transaction leaves to the next block.
     #[inline]
     pub(crate) fn get_settlement_weight(&self) -> u64 {
         let operations = self.iter_operations().filter_map(Operation::get_market_operation);

@@ -93,7 +93,7 @@ impl TransactionBody {
     }
 
     pub(crate) fn get_surcharge(&self) -> usize {
-        (self.get_group().map_or(0, measure_group) + self.get_settlement_weight()) as usize
+        (self.get_group().map_or(0, measure_group) + self.get_market_surcharge()) as usize
     }
 
     /// Returns what the transaction uses in the block at `height`. `ticket_bytes` is an upper bound,

@@ -241,6 +241,7 @@ impl TransactionBody {
                 if iter_earlier().any(|earlier| earlier.get_assigned_key() == Some(key)) => {}
             _ => return Err(FormError::InvalidSigner(entry.signer_index)),
         }
+        entry.check_prize_sources()?;
         entry.check_references(|earlier_index| iter_earlier().nth(earlier_index))
     }
 }

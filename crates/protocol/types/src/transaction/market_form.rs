@@ -1,5 +1,7 @@
 //! The checks of a market operation that need no state.
 
+use std::collections::HashSet;
+
 use crate::*;
 
 impl MarketOperation {
@@ -101,12 +103,29 @@ impl TableTerms {
                 TablePrize::Edition(collection) => check_integer("collection", collection.0)?,
             }
         }
-        check_maximum(
-            "the number of assets and collections among the prizes",
-            self.list_sources().len() as u64,
-            MAX_PRIZE_SOURCE_COUNT as u64,
-        )
+        check_source_count(self.list_sources().len())
     }
+}
+
+impl GroupOperation {
+    /// Checks the sources that a new table has once its references are resolved. A reference and an
+    /// ID with the same value name different records.
+    pub(super) fn check_prize_sources(&self) -> Result<(), FormError> {
+        let Some(MarketOperation::CreateTable(_)) = self.operation.get_market_operation() else {
+            return Ok(());
+        };
+        // Bit 0 is the asset of the price.
+        let sources: HashSet<_> = ((0..).zip(self.operation.list_record_ids()).skip(1))
+            .filter(|(_, id)| !matches!(id, RecordId::Item(_)))
+            .map(|(bit, id)| (self.reference_mask.unbounded_shr(bit) & 1, id))
+            .collect();
+        check_source_count(sources.len())
+    }
+}
+
+fn check_source_count(source_count: usize) -> Result<(), FormError> {
+    let field = "the number of assets and collections among the prizes";
+    check_maximum(field, source_count as u64, MAX_PRIZE_SOURCE_COUNT as u64)
 }
 
 fn check_commission(commission: Option<Commission>) -> Result<(), FormError> {

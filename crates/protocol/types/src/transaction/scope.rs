@@ -5,7 +5,9 @@ use dervanta_crypto::Ed25519PublicKey;
 use super::{
     FormError, MarketOperation, Operation, PlayRequest, TransactionBody, TransactionExtension,
 };
-use crate::{AccountId, Amount, AssetId, BudgetKind, Listing, Permission, ScopedKey};
+use crate::{
+    AccountId, Amount, AssetId, BudgetKind, Listing, MAX_GRANT_COUNT, Permission, ScopedKey,
+};
 
 impl TransactionBody {
     /// Returns the key that signs for the sender, unless that is the account's own.
@@ -28,7 +30,9 @@ impl TransactionBody {
     #[inline]
     pub fn get_queue_index(&self) -> u32 {
         let payer = self.get_payer();
-        self.get_scoped_key().filter(|_| payer == self.sender).map_or(payer.0, |key| !key.grant.0)
+        let key = self.get_scoped_key().filter(|_| payer == self.sender);
+        // Anybody can sign with an unassigned ID, whose complement may be the ID of an account.
+        key.map_or(payer.0, |key| !(key.grant.0 % MAX_GRANT_COUNT))
     }
 
     /// Checks a body that has a scoped key.

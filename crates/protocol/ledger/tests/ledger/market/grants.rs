@@ -251,3 +251,25 @@ fn thief_of_a_scoped_key_takes_at_most_its_budgets() {
     }
     assert_eq!(used_kinds.len(), 4);
 }
+
+/// The record stays until the closing time reaches its expiry, but each use is an unpaid no-op.
+#[test]
+fn refuses_an_expired_grant_that_is_still_in_the_state() {
+    let fixture = create_grant(1, build_grant_terms(&[(COINS, 100)], &[0], 9));
+    let transaction = add_scoped_key(build_transaction(1, 9, 0, build_transfer(0, 1)), 0);
+    let expected =
+        dervanta_ledger::Refusal::InvalidGrant { sender: AccountId(1), grant: GrantId(0) };
+    let refusals =
+        [8_999, 9_000].map(|now_ms| fixture.check_transaction(&transaction, now_ms).err());
+    assert_eq!(refusals, [None, Some(expected)]);
+}
+
+/// Anybody can sign with a grant that does not exist, and the lanes charge its queue for that.
+#[test]
+fn forged_grant_cannot_select_the_queue_of_an_account() {
+    let transfer = build_transaction(1, 9, 0, build_transfer(0, 1));
+    for grant in [!1, 1 << 31, u32::MAX] {
+        let forged = add_scoped_key(transfer.clone(), grant);
+        assert!(forged.body.get_queue_index() >= 1 << 31, "grant {grant}");
+    }
+}

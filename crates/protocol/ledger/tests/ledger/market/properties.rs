@@ -5,6 +5,7 @@ use std::mem::discriminant;
 
 use dervanta_ledger::{BlockTimes, Ledger, PartialLedger, Records, Totals, TraceEvent};
 use dervanta_ledger_fixture::market_workload::MarketWorkload;
+use dervanta_ledger_fixture::random_bodies::BodyGenerator;
 
 use super::*;
 
@@ -210,6 +211,35 @@ fn snapshot_restores_the_market_with_its_indices() {
             );
         }
     });
+}
+
+/// Unlike the workload, these groups have references, sponsors, new accounts and key changes.
+#[test]
+fn random_groups_keep_the_state_restorable() {
+    let mut applied_kinds = HashSet::new();
+    for seed in 0..12 {
+        let (mut fixture, mut generator) =
+            (MarketWorkload::create_fixture(), BodyGenerator::with_market(seed));
+        let total_coins = fixture.ledger.compute_total_coins();
+        for _ in 0..1_000 {
+            let body = generator.generate_body(&fixture.ledger);
+            let block =
+                [Transaction::new(body.clone(), dervanta_crypto::Ed25519Signature([0; 64]))];
+            let mut restored =
+                Fixture { ledger: restore_snapshot(&fixture.ledger), ..fixture.clone() };
+            let receipts = fixture.execute_block(&block).results.receipts;
+            assert_eq!(restored.execute_block(&block).results.receipts, receipts);
+            assert_eq!(restored.ledger.get_summary(), fixture.ledger.get_summary());
+            assert_eq!(restored.ledger.list_roots(), fixture.ledger.list_roots());
+            assert_eq!(fixture.ledger.check_invariants(), Ok(()), "{body:?}");
+            assert_eq!(fixture.ledger.compute_total_coins(), total_coins, "{body:?}");
+            if let [Receipt { outcome: Outcome::Applied(_), .. }] = receipts[..] {
+                let operations = body.iter_operations().filter_map(Operation::get_market_operation);
+                applied_kinds.extend(operations.map(discriminant));
+            }
+        }
+    }
+    assert_eq!(applied_kinds.len(), 16);
 }
 
 #[test]

@@ -170,3 +170,30 @@ fn group_cannot_pay_for_an_item_with_a_royalty_in_another_way() {
         GroupBuilder::new(1, listing).add_operation(2, build_market_purchase(EDITION, 1, 100));
     assert_eq!(fixture.execute_group(sale).outcome, APPLIED);
 }
+
+/// Nobody else can buy a listing in an asset that only its seller holds.
+#[test]
+fn earlier_listing_is_private_if_the_group_supplies_its_asset() {
+    let mut fixture = create_market();
+    fixture.apply_operations(&[
+        (1, build_asset(None)),
+        (1, build_asset_mint(2, 1, 1)),
+        (1, build_market_listing(EDITION, (2, 1), None, None)),
+        (1, build_market_listing(EDITION + 1, (1, 1), None, None)),
+        (1, build_listing(1, 500)),
+        (2, build_market_listing(2, (2, 1), None, None)),
+    ]);
+    let mut execute_steps = |steps: &[(u32, Operation)]| {
+        let payment = GroupBuilder::new(2, build_market_purchase(1, 0, 500));
+        let group =
+            steps.iter().fold(payment, |group, step| group.add_operation(step.0, step.1.clone()));
+        get_failure(fixture.execute_group(group).outcome)
+    };
+    for supply in
+        [build_asset_mint(2, 1, 2), build_asset_transfer(2, 1, 2), build_market_purchase(2, 2, 1)]
+    {
+        let steps = [(1, supply), (2, build_market_purchase(EDITION, 2, 1))];
+        assert_eq!(execute_steps(&steps), Some(RoyaltyBypassed), "{steps:?}");
+    }
+    assert_eq!(execute_steps(&[(2, build_market_purchase(EDITION + 1, 1, 1))]), None);
+}

@@ -123,7 +123,7 @@ fn play_pays_for_its_settlement_and_its_possible_records() {
     let new_bytes = HOLDING_STATE_BYTES + 5 * ITEM_STATE_BYTES;
     assert_eq!(
         fixture.execute_block(&block).results.receipts[0].fee,
-        Some(Amount(6 * FEE + new_bytes))
+        Some(Amount(8 * FEE + new_bytes))
     );
     assert_eq!(fixture.ledger.get_summary().state_bytes, state_bytes + new_bytes);
     fixture.apply_operations(&[]);
@@ -210,4 +210,26 @@ fn relaunch_keeps_the_market_and_the_beacon_of_pending_plays() {
     successor.apply_operations(&[]);
     assert_eq!(successor.ledger.list_roots(), fixture.ledger.list_roots());
     assert_eq!(successor.get_item(1).listing, fixture.get_item(1).listing);
+}
+
+/// A table above the limit would fail `check_invariants`, so no node could load its snapshot.
+#[test]
+fn reference_counts_as_another_prize_source_than_the_equal_id() {
+    let mut fixture = create_market();
+    fixture.apply_operations(&vec![(0, build_royalty_collection(9, 0)); 7]);
+    let too_many = "operation 1: the number of assets and collections among the prizes is 9; the \
+                    maximum is 8";
+    for (literal_count, expected) in [(7, Ok(())), (8, Err(too_many.to_owned()))] {
+        // The first two prizes refer to the collection of operation 0.
+        let ids = [0, 0].into_iter().chain(0..literal_count);
+        let outcomes = Vec::from_iter(ids.map(|id| (1, TablePrize::Edition(CollectionId(id)))));
+        let table = build_table(FixedOdds, (0, 0), &outcomes);
+        let group = GroupBuilder::new(0, build_royalty_collection(9, 0));
+        let transaction = group.add_entry(Cosigner::Account(AccountId(0)), table, 0b110).build();
+        let result = transaction.body.check_form().map_err(|error| error.to_string());
+        let failures = fixture.execute_transactions(&[transaction]).into_iter().map(get_failure);
+        restore_snapshot(&fixture.ledger);
+        assert!(failures.eq(expected.is_ok().then_some(None)));
+        assert_eq!(result, expected);
+    }
 }

@@ -1,5 +1,7 @@
 //! Seeded transactions of a few accounts, with every operation of a player in every role.
 
+mod market;
+
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_types::*;
@@ -16,6 +18,7 @@ const UNKNOWN_ID: u64 = 1 << 20;
 
 pub struct BodyGenerator {
     rng: ChaCha8Rng,
+    has_market: bool,
 }
 
 /// A group while its steps are sampled.
@@ -32,7 +35,12 @@ struct Draft<'a> {
 
 impl BodyGenerator {
     pub fn new(seed: u64) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), has_market: false }
+    }
+
+    /// Returns a generator in which half of the steps are market operations, and scoped keys sign.
+    pub fn with_market(seed: u64) -> Self {
+        Self { has_market: true, ..Self::new(seed) }
     }
 
     /// Returns a well-formed body for the next block of `ledger`. About half of them apply.
@@ -41,9 +49,13 @@ impl BodyGenerator {
             let (rng, steps, keys) = (&mut self.rng, Vec::new(), Vec::new());
             let mut draft = Draft { rng, ledger, steps, reference_mask: 0, next_bit: 0, keys };
             for _ in 0..draft.choose_value(&[1, 1, 2, 2, 3, 4]) {
-                draft.add_step();
+                draft.add_step(self.has_market);
             }
-            let body = draft.build_body();
+            let scoped_key = self.has_market.then(|| draft.sample_scoped_key()).flatten();
+            let mut body = draft.build_body();
+            if let Some(key) = scoped_key {
+                body.set_extension(TransactionExtension::ScopedKey(key.into()));
+            }
             if body.check_form().is_ok() {
                 return body;
             }
@@ -102,9 +114,12 @@ impl Draft<'_> {
         )
     }
 
-    fn add_step(&mut self) {
+    fn add_step(&mut self, has_market: bool) {
         (self.reference_mask, self.next_bit) = (0, 0);
-        let (entitled_account, operation) = self.sample_operation();
+        let (entitled_account, operation) = match has_market && self.rng.random_bool(0.5) {
+            true => self.sample_market_operation(),
+            false => self.sample_operation(),
+        };
         let assigned_keys =
             self.steps.iter().filter_map(|(_, earlier, _)| earlier.get_assigned_key());
         let signer = match (assigned_keys.choose(self.rng), entitled_account) {
@@ -157,15 +172,20 @@ impl Draft<'_> {
                 )
             }
             _ => {
-                let count = Collection::get_record_count(&self.ledger.get_summary());
-                let (index, creator) =
-                    self.sample_id(count, 2, |step| matches!(step, CreateCollection(_)));
-                let (collection, recipient) = (CollectionId(index), self.sample_account());
-                let issuer = self.ledger.get_collection(collection).map(|record| record.issuer);
-                let count = self.choose_value(&[1, 1, 2]);
-                (creator.or(issuer), MintEditions { collection, count, recipient })
+                let (collection, issuer) = self.sample_collection();
+                let (recipient, count) = (self.sample_account(), self.choose_value(&[1, 1, 2]));
+                (issuer, MintEditions { collection, count, recipient })
             }
         }
+    }
+
+    /// Returns a collection, and its probable issuer.
+    fn sample_collection(&mut self) -> (CollectionId, Option<AccountId>) {
+        let count = Collection::get_record_count(&self.ledger.get_summary());
+        let (index, creator) =
+            self.sample_id(count, 2, |step| matches!(step, Operation::CreateCollection(_)));
+        let issuer = self.ledger.get_collection(CollectionId(index)).map(|record| record.issuer);
+        (CollectionId(index), creator.or(issuer))
     }
 
     fn sample_item_operation(&mut self, amount: Amount) -> (Option<AccountId>, Operation) {
