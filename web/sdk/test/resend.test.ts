@@ -175,6 +175,12 @@ test('adds two nodes after each 250 ms without an acceptance', async () => {
   expect(listTimes()).toEqual([0, 250, 270, 500, 580]);
 });
 
+test('uses eight nodes after a second without an acceptance', async () => {
+  const { listTimes, sendUntilTimeout } = simulateNetwork(Array<Fault>(7).fill('silent'));
+  await sendUntilTimeout(3500);
+  expect(listTimes()).toEqual([0, 250, 270, 500, 580, 1000, 1320, 1960]);
+});
+
 test('starts one send at the node of the last read', async () => {
   const { context, submissions, sendUntilTimeout } = simulateNetwork();
   const { endpoints } = context;

@@ -92,15 +92,19 @@ impl Pacing {
     }
 
     /// Returns the minimum width of a send that started at `near_count` nodes of the nearest region.
-    pub(crate) fn get_regional_width(
+    /// Silent nodes would otherwise hold every attempt until the request timeout.
+    pub(crate) fn get_min_width(
         &self,
         age: Duration,
         is_accepted: bool,
         near_count: usize,
     ) -> usize {
         let usual_time = self.round_interval + self.network_delay * USUAL_RECEIPT_DELAY_COUNT;
-        let delay = if is_accepted { usual_time } else { self.get_spread_delay() };
-        if near_count > 0 && age >= delay { near_count + DISTANT_WIDTH } else { 1 }
+        match is_accepted {
+            false if age >= self.get_spread_delay() => FULL_WIDTH + DISTANT_WIDTH,
+            true if near_count > 0 && age >= usual_time => near_count + DISTANT_WIDTH,
+            true | false => 1,
+        }
     }
 
     /// Returns the time after which a chunk replaces one of its nodes, after `timeout_count` such

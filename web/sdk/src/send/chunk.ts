@@ -152,15 +152,12 @@ export class Chunk implements AttemptOwner {
     // Further nodes would refuse it too.
     if (entry.hasEnoughRefusals(this.context.endpoints.confirmationCount)) return 1;
     const { endpoints, pacing } = this.context;
-    const regionalWidth =
+    const minWidth =
       this.#rotation.nearNodes.length > 0
         ? this.#nearCount
-        : pacing.getRegionalWidth(ageMs, entry.isAccepted, this.#nearCount);
+        : pacing.getMinWidth(ageMs, entry.isAccepted, this.#nearCount);
     const width = Math.min(
-      Math.max(
-        pacing.getWidth(ageMs, entry.isAccepted),
-        entry.overloadCount > 0 ? 1 : regionalWidth,
-      ),
+      Math.max(pacing.getWidth(ageMs, entry.isAccepted), entry.overloadCount > 0 ? 1 : minWidth),
       endpoints.nodes.length,
     );
     return Math.max(width - entry.unpolledCount - entry.overloadCount, 1);

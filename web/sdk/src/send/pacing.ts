@@ -69,9 +69,10 @@ export class Pacing {
   }
 
   /** Returns the minimum width of a send that started at `nearCount` nodes of the nearest region. */
-  getRegionalWidth(ageMs: number, isAccepted: boolean, nearCount: number): number {
-    const delayMs = isAccepted ? this.#usualReceiptTimeMs : this.spreadDelayMs;
-    return nearCount > 0 && ageMs >= delayMs ? nearCount + DISTANT_WIDTH : 1;
+  getMinWidth(ageMs: number, isAccepted: boolean, nearCount: number): number {
+    // Silent nodes would otherwise hold every attempt until the request timeout.
+    if (!isAccepted) return ageMs >= this.spreadDelayMs ? FULL_WIDTH + DISTANT_WIDTH : 1;
+    return nearCount > 0 && ageMs >= this.#usualReceiptTimeMs ? nearCount + DISTANT_WIDTH : 1;
   }
 
   /** Returns the time after which a chunk replaces one of its nodes, after `timeoutCount` such. */

@@ -161,16 +161,16 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             1
         } else {
             let Client { endpoints, pacing, .. } = self.client;
-            let regional_width = if entry.overload_count > 0 {
+            let min_width = if entry.overload_count > 0 {
                 1
             } else if self.rotation.count_near_nodes() > 0 {
                 self.near_count
             } else {
-                pacing.get_regional_width(age, entry.is_accepted, self.near_count)
+                pacing.get_min_width(age, entry.is_accepted, self.near_count)
             };
             let width = pacing
                 .get_width(age, entry.is_accepted)
-                .max(regional_width)
+                .max(min_width)
                 .min(endpoints.count_nodes());
             width.saturating_sub(entry.unpolled_count + entry.overload_count).max(1)
         }

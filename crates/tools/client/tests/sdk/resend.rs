@@ -132,6 +132,17 @@ async fn hedges_unanswered_submission() {
     assert_eq!(fixture.complete_send(fixture.start_send(Some(0)), 1).await, [1]);
 }
 
+/// The first five nodes of a send are all silent with probability 3/7.
+#[tokio::test]
+async fn submits_to_eight_nodes_while_none_answers() {
+    let mut fixture = Fixture::start_nodes(&[Honest]).await;
+    fixture.endpoints.extend(create_config(&fixture.chain, &[Stall; 7]).await.endpoints);
+    fixture.client = fixture.client.with_endpoints(fixture.endpoints.clone()).unwrap();
+    for send in Vec::from_iter((0..20).map(|_| fixture.start_send(Some(1)))) {
+        assert_eq!(fixture.complete_send(send, 1).await, [0]);
+    }
+}
+
 #[tokio::test]
 async fn starts_at_the_node_of_the_last_read() {
     let fixture = Fixture::start_with_timing(&[Honest; 12], HOUR, HOUR).await;
