@@ -135,11 +135,15 @@ impl Puller {
             missing.holders.retain(|&peer, _| env.is_reachable(peer));
             let (mut best, mut best_idle) = (None, None);
             for (&peer, &start_time) in &missing.holders {
+                let load = outstanding_counts.get(&peer).unwrap_or(&0) / LOAD_STEP_COUNT;
+                // Each poll visits up to a window of each term, most of which waits for a holder.
+                if load >= MAX_LOAD && missing.request.is_none() {
+                    continue;
+                }
                 let estimate = estimate_response_time(&self.response_times, env, peer);
                 if env.clock.has_reached(start_time + limit_delay(estimate)) {
                     let request_count = missing.request_counts.get(&peer).copied();
                     best = best.into_iter().chain([(request_count, estimate, peer)]).min();
-                    let load = outstanding_counts.get(&peer).unwrap_or(&0) / LOAD_STEP_COUNT;
                     if load < MAX_LOAD {
                         best_idle = best_idle
                             .into_iter()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_simulator::study::{LatencyStudy, Minority, Target};
 use dervanta_simulator::{Corruption, Fault, MessageClass, SimulationConfig};
-use dervanta_types::{Height, LANE_COUNT, View};
+use dervanta_types::{Height, LANE_COUNT, MAX_EXPIRY_DISTANCE, View};
 
 use crate::support::*;
 
@@ -89,27 +89,61 @@ fn receipts_arrive_within_7_s_on_short_rounds_while_30_percent_split_views() -> 
     Ok(())
 }
 
-#[test]
-fn receipts_arrive_in_time_while_an_attacker_pauses_each_producer_after_2_s() -> TestResult {
-    for (round_interval_ms, height_count, max_p99_s) in [(500, 20, 5), (5000, 5, 12)] {
-        for minority in
-            [Minority::Chosen(vec![Target::Producers]), Minority::ChosenProducersAndCensors]
-        {
-            let round_interval = Duration::from_millis(round_interval_ms);
-            let study = LatencyStudy {
-                round_interval,
-                padding_bytes: 2000,
-                ..create_latency_study(56, height_count)
-            };
-            let report = study.measure_latency(&minority)?;
-            assert!(
-                report.receipt_time.p99 < Duration::from_secs(max_p99_s)
-                    && report.received_bytes < 2 * report.block_bytes,
-                "{minority:?}, round_interval_ms {round_interval_ms}: {report:?}"
-            );
-        }
-    }
+/// The attacker pauses each producer 2 s after it is known.
+fn check_chosen_producers(
+    minority: &Minority,
+    round_interval_ms: u64,
+    height_count: u64,
+    max_p99_s: u64,
+) -> TestResult {
+    let study = LatencyStudy {
+        round_interval: Duration::from_millis(round_interval_ms),
+        padding_bytes: 2000,
+        ..create_latency_study(56, height_count)
+    };
+    let report = study.measure_latency(minority)?;
+    assert!(
+        report.receipt_time.p99 < Duration::from_secs(max_p99_s)
+            && report.received_bytes < 2 * report.block_bytes,
+        "{report:?}"
+    );
     Ok(())
+}
+
+#[test]
+fn receipts_arrive_within_5_s_on_short_rounds_with_paused_producers() -> TestResult {
+    check_chosen_producers(&Minority::Chosen(vec![Target::Producers]), 500, 20, 5)
+}
+
+#[test]
+fn receipts_arrive_within_5_s_on_short_rounds_with_paused_producers_and_censors() -> TestResult {
+    check_chosen_producers(&Minority::ChosenProducersAndCensors, 500, 20, 5)
+}
+
+#[test]
+fn receipts_arrive_within_12_s_on_long_rounds_with_paused_producers() -> TestResult {
+    check_chosen_producers(&Minority::Chosen(vec![Target::Producers]), 5000, 5, 12)
+}
+
+#[test]
+fn receipts_arrive_within_12_s_on_long_rounds_with_paused_producers_and_censors() -> TestResult {
+    check_chosen_producers(&Minority::ChosenProducersAndCensors, 5000, 5, 12)
+}
+
+/// The attacker replaces most victims at once, so the quorum needs the released ones to catch up.
+#[test]
+#[should_panic(expected = "known issue: replaced victims delay receipts")]
+fn known_issue_replacing_all_victims_at_once_exceeds_5_s() {
+    for seed in [1, 0, 2, 3] {
+        let round_interval = Duration::from_millis(500);
+        let study = LatencyStudy { seed, round_interval, ..create_latency_study(25, 20) };
+        let minority = Minority::Chosen(vec![Target::Producers, Target::Proposers]);
+        let report = study.measure_latency(&minority).unwrap();
+        assert!(
+            report.receipt_time.p99 < Duration::from_secs(5),
+            "known issue: replaced victims delay receipts; seed {seed}: {report:?}"
+        );
+    }
 }
 
 /// No first term ends by itself within 45 s.
@@ -149,16 +183,31 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
 
 /// View 3 is the first recovery view.
 #[test]
-fn heights_end_by_view_3_while_no_lane_message_arrives() -> TestResult {
-    let config = SimulationConfig::new(8, 7);
+fn heights_end_by_view_3_and_no_transaction_is_lost_while_no_lane_message_arrives() -> TestResult {
+    let mut config = SimulationConfig::new(8, 7);
+    config.parameters.round_interval_ms = 10;
     let (mut simulation, height) = start_network(&config)?;
     drop_messages(&mut simulation, &[MessageClass::Lane]);
     restart_nodes(&mut simulation, 0..7);
+    let (submission_height, mut ids) = (Height(height.0 + 20), Vec::new());
     for height in (height.0..=height.0 + 24).map(Height) {
         run_to_height(&mut simulation, height)?;
         let view = simulation.get_final_block(height).unwrap().certificate.vote.view;
         assert!(view <= View(3), "height {height} is final in {view:?}");
+        if height == submission_height {
+            ids.extend((0..7).map(|index| simulation.submit_transaction(index).unwrap()));
+        }
     }
+    // Only lanes carry account transactions, so their entry nodes must still hold them.
+    simulation.apply_fault(Fault::HealNetwork);
+    for offset in 0..=MAX_EXPIRY_DISTANCE {
+        run_to_height(&mut simulation, Height(submission_height.0 + offset))?;
+        ids.retain(|id| simulation.get_receipt_height(id).is_none());
+        if ids.is_empty() {
+            break;
+        }
+    }
+    assert!(ids.is_empty(), "the transactions {ids:?} have expired");
     Ok(())
 }
 
