@@ -26,6 +26,6 @@ Applied purchases among those sent 2 to 3 s before a close. One emulation each a
 | 30% are killed | 24, 500 ms | 3,056 | 100% |
 | 10 nodes are paused for 30 s, which stops the chain | 24, 500 ms | 645 | 98.45% |
 
-The last row misses the goal of 99%. Its 10 lost purchases expired, after a last answer of `draw_closed`, and none failed in a block. The probable cause is that their clients tried only paused nodes until the close.
+The last row misses the goal of 99%. Its 10 lost purchases expired, after a last answer of `draw_closed`, and none failed in a block. A client kept five attempts until the request timeout of 5 s, and nodes refuse a purchase 1.5 s after the close. Five of 24 nodes are all among 10 paused ones for 0.6% of the sends, and one send of the generator holds many purchases. A second run of the unchanged client applied all 1,151, which fits the loss of a single send. Clients now use eight nodes once none has accepted for 1 s, which makes that 0.006% (computed).
 
-A backlog that slow uplinks or CPUs cause fills no segment, so this rule does not see it.
+A backlog that slow uplinks or CPUs cause fills no segment, so this rule does not see it. Batches have a backlog flag, but the audit and the replay compute the closing time from headers, so a segment would have to repeat the flag.

@@ -36,7 +36,9 @@ The goals are 12 s and 5 s. In the second row a height took 1.4 s, and over a th
 
 In `dervanta-simulate study latency --minority chosen-producers`, the attacker also pauses standby producers. With 100 validators and seed 0 at `5e71733f`, the simulated p99 is 3.1 s with 500 ms rounds and 6.3 s with 5 s rounds. If half of the 30% censor instead, it is 3.9 s and 8.7 s.
 
-Killing 4 of 14 nodes at 12,000 tx/s had given an infinite p99 in two of four runs. At `ed399e11` it gave 2.9 s with resets. Silent crashes gave an infinite p99 once, with 1.6% unanswered and heights of 1.7 s, and 3.0 s once. Three silent runs at `5e71733f` gave 2.8 to 2.9 s. The cause of the bad run is unknown.
+Killing 4 of 14 nodes at 12,000 tx/s had given an infinite p99 in two of four runs. At `ed399e11` it gave 2.9 s with resets. Silent crashes gave an infinite p99 once, with 1.6% unanswered and heights of 1.7 s, and 3.0 s once. Three silent runs at `5e71733f` gave 2.8 to 2.9 s. The bad run's records were lost, but another emulation of 32 nodes had shared its cores. A shortage of CPU gives that symptom: the same plan left none unanswered on 32 cores, 1.6% on 10 and 13% on 6, in one run each. Nodes had last answered those with `overloaded` or `draw_closed`, and over 40% of the packets were late. On 10 cores, only 86% of the purchases sent 2 to 3 s before a close counted, while most sends got a 429.
+
+With producers and proposers paused, 32 nodes had a p99 of 5.4 s at 3,000 tx/s. Paused gateways and new connections were the suspects, and the logs show another cause. The eight silent terms end together, so about every 11 s the attacker replaced 6 to 8 of its 9 victims at once. A quorum is 22 of the 23 running nodes, and the released ones needed 1.2 to 2.7 s to catch up. The height at each of the four replacements took 2.6 to 4.1 s, and all others at most 1.6 s. The simulator gives 5.2 and 5.8 s with 25 validators.
 
 ## What failed
 
@@ -44,6 +46,7 @@ Killing 4 of 14 nodes at 12,000 tx/s had given an infinite p99 in two of four ru
 - **Renewing standby terms.** A heartbeat renewed them like scheduled ones, after which the old ID could be named again from its first batch. The simulator found that.
 - **Sending to one's own standby term.** A node that was four heights behind published its heartbeat in a term that nobody accepted, and considered it covered.
 - **Counting a paced producer as silent.** With small blocks one batch uses a lane's rate for seconds. Standby terms then opened in an overload, and goodput fell.
+- **Blaming retries for the CPU time of a simulation without lane messages.** Requests are limited to 24 for each holder. The profile showed the scan of all missing batches and their holders in each poll, which now skips the holders at that limit. That helped little: the test went from about 80 s to 63 to 73 s on a busy machine.
 
 ## Limits
 

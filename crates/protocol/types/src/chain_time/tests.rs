@@ -192,3 +192,26 @@ fn extends_the_grace_period_of_a_gap_while_its_backlog_drains() {
     let segments = [[(8, 200); 3], [(0, 200); 3]].concat();
     assert_eq!(list_closing_times_s(30, &segments), [0, 0, 0, 0, 50, 55]);
 }
+
+/// A segment does not state the backlog flags of its batches.
+#[test]
+#[should_panic(expected = "known issue: a backlog in light segments delays no close")]
+fn known_issue_backlog_of_slow_producers_does_not_delay_a_close() {
+    let create_segment = |lane| {
+        let payload = crate::Batch::from_entries(&[]);
+        let mut header = crate::LaneBatchHeader {
+            term: crate::TermId { lane, start_height: Height(1) },
+            sequence: 0,
+            previous_id: crate::LaneBatchId::ZERO,
+            check_height: Height(1),
+            payload: payload.compute_reference(),
+        };
+        header.set_backlog_flag();
+        let signature = dervanta_crypto::Ed25519Signature([0; 64]);
+        LaneSegment::from_batches(&[crate::LaneBatch { header, signature, payload }.into()])
+    };
+    let mut chain = TestChain::new();
+    chain.segments = (0..LANE_COUNT as u32).filter_map(create_segment).collect();
+    let closing_time_ms = chain.append_block(ROUND_MS)[2];
+    assert!(closing_time_ms < ROUND_MS, "known issue: a backlog in light segments delays no close");
+}
