@@ -58,7 +58,7 @@ pub(crate) const PRODUCER_BEHAVIOURS: [&str; 5] = [
     "equivocate-batches",
 ];
 const RELAY_BEHAVIOURS: [&str; 3] = ["delay-batches", "withhold-batches", "subscribe-all"];
-const OTHER_BEHAVIOURS: [&str; 30] = [
+const OTHER_BEHAVIOURS: [&str; 31] = [
     "censor",
     "equivocate",
     "split-view",
@@ -74,6 +74,7 @@ const OTHER_BEHAVIOURS: [&str; 30] = [
     "unfinished-proposal",
     "invalid-batch",
     "early-proposal",
+    "false-tickets",
     "sign-everything",
     "withhold",
     "invalid-shares",
