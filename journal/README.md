@@ -33,6 +33,30 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [version-4-promise-audit](version-4-promise-audit.md): An independent check of the promises, from clients' records under faults.
 - [cost-of-version-4](cost-of-version-4.md): The latency and CPU time before and after these changes.
 - [distant-dual-stack-hosts](distant-dual-stack-hosts.md): Node.js 20 could not reach a distant host with two addresses.
+- [unversioned-transfers](unversioned-transfers.md): A transfer without a version means version 0.
+- [key-change-limits](key-change-limits.md): A key history forgets no unexpired key.
+- [time-at-restarts](time-at-restarts.md): Launches, upgrades and expired tips hold their jumps of time.
+- [published-reads](published-reads.md): Proving pruned heights from an untrusted history store.
+- [failed-writes](failed-writes.md): A header update that fails after a prefix.
+- [market-records](market-records.md): Holdings as a sorted list, and metered fees.
+- [prize-tables](prize-tables.md): A shuffle that proves one play alone, and a settlement that cannot fail.
+- [scoped-keys](scoped-keys.md): Budgets from signed amounts, revocation, and a queue for each grant.
+
+## Overload, chosen victims and latency
+
+- [overload-feedback](overload-feedback.md): Where the uplink and the CPU went in an overload, and what each change gained.
+- [private-roles](private-roles.md): Roles that an attacker cannot predict, and the search for its best strategy.
+- [standby-lanes](standby-lanes.md): Privately selected producers carry the load while the scheduled ones fail.
+- [silent-terms](silent-terms.md): A term ends once the blocks that omit it span 2 s.
+- [paused-role-holders](paused-role-holders.md): The step that pauses the holders of roles, and its results.
+- [closing-under-congestion](closing-under-congestion.md): Draws close late only while blocks show failing or full lanes.
+- [participation](participation.md): Measuring who votes, and the late commit vote.
+- [automatic-regions](automatic-regions.md): Validators follow near references, and the chain numbers new regions.
+- [uplink-estimate](uplink-estimate.md): How a node measures its uplink and whether it can be dialled.
+- [mixed-fleet-emulation](mixed-fleet-emulation.md): Uneven regions and classes of machines in plans.
+- [nearest-region](nearest-region.md): Clients probe the regions of their endpoint list.
+- [sector-collectors](sector-collectors.md): One collector in each sector.
+- [restart-time](restart-time.md): Where a restart's time goes.
 
 ## Consensus
 
@@ -181,6 +205,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [streams-and-turn-times](streams-and-turn-times.md): The timing of those streams.
 - [racing-proposals](racing-proposals.md): Competing proposals in protocol version 1.
 - [backlog](backlog.md): Draining a backlog, before lanes.
+- [silent-lanes-with-short-rounds](silent-lanes-with-short-rounds.md): Proposers' own batches, before standby lanes.
 - [block-repair](block-repair.md): A separate protocol for repairing blocks.
 - [ledger-state-layout](ledger-state-layout.md): The ledger's layout in protocol version 1.
 - [key-log](key-log.md): Following group keys, before key paths.
@@ -320,7 +345,6 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [slow-name-lookups](slow-name-lookups.md): Two names that timed out blocked every dial, so each lookup has its own thread.
 - [slow-readers](slow-readers.md): Slow readers filled the shared send queues; the flood by idle validators remains.
 - [captured-observer](captured-observer.md): Faulty sources dropped an observer's transactions, so it retries through random validators.
-- [silent-lanes-with-short-rounds](silent-lanes-with-short-rounds.md): Proposers wait for entries while most lanes are silent.
 - [skipped-groups](skipped-groups.md): Groups beyond a block's budget are routed again as new entries.
 - [slashed-members](slashed-members.md): A slashed validator stays a peer for as long as it has duties.
 - [private-chain-sample](private-chain-sample.md): Only the validator set decides whether internal addresses are dialed.
