@@ -113,7 +113,11 @@ describe('parseConfig', () => {
   const config = { version: 1, chain_id: HASH.toUpperCase(), endpoints: ['/node'] };
 
   test('resolves paths against the origin', () => {
-    expect(parseConfig(config, origin)).toEqual({ chainId: HASH, endpoints: [`${origin}/node`] });
+    expect(parseConfig(config, origin)).toEqual({
+      chainId: HASH,
+      endpoints: [`${origin}/node`],
+      previousEndpoints: new Map(),
+    });
   });
 
   test.each([

@@ -77,7 +77,7 @@ pub(super) struct Round {
     pub has_heartbeat: bool,
     /// Whether the local restart fence was final at an earlier height.
     pub is_fence_final: bool,
-    /// The block of the newest [`Action::PrepareExecution`].
+    /// The block of the newest [`crate::Action::PrepareExecution`].
     pub speculative_block_id: Option<BlockId>,
     /// The block that the host is executing.
     pub final_block: Option<Block>,
