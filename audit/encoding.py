@@ -180,7 +180,7 @@ HEADER = define_record(
 
 KEY_CHANGE = define_record(height=INTEGER, recovery_key=define_optional(BYTES))
 ACCOUNT = define_record(public_key=BYTES, balance=INTEGER, key_change=define_optional(KEY_CHANGE))
-ITEM = define_record(
+PLAIN_ITEM = define_record(
     owner=define_variants(account=INTEGER, draw=INTEGER, burned=UNIT),
     issuer=INTEGER,
     price=define_optional(INTEGER),
@@ -188,6 +188,15 @@ ITEM = define_record(
     version=INTEGER,
     edition=define_optional(define_record(collection=INTEGER, serial=INTEGER)),
 )
+
+
+def encode_item(item: Json) -> bytes:
+    if item.get("listing") is not None:
+        raise NotImplementedError(f"the audit lacks 'listing'; the item is {item!r}")
+    return PLAIN_ITEM(item)
+
+
+ITEM: Encoder = encode_item
 DOCUMENT = define_record(uri=encode_text, hash=BYTES)
 COLLECTION_TERMS = define_record(
     name=encode_text, supply_cap=INTEGER, metadata=DOCUMENT, royalty_ppm=INTEGER

@@ -35,3 +35,7 @@ Blocks of 15,000 plain transactions took medians of 47.6, 50.3 and 52.6 ms befor
 ## Royalties
 
 A group may buy a public listing while it pays the seller in other ways, since anybody could have taken a low price. That argument fails for offers: a bid of 0 can be published without risk. Every acceptance therefore counts as a private sale.
+
+## Listings in a private asset
+
+The royalty rule lets a group buy any earlier listing, because anybody could have bought it. That is false for an asset that only the seller holds: the group minted one unit to the buyer, bought the item with it, and paid 500 coins for a worthless second item. Counting every sale in an asset as private would refuse ordinary carts in a game's currency. The exchange is atomic only if the buyer gets the units within the group, so the sale is private only after a payment to the buyer.

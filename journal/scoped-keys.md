@@ -20,3 +20,7 @@ A pending grant needs a version that a revocation replaces. The recovery version
 ## Queues
 
 The transaction repeats the grant's key, so a revocation never makes a batch invalid. Nodes queue a grant under the complement of its ID, which keeps the queue index at 32 bits. Each such queue is admitted against the same balance, so an account may have only 32 live grants. Otherwise it could multiply its unpaid entries without limit.
+
+Anybody can sign for a grant that does not exist, and such a batch is valid. With the complement of a victim's ID as the grant, a producer could have charged the victim's queue, so a grant's index now always has its top bit set. A producer can still charge the queue of a real grant in this way.
+
+An expired grant stays in the state until the closing time reaches it. Admission first checked only for the record, so it took no-ops that paid nothing. Entry nodes now compare the expiry with their clock, and relays and producers with the last block's timestamp.

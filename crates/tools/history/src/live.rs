@@ -56,6 +56,11 @@ impl History {
             summary.draw_count == 0 && Collection::get_record_count(&summary) == 0,
             "the checker cannot replay a relaunched chain whose genesis has draws or collections"
         );
+        let market_kinds = RootKind::ASSETS..=RootKind::ACCOUNT_GRANTS;
+        ensure!(
+            !ledger.list_roots().iter().any(|root| market_kinds.contains(&root.kind)),
+            "the checker cannot replay a relaunched chain whose genesis has records of the market"
+        );
         let accounts = (0..Account::get_record_count(&summary) as u32)
             .into_par_iter()
             .map(|index| ledger.get_account(AccountId(index)).expect("genesis removes no account"))

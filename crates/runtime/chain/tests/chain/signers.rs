@@ -160,3 +160,27 @@ async fn scoped_key_has_its_own_queue_and_its_revocation_invalidates_no_batch() 
     assert_eq!(node.chain.verifier.check_entries(&entries, Height(2)), [EntryVerdict::Unusable]);
     assert_eq!(node.api.submit_transactions(&transfers[2..]).await, Err((400, InvalidSignature)));
 }
+
+#[tokio::test]
+async fn producer_refuses_a_grant_between_its_expiry_and_its_removal() {
+    let fixture = Fixture::new();
+    let (mut node, key) = (fixture.start_node().await, get_account_key(NEW_KEY_INDEX));
+    let (public_key, expiry_time_ms) = (key.get_public_key(), 1 << 52);
+    let (permissions, counterparties) = (vec![Permission::Transfer], vec![AccountId(1)]);
+    let budgets = vec![Budget { kind: BudgetKind::COINS, amount: Amount(9) }];
+    let terms = GrantTerms { public_key, expiry_time_ms, permissions, budgets, counterparties };
+    let grant = MarketOperation::CreateGrant { terms, version: RecordVersion(0) };
+    node.commit_transactions(&[fixture.sign_operation(0, 9, grant.into())]);
+    let mut body = fixture.sign_transfer(0, 9, 1).body;
+    let scoped_key = ScopedKey { grant: GrantId(0), public_key };
+    body.set_extension(TransactionExtension::ScopedKey(scoped_key.into()));
+    let transfer = body.sign(&fixture.genesis.chain_id, &key);
+    let entries = [(fixture.create_query(&transfer).id, Entry::Account(transfer))];
+    let verdict = node.chain.verifier.check_entries(&entries, Height(1))[0];
+    assert!(matches!(verdict, EntryVerdict::Valid(_)), "{verdict:?}");
+
+    // One timestamp cannot advance the closing time this far.
+    node.apply_block(&node.build_block(&[], expiry_time_ms));
+    assert!(node.chain.head.read_state().ledger.get_grant(GrantId(0)).is_some());
+    assert_eq!(node.chain.verifier.check_entries(&entries, Height(2)), [EntryVerdict::Unusable]);
+}

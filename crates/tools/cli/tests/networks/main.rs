@@ -8,6 +8,7 @@ mod inputs;
 mod key_changes;
 #[cfg(target_os = "linux")]
 mod load;
+mod market;
 #[cfg(target_os = "linux")]
 mod plan;
 mod relaunch;

@@ -22,19 +22,33 @@ pub struct Case {
 
 /// Returns the consecutive cases of one chain.
 pub fn generate_cases(seed: u64) -> impl Iterator<Item = Case> {
+    execute_bodies(BodyGenerator::new(seed)).map(|case| case.expect("no body is a no-op"))
+}
+
+/// Returns the case of each body of `generator`, or `None` for a no-op.
+fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Option<Case>> {
     let parameters = Parameters { state_byte_price: Amount(1), ..build_parameters() };
-    let (mut fixture, mut generator) =
-        (Fixture::create_funded(parameters), BodyGenerator::new(seed));
+    let mut fixture = Fixture::create_funded(parameters);
     std::iter::repeat_with(move || {
+        // An expiry or a settlement in the case's block would count as an effect of its body.
+        loop {
+            let mut next = fixture.clone();
+            next.execute_block(&[]);
+            let [old, new] = [&fixture, &next].map(|fixture| fixture.ledger.get_summary());
+            if (old.accounts, old.items) == (new.accounts, new.items) {
+                break;
+            }
+            fixture = next;
+        }
         let before = fixture.ledger.clone();
         let signature = dervanta_crypto::Ed25519Signature([0; 64]);
         let transaction = Transaction::new(generator.generate_body(&before), signature);
         let receipt =
-            fixture.execute_block(std::slice::from_ref(&transaction)).results.receipts.remove(0);
+            fixture.execute_block(std::slice::from_ref(&transaction)).results.receipts.pop()?;
         let after = fixture.ledger.clone();
         // A draw that has sold out pays its winners in this block.
         fixture.execute_block(&[]);
-        Case { transaction, receipt, before, after }
+        Some(Case { transaction, receipt, before, after })
     })
 }
 
@@ -128,7 +142,8 @@ impl Case {
                 (false, true) => change.received_items.push(record),
                 _ => {}
             }
-            if is_owned(&new) && new.price != old.and_then(|old| old.price) {
+            let old_terms = old.map_or((None, None), |old| (old.price, old.listing));
+            if is_owned(&new) && (new.price, new.listing) != old_terms {
                 change.listings.push((record, new.price));
             }
         }
@@ -201,7 +216,7 @@ impl Case {
         change.listings.retain(|&(record, price)| {
             let EffectRecord::Existing(index) = record else { return true };
             let item = self.before.get_item(ItemId(index)).unwrap();
-            (item.owner, item.price) != (Owner::Account(account), price)
+            (item.owner, item.price, item.listing) != (Owner::Account(account), price, None)
         });
         change.tickets.sort_by_key(|&(draw, _)| draw);
     }
@@ -245,6 +260,28 @@ fn shows_each_signer_what_the_ledger_then_does() {
         assert_eq!(operation_count, PLAYER_OPERATION_COUNT, "{role}: {coverage:?}");
     }
     assert!(offline_count > 1000, "{offline_count}");
+}
+
+#[test]
+fn shows_no_false_effect_in_a_state_with_market_records() {
+    let mut exact_count = 0;
+    let chains = (0..8).map(|seed| execute_bodies(BodyGenerator::with_market(seed)).take(1500));
+    for case in chains.flatten().flatten() {
+        let body = &case.transaction.body;
+        for records in [case.list_records(), Records::default()] {
+            for effect in compute_effects(body, &records) {
+                let Ok(mut change) = effect.change else { continue };
+                assert!(!body.uses_market(), "{body:?}");
+                if effect.is_exact && get_failure(&case.receipt).is_none() {
+                    let account = case.resolve_account(effect.account);
+                    case.remove_unchanged_values(account, &mut change);
+                    assert_eq!(change, case.observe_change(account), "{body:?}");
+                    exact_count += 1;
+                }
+            }
+        }
+    }
+    assert!(exact_count > 1000, "{exact_count}");
 }
 
 #[test]

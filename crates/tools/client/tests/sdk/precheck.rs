@@ -49,6 +49,28 @@ async fn predicts_the_receipts_of_random_groups() {
 }
 
 #[tokio::test]
+async fn predicts_no_false_failure_in_a_state_with_market_records() {
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Honest]).await;
+    let (mut generator, mut prediction_count) = (BodyGenerator::with_market(1), 0);
+    for _ in 0..2000 {
+        let body = generator.generate_body(&chain.lock().ledger);
+        let prediction = client.predict_failure(&body).await.unwrap();
+        let mut chain = chain.lock();
+        let prediction = prediction.filter(|_| !depends_on_earlier_tickets(&chain.ledger, &body));
+        chain.produce_block(&[Transaction::new(body.clone(), Ed25519Signature([0; 64]))]);
+        if let Some(prediction) = prediction {
+            let receipt = chain.prove_receipt(&body.compute_id(&chain.chain_id)).unwrap().receipt;
+            assert_eq!(receipt.leaf.outcome, Outcome::Failed(prediction.failure), "{body:?}");
+            prediction_count += 1;
+        }
+        // The next block pays prizes and returns the stock of closed tables.
+        chain.produce_block(&[]);
+    }
+    assert!(prediction_count > 100, "{prediction_count}");
+}
+
+#[tokio::test]
 async fn reads_two_records_before_a_plain_purchase_and_sends_nothing_that_would_fail() {
     let (chain, paths) = (start_chain(1000), Arc::new(Mutex::new(Vec::new())));
     let (mut config, recorded_paths) = (create_config(&chain, &[Honest]).await, paths.clone());

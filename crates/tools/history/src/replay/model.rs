@@ -31,7 +31,8 @@ pub struct BlockInput {
 /// A transaction that the model cannot execute.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the replay does not implement assets, prize tables, offers, listings with terms or fixed odds"
+    "the replay does not implement assets, prize tables, offers, listings with terms, fixed odds \
+     or scoped keys"
 )]
 pub struct UnsupportedTransaction;
 
