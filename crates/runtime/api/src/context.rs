@@ -1,6 +1,7 @@
 //! The state that handlers share, and the execution of backend calls within the limits.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use axum::body::Bytes;
 use axum::extract::State;
@@ -12,6 +13,7 @@ use crate::error::{HttpError, HttpResult};
 use crate::event_source::EventSource;
 use crate::quota::{Connection, Permit, Pool, QuotaError, Resource};
 use crate::response_pacer::ResponsePacer;
+use crate::submission_rate::SubmissionRate;
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
 /// A message can quote the request, with escapes that multiply its size.
@@ -35,6 +37,7 @@ pub(crate) struct Context {
     pub document: OnceLock<Bytes>,
     pub pacer: Option<Arc<ResponsePacer>>,
     pub pools: BlockingPools,
+    pub submission_rate: SubmissionRate,
 }
 
 impl Context {
@@ -48,6 +51,7 @@ impl Context {
             document: OnceLock::new(),
             pacer: limits.uplink.clone().map(ResponsePacer::new),
             pools: BlockingPools::new(limits.max_replay_read_count)?,
+            submission_rate: SubmissionRate::new(Instant::now()),
             backend: Arc::new(backend),
             index,
             limits,
@@ -172,6 +176,7 @@ impl Context {
         transactions: Arc<[EncodedTransaction]>,
     ) -> HttpResult<SubmitResponse> {
         let _permit = self.reserve_quota(Resource::QueuedTransactions, transactions.len())?;
+        self.submission_rate.record_transactions(transactions.len(), Instant::now());
         let submit = move |backend: &Backend, access| {
             backend.transactions.submit_transactions(&transactions, access)
         };

@@ -4,7 +4,7 @@
 //! queued submissions would finish that work only for clients that have timed out and sent again.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -33,8 +33,10 @@ impl FromRequestParts<Arc<Context>> for SpareCapacity {
             Err(context.create_error(ErrorCode::Overloaded, message))
         };
         let (pools, pacer) = (&context.pools, context.pacer.as_ref());
-        check_delay("their signature checks", pools.get_queue_delay(Pool::Admission), 1)?;
-        check_delay("their reads", pools.get_queue_delay(Pool::MemoryRead), READ_DELAY_FACTOR)?;
+        if context.submission_rate.exceeds_minimum(Instant::now()) {
+            check_delay("their signature checks", pools.get_queue_delay(Pool::Admission), 1)?;
+            check_delay("their reads", pools.get_queue_delay(Pool::MemoryRead), READ_DELAY_FACTOR)?;
+        }
         let response_delay = pacer.map(|pacer| pacer.estimate_delay()).unwrap_or_default();
         check_delay("the node's uplink", response_delay, RESPONSE_DELAY_FACTOR)
     }

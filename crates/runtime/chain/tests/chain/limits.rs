@@ -86,18 +86,42 @@ async fn refuses_submissions_beyond_the_verification_queue() {
     assert!(node.api.submit_transactions(&transactions[..2]).await.is_ok());
 }
 
-#[tokio::test]
-async fn refuses_submissions_while_earlier_ones_wait_for_a_thread() {
-    let fixture = Fixture::new();
-    let node = fixture.start_node().await;
+/// Blocks every signature check until the result is dropped.
+fn block_verification_pool(fixture: &Fixture) -> std::sync::mpsc::Sender<()> {
     let (release_sender, release_receiver) = std::sync::mpsc::channel::<()>();
     let release_receiver = parking_lot::Mutex::new(release_receiver);
     fixture.options.verification_pool.spawn_broadcast(move |_| _ = release_receiver.lock().recv());
+    release_sender
+}
+
+#[tokio::test]
+async fn admits_a_low_load_while_earlier_submissions_wait_for_a_thread() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let release_sender = block_verification_pool(&fixture);
+    let mut submissions = JoinSet::new();
+    for _ in 0..50 {
+        let (api, transaction) = (node.api.clone(), fixture.sign_transfer(0, 5, 1));
+        submissions.spawn(async move { api.submit_transactions(&[transaction]).await });
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    drop(release_sender);
+    for result in submissions.join_all().await {
+        assert_eq!(result.err(), None);
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_high_load_while_earlier_submissions_wait_for_a_thread() {
+    let mut fixture = Fixture::new();
+    fixture.limits.max_queued_transaction_count = 1_000_000;
+    let node = fixture.start_node().await;
+    let release_sender = block_verification_pool(&fixture);
     let mut submissions = JoinSet::new();
     let first_result = loop {
         assert!(submissions.len() < 500, "500 submissions wait, and none is refused");
-        let (api, transaction) = (node.api.clone(), fixture.sign_transfer(0, 5, 1));
-        submissions.spawn(async move { api.submit_transactions(&[transaction]).await });
+        let (api, transactions) = (node.api.clone(), vec![fixture.sign_transfer(0, 5, 1); 100]);
+        submissions.spawn(async move { api.submit_transactions(&transactions).await });
         tokio::time::sleep(Duration::from_millis(20)).await;
         if let Some(result) = submissions.try_join_next() {
             break result.unwrap();
