@@ -10,7 +10,7 @@ use crate::Random;
 /// Only these accounts trade, so that their operations conflict.
 const TRADER_COUNT: u32 = 3;
 
-/// Returns a sender with an operation on coins, items, draws or the market.
+/// Returns a sender with an operation on coins, items, draws, the market or its income.
 pub(super) fn create_operation(state: &State, random: &mut Random) -> (AccountId, Operation) {
     let summary = state.ledger.get_summary();
     let [sender, recipient] = [(); 2].map(|()| AccountId(random.random_range(0..TRADER_COUNT)));
@@ -22,6 +22,10 @@ pub(super) fn create_operation(state: &State, random: &mut Random) -> (AccountId
         1..7 => return create_item_operation(state, [sender, recipient], random),
         7 if let Some(record) = state.ledger.get_draw(draw) => {
             return (record.creator, Operation::CancelDraw { draw });
+        }
+        // Each trader owns the validator with its own index.
+        8 if random.random_bool(0.2) => {
+            Operation::WithdrawIncome { validator: ValidatorId(sender.0) }
         }
         10..13 if summary.draw_count > 0 => {
             let total = Amount(2 * u64::from(ticket_count));

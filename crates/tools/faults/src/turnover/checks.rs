@@ -50,7 +50,7 @@ impl Runner {
     }
 
     /// Waits for the next block, and returns its height and every view.
-    async fn read_next_views<V: MembershipView>(&mut self) -> Result<(Height, Vec<V>)> {
+    pub(super) async fn read_next_views<V: MembershipView>(&mut self) -> Result<(Height, Vec<V>)> {
         let min_height = self.read_height().await?.get_next();
         let index = self.turnover.get_new_nodes().start;
         let check = async |cluster: &Cluster| {

@@ -8,10 +8,10 @@ mod operator;
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use dervanta_devnet::{ARCHIVE_NODE_COUNT, DevnetOptions};
 use dervanta_plan::{Nodes, TurnoverStep};
-use dervanta_types::{Amount, ValidatorStage};
+use dervanta_types::{Amount, ValidatorStage, ValidatorView};
 use futures::future::try_join_all;
 
 use self::operator::Operator;
@@ -133,9 +133,14 @@ impl Runner {
             status.unlock_height.is_some_and(|unlock_height| unlock_height <= height)
         })
         .await?;
+        let (_, views) = self.read_next_views::<ValidatorView>().await?;
         let parameters = &self.genesis.header.parameters;
-        let expected = Amount(parameters.bond.0.saturating_sub(parameters.transaction_fee.0));
         let withdraw_bond = async |(owner_index, index)| {
+            let view = views.iter().find(|view| view.validator.to_index() == owner_index);
+            let income =
+                view.context("the validator is not registered")?.participation.unpaid_income;
+            let expected =
+                Amount((parameters.bond.0 + income.0).saturating_sub(parameters.transaction_fee.0));
             let owner = self.get_operator(owner_index);
             let amount = self.get_operator(index).withdraw_bond(&owner).await?;
             ensure!(
