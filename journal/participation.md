@@ -53,3 +53,7 @@ The second sample after the last vote must reach a quorum. That is 35 to 95 heig
 The set-up was 10 nodes of the dev profile on four busy cores, with `--wan`, 2 s rounds, 300 tx/s and epochs of two samples. Three liars hid node 2, whose region is the farthest. In one epoch node 2 earned the full pay of 773 coins, as did six others, and three certifiers earned 798 to 1,028. As free riders the three then earned 0, and the margin fell from 3 to 0.
 
 The schedule failed as it should on two earlier builds. While producers ignored the live set, a free rider got a term. While ranks did, one proposed a block.
+
+It passed once both used the live set. That run had one height in view 1 and a p99 of 26 s, against 4.4 to 7.5 s in the three failing runs. Other tests ran on the machine, and the cause is not isolated.
+
+The latency gain of live roles has not been measured.
