@@ -273,3 +273,15 @@ fn forged_grant_cannot_select_the_queue_of_an_account() {
         assert!(forged.body.get_queue_index() >= 1 << 31, "grant {grant}");
     }
 }
+
+/// A batch's validity needs no state, so a faulty producer can name the grant of another account.
+#[test]
+#[should_panic(expected = "known issue: a forged transaction shares the queue of the grant")]
+fn known_issue_forged_transactions_fill_the_queue_of_a_grant() {
+    let [genuine, forged] = [1, 2].map(|sender| {
+        add_scoped_key(build_transaction(sender, 9, 0, build_transfer(0, 1)), 0)
+            .body
+            .get_queue_index()
+    });
+    assert_ne!(genuine, forged, "known issue: a forged transaction shares the queue of the grant");
+}
