@@ -52,7 +52,7 @@ def trade_item(
         "transaction_id": state.transaction_id,
     }
     state.results.trades.append(
-        (item_id, dict.fromkeys(["price", "royalty", "draw"]) | trade | details)
+        (item_id, dict.fromkeys(["price", "royalty", "payment", "draw"]) | trade | details)
     )
 
 

@@ -49,6 +49,7 @@ def add_ticket_result(entry: Json, draw: Json) -> Json:
         "prize_count": len(prizes),
         "won_coins": str(sum(int(prize.get("coins", 0)) for prize in prizes)),
         "won_items": [prize["item"] for prize in prizes if "item" in prize],
+        "won_assets": [],
     }
 
 
