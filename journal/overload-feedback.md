@@ -69,6 +69,8 @@ Ten nodes shared four cores, and got about 0.3 core each. Goodput in tx/s:
 
 Heights never slowed in the first row: thread priorities had protected the votes, and the API alone collapsed. In the second, 18% of the transactions sent 20 to 30 s after the overload still had no receipt at the end. The HTTP threads were then busy, probably with the expiry proofs of the 400,000 transactions that no block had taken.
 
+A wait alone does not show that a refusal helps. Eight nodes on two cores, beside twelve busy loops, refused 1,425 of 2,083 transactions at 20 tx/s, and one expired during its backoff. A node therefore admits 250 tx/s whatever the wait. It then refused none, though the machine was less busy in that run. A minimum queue length was rejected unmeasured: one that a stall cannot reach would take a starved node over a second.
+
 ## Few payers
 
 Entries now try full lanes last. The least goodput in the weights' tests rose from 8.3 to 14.5 of 16 blocks.
@@ -91,5 +93,6 @@ Flooding payers then had a turn in every lane, and a sponsor in only one, so it 
 
 ## What remains
 
-- 26,000 tx/s on 16 nodes gave a goodput of 21,600, against 18,700, before duplicates counted as an overload. The run had 2% late packets, and was not repeated.
+- 26,000 tx/s on 16 nodes gave a goodput of 24,900 and a p99 of 2.0 s, with 0.6% late packets. With 5.5% on a busier machine, the same build gave 15,000, and a p99 of 3.9 s from 20 s after the burst.
+- After 30 s of 32,000 tx/s on ten nodes of the dev profile with four shared cores, 24% of the transactions sent 20 to 30 s later had no outcome. Each was last refused as `overloaded`, and 587,000 older sends were still repeating. A refusal precedes the parsing, so it cannot prefer a new transaction.
 - A node learns that its uplink has become slower only from the traffic of peers.

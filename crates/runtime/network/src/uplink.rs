@@ -334,6 +334,32 @@ mod tests {
         assert_eq!(rates, [34, 14, 4]);
     }
 
+    /// Every link has a queue, but its socket takes the little that peers are sent.
+    #[test]
+    #[should_panic(expected = "known issue: responses exceed a slowed uplink")]
+    fn known_issue_slowed_uplink_is_unnoticed_if_only_responses_fill_it() {
+        let mut estimator = UplinkEstimator::new(Instant::now());
+        estimator.add_burst(100 * MBIT);
+        let sample = LinkSample {
+            sent_bytes: 6 * MBIT / 24,
+            is_backlogged: false,
+            has_retransmitted: true,
+            queue_delay: Duration::from_millis(90),
+        };
+        for _ in 0..60 {
+            estimator.client_bytes = 24 * MBIT / 2;
+            add_window(&mut estimator, [sample; 12]);
+            if estimator.get_burst_interval(estimator.window_start).is_some() {
+                estimator.add_burst(30 * MBIT);
+            }
+        }
+        let spare_rate = estimator.compute_spare_rate(estimator.window_start, 0);
+        assert!(
+            spare_rate.is_some_and(|rate| rate <= 30 * MBIT),
+            "known issue: responses exceed a slowed uplink"
+        );
+    }
+
     #[test]
     fn accepts_a_low_burst_rate_only_if_it_repeats() {
         let now = Instant::now();

@@ -143,3 +143,26 @@ fn check_release_time(lag_round_count: u32) {
     network.run_for(4 * ROUND_INTERVAL);
     assert_eq!(network.forwarded_bytes, 0);
 }
+
+/// The budget's burst holds six responses, and no peer repeats its request.
+#[test]
+fn defers_the_pulls_of_mesh_peers_beyond_the_upload_budget() {
+    const BATCH_BYTES: usize = 30_000;
+    let mut network = Network::create_unfenced(40);
+    (network.is_paused, network.uplink_mbit_per_second) = (true, 10);
+    let (term, node) = (network.schedule.get_terms()[0], network.list_non_producers()[0]);
+    network.nodes.iter_mut().for_each(|(&id, other)| other.is_silent = id != node);
+    let batch = sign_chain(&term, 1, 1, BATCH_BYTES).remove(0);
+    network.inject_message(term.producer, node, Content::Push(batch));
+    network.run_for(SECOND);
+    network.nodes.get_mut(&node).unwrap().sent_bytes = 0;
+    let peers = Vec::from_iter(network.topology.list_mesh_peers(node).into_iter().take(12));
+    assert!(peers.len() >= 10);
+    for &peer in &peers {
+        network.inject_message(peer, node, Content::BatchRequest(term.id, 0));
+    }
+    for (duration, expected_count) in [(SECOND / 1000, 6), (SECOND / 2, peers.len())] {
+        network.run_for(duration);
+        assert_eq!(network.nodes[&node].sent_bytes / BATCH_BYTES, expected_count);
+    }
+}

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use dervanta_lanes::Content;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
@@ -152,4 +153,28 @@ fn late_batches_cause_few_duplicates_under_a_high_load() {
     let copy_percent = 100 * network.final_entry_count / network.latencies.len();
     println!("copies {copy_percent}%");
     assert!(copy_percent <= 150);
+}
+
+/// The producer's uplink needs about eight heights for the entries, and no node sends them again.
+#[test]
+fn producer_keeps_queued_entries_for_more_than_three_short_rounds() {
+    let mut network = Clients::start(24, SHORT_ROUND, 20).network;
+    let check_height = network.height;
+    let mut terms = network.schedule.get_terms().to_vec();
+    terms.retain(|term| term.is_active(check_height));
+    let target = terms.iter().max_by_key(|term| term.end_height).unwrap().producer;
+    for peer in network.list_non_producers().into_iter().take(10) {
+        let create_unexpired = |index| {
+            let entry = create_entry(40 * peer.0 + index, 0, ENTRY_BYTES);
+            let mut transaction = entry.into_transaction().unwrap();
+            transaction.body.expiry = Height(check_height.0 + MAX_EXPIRY_DISTANCE);
+            Entry::Account(transaction)
+        };
+        let entries = (1..=40).map(create_unexpired).collect();
+        network.connect_nodes(peer, target);
+        let content = Content::Forward { target, relay_count: 0, check_height, entries };
+        network.inject_message(peer, target, content);
+    }
+    network.run_for(10 * SECOND);
+    assert_eq!(network.final_entry_count, 400);
 }

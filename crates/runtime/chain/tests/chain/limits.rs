@@ -134,6 +134,30 @@ async fn refuses_a_high_load_while_earlier_submissions_wait_for_a_thread() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: retries exclude a new transaction")]
+async fn known_issue_retries_of_a_backlog_exclude_new_transactions() {
+    let mut fixture = Fixture::new();
+    fixture.limits.max_queued_transaction_count = 1_000_000;
+    let node = fixture.start_node().await;
+    let _release_sender = block_verification_pool(&fixture);
+    let (mut retries, mut submissions) = (JoinSet::new(), JoinSet::new());
+    let backlog = vec![fixture.sign_transfer(0, 5, 1); 100];
+    for amount in 1..200 {
+        let (api, backlog) = (node.api.clone(), backlog.clone());
+        retries.spawn(async move { api.submit_transactions(&backlog).await });
+        let (api, transaction) = (node.api.clone(), fixture.sign_transfer(1, 5, amount));
+        submissions.spawn(async move { api.submit_transactions(&[transaction]).await });
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        let error = submissions.try_join_next().and_then(|result| result.unwrap().err());
+        assert_ne!(
+            error,
+            Some((429, Overloaded)),
+            "known issue: retries exclude a new transaction"
+        );
+    }
+}
+
+#[tokio::test]
 async fn closes_incomplete_requests_and_frees_their_connections() {
     let mut fixture = Fixture::new();
     fixture.limits.header_timeout = Duration::from_millis(500);
