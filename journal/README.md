@@ -52,6 +52,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [closing-under-congestion](closing-under-congestion.md): Draws close late only while blocks show failing or full lanes.
 - [participation](participation.md): Measuring who votes, and the late commit vote.
 - [roles-safety-review](roles-safety-review.md): Four attacks on participation, private roles and standby lanes, and what held.
+- [resilience-promise-audit](resilience-promise-audit.md): The audit and all fault schedules after these changes.
 - [automatic-regions](automatic-regions.md): Validators follow near references, and the chain numbers new regions.
 - [uplink-estimate](uplink-estimate.md): How a node measures its uplink and whether it can be dialled.
 - [mixed-fleet-emulation](mixed-fleet-emulation.md): Uneven regions and classes of machines in plans.

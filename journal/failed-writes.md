@@ -13,3 +13,7 @@ Making the simulated write atomic would have hidden both. Instead:
 | --- | --- | --- |
 | Segment | The scan continues at an offset from the damaged header, if the record there has its checksum and the expected height. | Searching every offset, because a transaction can contain the bytes of a record. |
 | Safety log | A header is accepted if it is exactly a prefix of the header for the whole file, followed by the rest of the header for an earlier record boundary. | Accepting any log whose records are intact, because a truncated log would then pass. |
+
+## The long run of storage schedules
+
+10,500 of the planned 20,000 schedules have run, from seed 2,000,000,000, at 1 to 2.5 CPU-seconds each in a release build. Of the first 7,500, at `c6037f75`, four failed: two from the header write above, and two in which a restart lowered a certified height, which `56a5b01f` fixes. The next 3,000 passed at `f381539e`. The four seeds pass there too, but that shows little, since changed roles give a seed another schedule.

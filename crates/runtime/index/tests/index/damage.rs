@@ -257,6 +257,7 @@ fn damaged_journal_keeps_the_tables_of_reused_partitions() {
     let node =
         Node::start_with_retention(&scenario.chain, scenario.directory.path(), NonZeroU64::new(16));
     node.execute_random_blocks(25);
+    node.wait_for_history();
     node.check_history(Height(9));
     drop(node);
     scenario.chain.availability.lock().base_height = Height(25);
@@ -280,6 +281,7 @@ fn journal_that_is_damaged_after_a_restart_keeps_reused_partitions() {
     let node =
         Node::start_with_retention(&scenario.chain, scenario.directory.path(), NonZeroU64::new(16));
     node.execute_random_blocks(25);
+    node.wait_for_history();
     node.check_history(Height(9));
     drop(node);
     scenario.chain.availability.lock().base_height = Height(25);
@@ -340,6 +342,7 @@ fn retention_deletes_the_heights_before_a_gap() {
     scenario.chain.availability.lock().base_height = Height(20);
     let node =
         Node::start_with_retention(&scenario.chain, scenario.directory.path(), NonZeroU64::new(16));
+    node.wait_for_history();
     node.check_history(Height(23));
     drop(node);
     scenario.chain.availability.lock().base_height = Height(0);

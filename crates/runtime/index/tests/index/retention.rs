@@ -29,6 +29,7 @@ fn deletes_old_heights_and_keeps_the_sellers_of_their_listings() {
     for (block_count, expected_first_height) in [(15, 1), (2, 21), (20, 41)] {
         let node = Node::start_with_retention(&chain, directory.path(), RETENTION);
         node.execute_random_blocks(block_count);
+        node.wait_for_history();
         node.check_history(Height(expected_first_height));
     }
     let node = Node::start_with_retention(&chain, directory.path(), NonZeroU64::new(1000));

@@ -56,6 +56,12 @@ impl Node {
         }
     }
 
+    /// Waits until the history has the chain's height. Unlike a query, it holds no version of the
+    /// store, which would keep an expired partition on the disk and make a restart serve it again.
+    pub fn wait_for_history(&self) {
+        self.wait_until(|| self.index.get_history_height() == Some(self.chain.get_height()));
+    }
+
     /// Repeats `read` while the index lags or reports damage.
     pub fn read_when_ready<T>(&self, read: impl Fn(&Index) -> IndexResult<T>) -> IndexResult<T> {
         let result = std::cell::Cell::new(None);
