@@ -3,7 +3,7 @@
 //! Subtrees with equal hashes are skipped, so the cost depends on the difference and not on the size.
 
 use dervanta_types::encoding::decode;
-use dervanta_types::{Account, Collection, Draw, Item};
+use dervanta_types::{Account, Asset, Collection, Draw, Grant, Item, Offer, PrizeTable};
 
 use crate::Ledger;
 use crate::table::{Layout, Table};
@@ -43,6 +43,38 @@ impl Ledger {
         ancestor: Option<&'a Self>,
     ) -> impl Iterator<Item = RecordChange<Collection>> {
         diff_records(ancestor.map(|ledger| &ledger.collections), &self.collections)
+    }
+
+    /// Performs [`Self::diff_accounts`] for assets, by the index of their records.
+    pub fn diff_assets<'a>(
+        &'a self,
+        ancestor: Option<&'a Self>,
+    ) -> impl Iterator<Item = RecordChange<Asset>> {
+        diff_records(ancestor.map(|ledger| &ledger.market.assets), &self.market.assets)
+    }
+
+    /// Performs [`Self::diff_accounts`] for prize tables.
+    pub fn diff_tables<'a>(
+        &'a self,
+        ancestor: Option<&'a Self>,
+    ) -> impl Iterator<Item = RecordChange<PrizeTable>> {
+        diff_records(ancestor.map(|ledger| &ledger.market.tables), &self.market.tables)
+    }
+
+    /// Performs [`Self::diff_accounts`] for offers.
+    pub fn diff_offers<'a>(
+        &'a self,
+        ancestor: Option<&'a Self>,
+    ) -> impl Iterator<Item = RecordChange<Offer>> {
+        diff_records(ancestor.map(|ledger| &ledger.market.offers), &self.market.offers)
+    }
+
+    /// Performs [`Self::diff_accounts`] for grants.
+    pub fn diff_grants<'a>(
+        &'a self,
+        ancestor: Option<&'a Self>,
+    ) -> impl Iterator<Item = RecordChange<Grant>> {
+        diff_records(ancestor.map(|ledger| &ledger.market.grants), &self.market.grants)
     }
 
     /// Performs [`Self::diff_accounts`] for draws.

@@ -55,6 +55,7 @@ pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::InvariantError;
 pub use keys::KeyRecords;
 pub use ledger::Ledger;
+pub use market_rules::SettledPlays;
 pub use partial::{
     BlockTimes, MarketRecords, MarketTotals, PartialLedger, Records, Simulation, Totals,
 };

@@ -8,6 +8,7 @@ use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 use crate::api::{BeaconResponse, BlockResponse};
+use crate::market_api::PlayEntry;
 use crate::marketplace::{DrawStage, TransactionEntry};
 use crate::{DrawChange, DrawId, DrawStatus, Height, StatementRow, Winner};
 
@@ -24,16 +25,32 @@ pub enum EventTopic {
     Transaction,
     /// The data is a [`StatementRow`]. Only a stream for accounts has it.
     Balance,
+    /// Like [`Self::Balance`], for the assets other than the coin.
+    Holding,
+    /// The data is a [`PlayEntry`]. Only a stream for accounts has it.
+    Play,
 }
 
 impl EventTopic {
     /// Every topic, in the order of the events of one height.
-    pub const ALL: [Self; 5] =
-        [Self::Beacon, Self::Block, Self::Draw, Self::Transaction, Self::Balance];
+    pub const ALL: [Self; 7] = [
+        Self::Beacon,
+        Self::Block,
+        Self::Draw,
+        Self::Transaction,
+        Self::Balance,
+        Self::Holding,
+        Self::Play,
+    ];
     /// The topics of a stream without accounts.
     pub const OF_CHAIN: [Self; 3] = [Self::Beacon, Self::Block, Self::Draw];
-    /// The topics that a stream filters by account.
+    /// The default topics of a stream for accounts.
     pub const OF_ACCOUNTS: [Self; 3] = [Self::Draw, Self::Transaction, Self::Balance];
+
+    /// Returns whether a stream for accounts has only their events of this topic.
+    pub fn is_filtered_by_account(self) -> bool {
+        !matches!(self, Self::Beacon | Self::Block)
+    }
 
     /// Returns the name that the stream and its `topics` parameter use.
     pub fn get_name(self) -> &'static str {
@@ -43,6 +60,8 @@ impl EventTopic {
             Self::Draw => "draw",
             Self::Transaction => "transaction",
             Self::Balance => "balance",
+            Self::Holding => "holding",
+            Self::Play => "play",
         }
     }
 
@@ -54,6 +73,8 @@ impl EventTopic {
             Self::Draw => EventId::FIRST_DRAW_INDEX,
             Self::Transaction => 1 << 30,
             Self::Balance => 1 << 31,
+            Self::Holding => 3 << 30,
+            Self::Play => 7 << 29,
         }
     }
 }
@@ -83,6 +104,10 @@ pub enum EventData {
     Transaction(Box<TransactionEntry>),
     /// A change of the balance of one of them.
     Balance(Box<StatementRow>),
+    /// A change of a holding of one of them.
+    Holding(Box<StatementRow>),
+    /// A settled play whose recipient is one of them.
+    Play(PlayEntry),
 }
 
 /// Position of an event, written `HEIGHT-INDEX`. It depends on neither the node nor the topics.

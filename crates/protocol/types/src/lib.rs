@@ -38,6 +38,7 @@ mod lane_schedule;
 mod leaf;
 mod limits;
 mod market;
+pub mod market_api;
 mod market_proof;
 pub mod marketplace;
 mod parameter_extension;

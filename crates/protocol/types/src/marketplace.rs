@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    AccountId, Amount, AssetAmount, CollectionId, DrawId, DrawStatus, GroupOutcome, Height, ItemId,
-    Operation, Outcome, Prize, SalePayment, TransactionExtension, TransactionId,
+    AccountId, Amount, AssetAmount, AssetId, CollectionId, DrawId, DrawStatus, GroupOutcome,
+    Height, ItemId, Operation, Outcome, Prize, SalePayment, TransactionExtension, TransactionId,
 };
 
 /// Number of entries in a [`ListPage`] if the request names no limit.
@@ -107,12 +107,30 @@ pub enum ListingOrder {
 pub struct ListingFilter {
     /// Lists only the items of this collection.
     pub collection: Option<CollectionId>,
+    /// Lists the unexpired listings in this asset. Without it, only items with a plain `price` appear.
+    pub asset: Option<AssetId>,
     /// The lowest price to list.
     pub min_price: Option<Amount>,
     /// The highest price to list.
     pub max_price: Option<Amount>,
     /// The default is `id`, or `price_ascending` with a bound on the price, which excludes `id`.
     pub sort: Option<ListingOrder>,
+}
+
+/// Query parameters that select draws.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DrawFilter {
+    /// Lists only the draws with this status.
+    pub status: Option<DrawStage>,
+    /// Lists only the draws of this account.
+    pub creator: Option<AccountId>,
+}
+
+impl From<Option<DrawStage>> for DrawFilter {
+    fn from(status: Option<DrawStage>) -> Self {
+        Self { status, creator: None }
+    }
 }
 
 /// One page of a list.

@@ -107,6 +107,16 @@ impl Item {
         item
     };
 
+    /// Returns the item's collection, if it has one.
+    pub fn get_collection(&self) -> Option<crate::CollectionId> {
+        self.edition.map(|edition| edition.collection)
+    }
+
+    /// Returns the terms on which the item is for sale, which may have expired.
+    pub fn get_listing(&self) -> Option<Listing> {
+        self.listing.as_deref().copied().or(self.price.map(Listing::from_coins))
+    }
+
     /// Returns an item as `issuer` mints it.
     pub const fn new(issuer: AccountId, name: String) -> Self {
         let owner = Owner::Account(issuer);

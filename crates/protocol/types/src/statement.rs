@@ -38,9 +38,11 @@ impl<'de> Deserialize<'de> for SignedAmount {
 pub struct StatementRow {
     /// The account.
     pub account: AccountId,
+    /// The asset of `amount` and `balance`; 0 for the coin.
+    pub asset: AssetId,
     /// Height of the block.
     pub height: Height,
-    /// Position among the block's rows for all accounts; 4294967295 for an opening balance.
+    /// Position among the block's rows of coins, or among those of other assets; 4294967295 for an opening balance.
     pub index: u32,
     /// Timestamp of the block.
     pub timestamp_ms: u64,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_types::api::*;
+use dervanta_types::market_api::*;
 use dervanta_types::*;
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -100,6 +101,8 @@ pub struct Backend {
     pub membership: Arc<dyn MembershipSource>,
     /// The records of the current ledger.
     pub records: Arc<dyn RecordSource>,
+    /// The records of the market, and the results of plays.
+    pub market: Arc<dyn MarketSource>,
     /// Past blocks, beacons and draws.
     pub history: Arc<dyn HistorySource>,
     /// The submission of transactions, and their outcomes.
@@ -293,4 +296,55 @@ pub trait TransactionService: Send + Sync {
         transactions: &[EncodedTransaction],
         access: Access,
     ) -> ReadResult<SubmitResponse>;
+}
+
+/// How a record is read.
+#[derive(Debug, Clone, Copy)]
+pub struct RecordRead {
+    /// Whether the response has a proof.
+    pub with_proof: bool,
+    /// What the read may wait for.
+    pub access: Access,
+}
+
+/// Result of a read of a record that may be absent.
+pub type MarketResult<R> = ReadResult<MarketRecordResponse<R>>;
+
+/// The proof of a settled play, with the state that it refers to.
+#[derive(Debug, Clone)]
+pub struct Settlement {
+    /// The state after the settling block.
+    pub summary: StateSummary,
+    /// The play's leaf in that state.
+    pub play: RecordProof<SettledPlay>,
+    /// The header of the next block, if the source has it. The chain may have pruned that block.
+    pub next_header: Option<Header>,
+}
+
+/// The market's records in the current state, and the results of recent plays.
+pub trait MarketSource: Send + Sync {
+    /// Reads an asset.
+    fn read_asset(&self, id: AssetId, read: RecordRead) -> MarketResult<Asset>;
+
+    /// Reads a holding.
+    fn read_holding(&self, key: HoldingKey, read: RecordRead) -> MarketResult<Holding>;
+
+    /// Reads a prize table.
+    fn read_table(&self, id: TableId, read: RecordRead) -> MarketResult<PrizeTable>;
+
+    /// Reads an offer.
+    fn read_offer(&self, id: OfferId, read: RecordRead) -> MarketResult<Offer>;
+
+    /// Reads a grant.
+    fn read_grant(&self, id: GrantId, read: RecordRead) -> MarketResult<Grant>;
+
+    /// Reads what applies to all grants of an account.
+    fn read_grant_status(&self, id: AccountId, read: RecordRead) -> MarketResult<AccountGrants>;
+
+    /// Proves the result of a play. It fails with `not_final` until that is known, and with `pruned`
+    /// once it has left the memory.
+    fn read_play(&self, id: PlayId, is_settled: bool, access: Access) -> ReadResult<PlayResponse>;
+
+    /// Connects `settlement` to the newest certified state.
+    fn prove_settlement(&self, settlement: Settlement, access: Access) -> ReadResult<PlayResponse>;
 }

@@ -83,7 +83,9 @@ pub(crate) fn read_page(backend: &Backend, first_id: EventId, access: Access) ->
                 last_id = EventId::create_end(height);
             }
         }
-        EventTopic::Transaction | EventTopic::Balance => last_id = EventId::create_end(height),
+        EventTopic::Transaction | EventTopic::Balance | EventTopic::Holding | EventTopic::Play => {
+            last_id = EventId::create_end(height)
+        }
     }
     Ok(Page { bytes: text.into(), last_id })
 }

@@ -4,9 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dervanta_types::api::{ApiError, BlockResponse};
+use dervanta_types::market_api::*;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::sync::watch;
+
+use crate::Settlement;
 
 /// One page that a client requests.
 #[derive(Debug, Clone, Copy, Default)]
@@ -24,7 +27,7 @@ pub struct PageRequest {
 pub struct AccountEventRequest {
     /// The accounts.
     pub accounts: Arc<[AccountId]>,
-    /// The topics. Those that are not among [`EventTopic::OF_ACCOUNTS`] have no effect.
+    /// The topics. Beacons and blocks have no effect.
     pub topics: Vec<EventTopic>,
     /// The positions to search.
     pub ids: RangeInclusive<EventId>,
@@ -45,7 +48,7 @@ pub type IndexResult<T> = Result<T, ApiError>;
 pub type RecordPageResult<R> = IndexResult<ListPage<RecordEntry<R>>>;
 
 /// The source of the marketplace routes. The `read_` methods may block.
-pub trait IndexBackend: Send + Sync + 'static {
+pub trait IndexBackend: MarketIndex + Send + Sync + 'static {
     /// Returns the newest height of the history, or `None` while that is being opened or rebuilt.
     fn get_history_height(&self) -> Option<Height>;
 
@@ -60,6 +63,14 @@ pub trait IndexBackend: Send + Sync + 'static {
 
     /// Reads the items of `owner`, by ascending ID.
     fn read_items(&self, owner: AccountId, page: PageRequest) -> RecordPageResult<Item>;
+
+    /// Performs [`Self::read_items`] for those in `collection`. Any page may be short.
+    fn read_owned_editions(
+        &self,
+        owner: AccountId,
+        collection: CollectionId,
+        page: PageRequest,
+    ) -> RecordPageResult<Item>;
 
     /// Reads the items that are for sale and match `filter`.
     fn read_listings(&self, filter: ListingFilter, page: PageRequest) -> RecordPageResult<Item>;
@@ -78,8 +89,8 @@ pub trait IndexBackend: Send + Sync + 'static {
         page: PageRequest,
     ) -> RecordPageResult<Item>;
 
-    /// Reads the draws in `stage`, or all draws, by descending ID.
-    fn read_draws(&self, stage: Option<DrawStage>, page: PageRequest) -> RecordPageResult<Draw>;
+    /// Reads the draws that match `filter`, by descending ID.
+    fn read_draws(&self, filter: DrawFilter, page: PageRequest) -> RecordPageResult<Draw>;
 
     /// Reads the ticket purchases of `buyer` from the disk, newest first.
     fn read_tickets(
@@ -102,6 +113,7 @@ pub trait IndexBackend: Send + Sync + 'static {
     fn read_statement(
         &self,
         account: AccountId,
+        asset: AssetId,
         period: StatementPeriod,
         page: PageRequest,
     ) -> IndexResult<StatementPage>;
@@ -134,4 +146,29 @@ pub trait IndexBackend: Send + Sync + 'static {
         expiry: Option<Height>,
         min_height: Height,
     ) -> IndexResult<TransactionEntry>;
+}
+
+/// The index's lists of the market's records. The methods may block.
+pub trait MarketIndex {
+    /// Reads the assets of `issuer`, or all assets, by descending ID.
+    fn read_assets(&self, issuer: Option<AccountId>, page: PageRequest) -> RecordPageResult<Asset>;
+
+    /// Reads the holdings of `account`, by ascending asset.
+    fn read_holdings(&self, account: AccountId, page: PageRequest) -> RecordPageResult<Holding>;
+
+    /// Reads the prize tables that match `filter`, by descending ID.
+    fn read_tables(&self, filter: TableFilter, page: PageRequest) -> RecordPageResult<PrizeTable>;
+
+    /// Reads the offers that match `filter`.
+    fn read_offers(&self, filter: OfferFilter, page: PageRequest) -> RecordPageResult<Offer>;
+
+    /// Reads the grants of `account` that have not ended, by descending ID.
+    fn read_grants(&self, account: AccountId, page: PageRequest) -> RecordPageResult<Grant>;
+
+    /// Reads the plays that match `filter` from the disk, newest first.
+    fn read_plays(&self, filter: PlayFilter, page: PageRequest)
+    -> IndexResult<ListPage<PlayEntry>>;
+
+    /// Proves a settled play. It reads and hashes all plays of its block.
+    fn read_settlement(&self, id: PlayId) -> IndexResult<Settlement>;
 }

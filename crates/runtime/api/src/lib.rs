@@ -25,12 +25,14 @@ mod thread_activity;
 mod wait;
 
 pub use backend::{
-    Access, Backend, HistorySource, KeySource, MembershipSource, Progress, ReadError, ReadResult,
-    RecordSource, StatusSource, TicketProofQuery, TransactionService,
+    Access, Backend, HistorySource, KeySource, MarketResult, MarketSource, MembershipSource,
+    Progress, ReadError, ReadResult, RecordRead, RecordSource, Settlement, StatusSource,
+    TicketProofQuery, TransactionService,
 };
 pub use error::HttpError;
 pub use index_backend::{
-    AccountEventPage, AccountEventRequest, IndexBackend, IndexResult, PageRequest, RecordPageResult,
+    AccountEventPage, AccountEventRequest, IndexBackend, IndexResult, MarketIndex, PageRequest,
+    RecordPageResult,
 };
 pub use limits::ApiLimits;
 pub use proxies::TrustedProxy;

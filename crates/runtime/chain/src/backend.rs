@@ -18,6 +18,7 @@ impl Chain {
             keys: self.head.clone(),
             membership: self.proofs.clone(),
             records: self.proofs.clone(),
+            market: self.proofs.clone(),
             history: self.proofs.clone(),
             transactions: self.proofs.clone(),
         }

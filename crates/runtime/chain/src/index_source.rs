@@ -22,6 +22,13 @@ impl ChainSource for Chain {
         self.head.get_visible_height()
     }
 
+    fn get_confirmed_time_ms(&self) -> u64 {
+        let state = self.head.get_newest_certified_state();
+        state
+            .and_then(|state| state.summary.extension)
+            .map_or(0, |extension| extension.confirmed_time_ms)
+    }
+
     fn get_max_expiry_distance(&self) -> u64 {
         self.head.read_state().get_parameters().get_max_expiry_distance()
     }

@@ -27,6 +27,10 @@ impl ChainSource for StaticChain {
         Height(0)
     }
 
+    fn get_confirmed_time_ms(&self) -> u64 {
+        0
+    }
+
     fn get_max_expiry_distance(&self) -> u64 {
         MAX_EXPIRY_DISTANCE
     }
@@ -85,8 +89,13 @@ fn main() -> std::io::Result<()> {
             let mut durations = Vec::from_iter((0..QUERY_COUNT).map(|_| {
                 let price = rng.random_range(0..MAX_PRICE / 2);
                 let [min_price, max_price] = [price, price + MAX_PRICE / 2].map(Amount).map(Some);
-                let filter =
-                    ListingFilter { collection: None, min_price, max_price, sort: Some(order) };
+                let filter = ListingFilter {
+                    collection: None,
+                    asset: None,
+                    min_price,
+                    max_price,
+                    sort: Some(order),
+                };
                 let start_time = Instant::now();
                 assert_eq!(
                     index.read_listings(filter, page).map(|page| page.entries.len()),

@@ -27,6 +27,9 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the newest final height.
     fn get_height(&self) -> Height;
 
+    /// Returns a time that the chain has passed. It never falls.
+    fn get_confirmed_time_ms(&self) -> u64;
+
     /// Returns the greatest distance from a block to the expiry of a transaction in it.
     fn get_max_expiry_distance(&self) -> u64;
 

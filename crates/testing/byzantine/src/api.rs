@@ -42,13 +42,14 @@ impl FaultyBackend {
         data_path: SharedDataPath,
     ) -> Backend {
         let sampler = Mutex::new(control.create_sampler(&"api"));
-        let membership = backend.membership.clone();
+        let (membership, market) = (backend.membership.clone(), backend.market.clone());
         let faulty =
             Arc::new(Self { backend, control, data_path, sampler, replays: Mutex::default() });
         Backend {
             status: faulty.clone(),
             keys: faulty.clone(),
             membership,
+            market,
             records: faulty.clone(),
             history: faulty.clone(),
             transactions: faulty,

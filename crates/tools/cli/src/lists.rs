@@ -113,7 +113,7 @@ pub struct ListingArguments {
 impl ListingArguments {
     pub async fn print_list(self, options: &GlobalOptions) -> Result<()> {
         let Self { collection, min_price, max_price, sort, page } = self;
-        let filter = ListingFilter { collection, min_price, max_price, sort };
+        let filter = ListingFilter { collection, asset: None, min_price, max_price, sort };
         page.print_list(options, List::for_filtered_listings(filter)).await
     }
 }

@@ -10,3 +10,5 @@ mod reads;
 mod sales;
 mod settlement;
 mod tables;
+
+pub use self::reads::SettledPlays;

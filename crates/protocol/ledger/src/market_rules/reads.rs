@@ -5,8 +5,25 @@ use std::sync::Arc;
 use dervanta_types::*;
 
 use crate::Ledger;
+use crate::shared_table::SharedTable;
+
+/// The tree of the plays that one block settled. It shares its memory with that block's ledger.
+#[derive(Clone)]
+pub struct SettledPlays(SharedTable<SettledPlay>);
+
+impl SettledPlays {
+    /// Performs [`Ledger::prove_settled_play`].
+    pub fn prove_play(&self, play_index: u32) -> Option<RecordProof<SettledPlay>> {
+        self.0.prove_record(play_index)
+    }
+}
 
 impl Ledger {
+    /// Returns the plays that the last block settled.
+    pub fn get_settled_plays(&self) -> SettledPlays {
+        SettledPlays(self.market.settled_plays.clone())
+    }
+
     /// Returns the asset `id`, if it exists and is not the coin.
     pub fn get_asset(&self, id: AssetId) -> Option<Asset> {
         self.load_asset(id).ok().map(Arc::unwrap_or_clone)

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 use crate::{AccountId, Amount, AssetId, CollectionId, Commission, Edition, ItemId};
 
 /// The items that an offer buys.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OfferTarget {
     /// One item.
@@ -31,6 +31,15 @@ pub struct OfferTerms {
     pub expiry_time_ms: u64,
     /// The commission that every sale pays.
     pub commission: Option<Commission>,
+}
+
+impl OfferTerms {
+    /// Returns what the seller of one item gets after the commission and a royalty of `royalty_ppm`.
+    pub fn compute_proceeds(&self, royalty_ppm: u32) -> Amount {
+        let commission_ppm = self.commission.map_or(0, |commission| commission.share_ppm);
+        let shares = [royalty_ppm, commission_ppm].map(|ppm| self.price.compute_share(ppm).0);
+        Amount(shares.into_iter().fold(self.price.0, u64::saturating_sub))
+    }
 }
 
 /// An offer as the state commits to it. It leaves the state once it is filled or refunded.

@@ -109,7 +109,7 @@ impl TableTerms {
 }
 
 /// Stage of a prize table.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TableStatus {
     /// Plays are on sale.

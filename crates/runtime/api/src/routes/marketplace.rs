@@ -65,19 +65,32 @@ async fn list_accounts(
     request.read_memory(move |index, page| index.read_accounts(key, page)).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ItemFilter {
+    /// Lists only the items of this collection. Any page may then be short.
+    collection: Option<CollectionId>,
+}
+
 /// Lists the items that an account owns, by ascending ID.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{index}/items",
     tag = "marketplace",
-    params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
+    params(("index" = AccountId, Path), ItemFilter, ListOptions, FreshnessOptions),
     responses((status = 200, body = ListPage<RecordEntry<Item>>), RecordListErrors)
 )]
 async fn list_account_items(
     request: IndexRequest,
     PathValue(owner): PathValue<AccountId>,
+    QueryValue(ItemFilter { collection }): QueryValue<ItemFilter>,
 ) -> PageResult<RecordEntry<Item>> {
-    request.read_memory(move |index, page| index.read_items(owner, page)).await
+    request
+        .read_memory(move |index, page| match collection {
+            Some(collection) => index.read_owned_editions(owner, collection, page),
+            None => index.read_items(owner, page),
+        })
+        .await
 }
 
 /// Lists an account's ticket purchases, newest first.
@@ -177,13 +190,6 @@ async fn list_collection_items(
     request.read_memory(move |index, page| index.read_collection_items(collection, page)).await
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct DrawFilter {
-    /// Lists only the draws with this status.
-    status: Option<DrawStage>,
-}
-
 /// Lists draws, newest first.
 #[utoipa::path(
     get,
@@ -194,9 +200,9 @@ struct DrawFilter {
 )]
 async fn list_draws(
     request: IndexRequest,
-    QueryValue(DrawFilter { status }): QueryValue<DrawFilter>,
+    QueryValue(filter): QueryValue<DrawFilter>,
 ) -> PageResult<RecordEntry<Draw>> {
-    request.read_memory(move |index, page| index.read_draws(status, page)).await
+    request.read_memory(move |index, page| index.read_draws(filter, page)).await
 }
 
 /// Lists the executed transactions of a block, in order.

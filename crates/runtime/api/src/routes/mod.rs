@@ -10,9 +10,12 @@ mod genesis;
 mod history;
 mod index_request;
 mod keys;
+mod market_lists;
+mod market_records;
 mod marketplace;
 mod openapi;
 mod parameters;
+mod plays;
 mod state;
 mod statements;
 mod status;
@@ -61,6 +64,9 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
     blocks::build_block_router()
         .route_layer(middleware::map_response(allow_caching))
         .merge(state::build_state_router())
+        .merge(market_records::build_market_record_router())
+        .merge(market_lists::build_market_list_router())
+        .merge(plays::build_play_router())
         .merge(compress_responses(transactions::build_transaction_router(), context))
         .merge(history::build_history_router())
         .merge(keys::build_key_router())

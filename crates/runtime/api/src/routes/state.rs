@@ -43,7 +43,7 @@ async fn get_state(
     read_record(&context, options, true, |backend, _| backend.records.read_certified_state()).await
 }
 
-async fn read_record<T: Send + 'static>(
+pub(super) async fn read_record<T: Send + 'static>(
     context: &Context,
     options: FreshnessOptions,
     proof: bool,
@@ -72,10 +72,10 @@ async fn get_prices(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct ProofOption {
+pub(super) struct ProofOption {
     /// Adds a Merkle proof.
     #[serde(default)]
-    proof: bool,
+    pub proof: bool,
 }
 
 /// Returns an account.

@@ -8,6 +8,7 @@ use dervanta_types::*;
 use utoipa_axum::routes;
 
 use super::index_request::IndexRequest;
+use super::market_lists::AssetOption;
 use super::openapi::errors::{BalanceErrors, TransactionErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::extract::{JsonBody, PathValue, QueryValue};
@@ -16,7 +17,7 @@ pub(super) fn build_statement_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_statement)).routes(routes!(prove_balances))
 }
 
-/// Lists every change of an account's balance, oldest first.
+/// Lists every change of an account's balance of one asset, oldest first.
 ///
 /// Repeat the first page's `from_height` and `to_height` with each cursor. The amounts of all pages
 /// then sum to `closing_balance`.
@@ -24,17 +25,18 @@ pub(super) fn build_statement_router() -> ApiRouter {
     get,
     path = "/v1/accounts/{index}/statement",
     tag = "marketplace",
-    params(("index" = AccountId, Path), StatementPeriod, ListOptions, FreshnessOptions),
+    params(("index" = AccountId, Path), AssetOption, StatementPeriod, ListOptions, FreshnessOptions),
     responses((status = 200, body = StatementPage), TransactionErrors)
 )]
 async fn get_statement(
     request: IndexRequest,
     PathValue(account): PathValue<AccountId>,
+    QueryValue(AssetOption { asset }): QueryValue<AssetOption>,
     QueryValue(period): QueryValue<StatementPeriod>,
 ) -> JsonResult<StatementPage> {
     // A statement with a last height never changes, so a node that is not synced may serve it.
     let request = if period.to_height.is_some() { request.allow_staleness() } else { request };
-    request.read_disk(move |index, page| index.read_statement(account, period, page)).await
+    request.read_disk(move |index, page| index.read_statement(account, asset, period, page)).await
 }
 
 /// Proves accounts as they were after a past height.

@@ -5,6 +5,7 @@ mod beacon_file;
 mod certificate_file;
 mod certification;
 mod key_paths;
+mod recent_plays;
 mod tip_tracker;
 mod versions;
 mod visible_state;
@@ -28,6 +29,7 @@ use self::beacon_file::BeaconFile;
 pub use self::beacon_file::load_next_beacon;
 use self::certificate_file::CertificateFile;
 pub(crate) use self::certification::CertificateRecovery;
+use self::recent_plays::RecentPlays;
 use self::tip_tracker::TipTracker;
 pub(crate) use self::visible_state::VisibleState;
 use crate::clock::NodeClock;
@@ -44,6 +46,7 @@ pub struct ChainHead {
     /// It is locked before `tracker`.
     certificate_file: Mutex<CertificateFile>,
     beacon_file: BeaconFile,
+    pub(crate) recent_plays: RecentPlays,
     clock: Arc<dyn NodeClock>,
     /// Threads that free replaced states.
     deallocation_pool: Arc<rayon::ThreadPool>,
@@ -64,8 +67,11 @@ impl ChainHead {
         if let Ok(Some(beacon)) = load_next_beacon(directory, &state) {
             tracker.insert_beacon(state.tip.height.get_next(), beacon);
         }
+        let recent_plays = RecentPlays::default();
+        recent_plays.insert_state(&state);
         Ok(Self {
             genesis,
+            recent_plays,
             rules: options.rules,
             state: RwLock::new(state),
             certificate_file: Mutex::new(certificates.restore_head(&mut tracker)),
@@ -103,6 +109,7 @@ impl ChainHead {
 
     /// Makes `state` current, and returns its predecessor so that the caller chooses when to free it.
     pub(crate) fn advance_tip(&self, state: &Arc<ChainState>) -> Arc<ChainState> {
+        self.recent_plays.insert_state(state);
         let mut tracker = self.tracker.lock();
         let previous_state = std::mem::replace(&mut *self.state.write(), state.clone());
         tracker.advance_tip(state);

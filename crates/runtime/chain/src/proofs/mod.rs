@@ -3,6 +3,7 @@
 mod blocks;
 mod events;
 mod finished_draws;
+mod market;
 mod receipts;
 mod records;
 mod tickets;

@@ -8,6 +8,7 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 
 use super::ProofService;
+use crate::head::VisibleState;
 
 impl RecordSource for ProofService {
     fn read_certified_state(&self) -> ReadResult<StateResponse> {
@@ -142,7 +143,15 @@ impl RecordSource for ProofService {
 }
 
 impl ProofService {
-    fn create_uncertified_error(&self) -> ApiError {
+    pub(super) fn read_loaded_state(&self, access: Access) -> ReadResult<VisibleState> {
+        let state = self.head.read_visible_state()?;
+        if access == Access::NonBlocking && !state.ledger.is_loaded() {
+            return Err(ReadError::WouldBlock);
+        }
+        Ok(state)
+    }
+
+    pub(super) fn create_uncertified_error(&self) -> ApiError {
         let message = "the first state certificate has not arrived";
         self.head.create_error(ErrorCode::Unavailable, message.into())
     }
@@ -156,10 +165,7 @@ impl ProofService {
         prove_record: Option<impl Fn(&Ledger, Id) -> Option<RecordProof<R>>>,
         access: Access,
     ) -> ReadResult<RecordResponse<R>> {
-        let state = self.head.read_visible_state()?;
-        if access == Access::NonBlocking && !state.ledger.is_loaded() {
-            return Err(ReadError::WouldBlock);
-        }
+        let state = self.read_loaded_state(access)?;
         let record = get_record(&state.ledger, id);
         let record = record.ok_or_else(|| {
             state.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist"))

@@ -10,6 +10,7 @@ use dervanta_types::*;
 use super::error::HistoryResult;
 use super::keys::{FIRST_TRANSACTION_SLOT, List, Position};
 use super::reader::StateReader;
+use super::statements::select_list;
 
 /// A page ends once its stored values, and [`ENTRY_BYTES`] for each entry, reach this size.
 const MAX_PAGE_BYTES: usize = 16 << 10;
@@ -21,6 +22,8 @@ enum Source {
     Draws(AccountId),
     Transactions(AccountId),
     Balances(AccountId),
+    Holdings(AccountId),
+    Plays(AccountId),
 }
 
 impl Source {
@@ -32,6 +35,8 @@ impl Source {
                 (EventTopic::Transaction, List::History(account), FIRST_TRANSACTION_SLOT)
             }
             Self::Balances(account) => (EventTopic::Balance, List::Statement(account), 0),
+            Self::Holdings(account) => (EventTopic::Holding, List::AssetRows(account), 0),
+            Self::Plays(account) => (EventTopic::Play, List::AccountPlays(account), 0),
         }
     }
 }
@@ -44,8 +49,14 @@ impl StateReader<'_> {
         let (first_id, last_id) = (*request.ids.start(), *request.ids.end());
         let sources = (request.accounts.iter())
             .flat_map(|&account| {
-                [Source::Draws, Source::Transactions, Source::Balances]
-                    .map(|create| create(account))
+                [
+                    Source::Draws,
+                    Source::Transactions,
+                    Source::Balances,
+                    Source::Holdings,
+                    Source::Plays,
+                ]
+                .map(|create| create(account))
             })
             .filter(|source| request.topics.contains(&source.get_location().0));
         let mut candidates = BinaryHeap::new();
@@ -94,6 +105,11 @@ impl StateReader<'_> {
     /// Returns the event and its stored size.
     fn load_event(&self, source: Source, position: Position) -> HistoryResult<(EventData, usize)> {
         let load_value = |list| self.store.load_value(list, position);
+        let load_row = |key, create_event: fn(_) -> EventData| -> HistoryResult<_> {
+            let row = self.decode_row(key, position, &load_value(select_list(key))?)?;
+            let memo_bytes = row.memo.as_ref().map_or(0, String::len);
+            Ok((create_event(Box::new(row)), memo_bytes))
+        };
         Ok(match source {
             Source::Draws(_) => {
                 let value = load_value(List::DrawChanges)?;
@@ -104,10 +120,16 @@ impl StateReader<'_> {
                 (EventData::Transaction(decode(&value)?), value.len())
             }
             Source::Balances(account) => {
-                let row =
-                    self.decode_row(account, position, &load_value(List::Statement(account))?)?;
-                let memo_bytes = row.memo.as_ref().map_or(0, String::len);
-                (EventData::Balance(row.into()), memo_bytes)
+                load_row(HoldingKey { account, asset: AssetId::COIN }, EventData::Balance)?
+            }
+            Source::Holdings(account) => {
+                let asset = decode(&load_value(List::AssetRows(account))?)?;
+                load_row(HoldingKey { account, asset }, EventData::Holding)?
+            }
+            Source::Plays(_) => {
+                let play = self.load_play(position)?;
+                let size_bytes = size_of_val(&play.results[..]);
+                (EventData::Play(play), size_bytes)
             }
         })
     }

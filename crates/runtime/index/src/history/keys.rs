@@ -1,7 +1,7 @@
 //! The keys of the history store. Integers are big-endian, so that byte order is numeric order.
 
 use dervanta_types::marketplace::Cursor;
-use dervanta_types::{AccountId, DrawId, Height, ItemId, TransactionId};
+use dervanta_types::{AccountId, DrawId, Height, HoldingKey, ItemId, TableId, TransactionId};
 
 use super::error::{HistoryError, HistoryResult};
 
@@ -80,6 +80,11 @@ enum Tag {
     OldKeys,
     BalanceTables,
     Headers,
+    AssetStatement,
+    AssetRows,
+    Plays,
+    AccountPlays,
+    TablePlays,
 }
 
 /// The key of the format version, the chain ID and the base height.
@@ -128,6 +133,16 @@ pub(super) enum List {
     BalanceTables,
     /// The description of each block, whose header proves the state before it.
     Headers,
+    /// The changes of a holding.
+    AssetStatement(HoldingKey),
+    /// The asset of each entry of [`Self::AssetStatement`] that concerns an account.
+    AssetRows(AccountId),
+    /// Every settled purchase of plays, at the height that settled it.
+    Plays,
+    /// The [`Self::Plays`] of a recipient.
+    AccountPlays(AccountId),
+    /// The [`Self::Plays`] of a table.
+    TablePlays(TableId),
 }
 
 /// The key of an entry of a [`List`]. It is inline, since a block has several for each transaction.
@@ -170,6 +185,14 @@ impl List {
             Self::OldKeys(account) => (Tag::OldKeys, &account.0.to_be_bytes()),
             Self::BalanceTables => (Tag::BalanceTables, &[]),
             Self::Headers => (Tag::Headers, &[]),
+            Self::AssetStatement(HoldingKey { account, asset }) => (
+                Tag::AssetStatement,
+                &(u64::from(account.0) << u32::BITS | u64::from(asset.0)).to_be_bytes(),
+            ),
+            Self::AssetRows(account) => (Tag::AssetRows, &account.0.to_be_bytes()),
+            Self::Plays => (Tag::Plays, &[]),
+            Self::AccountPlays(account) => (Tag::AccountPlays, &account.0.to_be_bytes()),
+            Self::TablePlays(table) => (Tag::TablePlays, &table.0.to_be_bytes()),
         };
         let (mut bytes, mut length) = ([0; MAX_KEY_BYTES], 0);
         for part in

@@ -12,6 +12,7 @@ mod keyspace_files;
 mod panic_marker;
 mod partition;
 mod past_accounts;
+mod plays;
 mod reader;
 mod shared_store;
 mod statements;

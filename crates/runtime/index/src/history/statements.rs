@@ -33,8 +33,10 @@ impl BlockWriter {
         transaction_index: Option<u32>,
         events: &[TraceEvent],
     ) {
-        let mut rows =
-            (0..events.len()).filter_map(|index| build_row(transaction_index, &events[index..]));
+        let mut rows = events.iter().enumerate().filter_map(|(index, event)| match event {
+            TraceEvent::Balance(change) => build_row(transaction_index, change, &events[index..]),
+            _ => None,
+        });
         // The payer, and the part of its fee that no stored row has yet.
         let mut pending_fee: Option<(AccountId, Amount)> = None;
         while let Some((account, mut row)) = rows.next() {
@@ -56,16 +58,26 @@ impl BlockWriter {
             self.insert_value(List::Statement(account), self.row_count, &row);
             self.row_count += 1;
         }
+        for (index, event) in events.iter().enumerate() {
+            if let &TraceEvent::Holding(asset, ref change) = event
+                && let Some((account, row)) = build_row(transaction_index, change, &events[index..])
+            {
+                let slot = self.asset_row_count;
+                self.insert_value(List::AssetStatement(HoldingKey { account, asset }), slot, &row);
+                self.insert_value(List::AssetRows(account), slot, &asset);
+                self.asset_row_count += 1;
+            }
+        }
     }
 }
 
-/// Returns the row of the first of `events`, if that changes a balance.
+/// Returns the row of `change`, which is the first of `events`, unless its amount is 0.
 fn build_row(
     transaction_index: Option<u32>,
+    change: &BalanceChange,
     events: &[TraceEvent],
 ) -> Option<(AccountId, StoredRow)> {
-    let TraceEvent::Balance(change) = events[0] else { return None };
-    let BalanceChange { account, amount, balance, cause, counterparty, draw, .. } = change;
+    let BalanceChange { account, amount, balance, cause, counterparty, draw, .. } = *change;
     let fee = Amount(if cause == BalanceCause::Fee { amount.unsigned_abs() as u64 } else { 0 });
     let is_sale =
         matches!(cause, BalanceCause::ItemSale | BalanceCause::Royalty | BalanceCause::Commission);
@@ -82,42 +94,48 @@ fn get_bought_item(event: &TraceEvent) -> Option<ItemId> {
     }
 }
 
+/// Returns the list of the rows of one account in one asset, which may be the coin.
+pub(super) fn select_list(key: HoldingKey) -> List {
+    if key.asset == AssetId::COIN {
+        List::Statement(key.account)
+    } else {
+        List::AssetStatement(key)
+    }
+}
+
 impl StateReader<'_> {
-    /// Lists the rows of `account` from `start` to the end of `to_height`.
+    /// Lists the rows of `key` from `start` to the end of `to_height`.
     pub fn list_rows(
         &self,
-        account: AccountId,
+        key: HoldingKey,
         start: Position,
         to_height: Height,
         limit: usize,
     ) -> EventPage<StatementRow> {
-        let entries = self
-            .store
-            .scan_list(List::Statement(account), start..=Position::for_block_end(to_height));
-        collect_page(entries, limit, |position, value| self.decode_row(account, position, value))
+        let entries =
+            self.store.scan_list(select_list(key), start..=Position::for_block_end(to_height));
+        collect_page(entries, limit, |position, value| self.decode_row(key, position, value))
     }
 
     /// Returns the row that carries the balance after `height` forward, unless that is 0.
     pub fn build_opening_row(
         &self,
-        account: AccountId,
+        key: HoldingKey,
         height: Height,
     ) -> HistoryResult<Option<StatementRow>> {
-        let balance = self.find_balance(account, height)?;
+        let balance = self.find_balance(key, height)?;
         let cause =
             if height == Height(0) { BalanceCause::Genesis } else { BalanceCause::OpeningBalance };
         let (amount, (fee, counterparty, item, draw, transaction_index)) =
             (balance.0.into(), Default::default());
         let row =
             StoredRow { cause, amount, fee, balance, counterparty, item, draw, transaction_index };
-        (amount > 0)
-            .then(|| self.expand_row(account, Position::for_block_end(height), row))
-            .transpose()
+        (amount > 0).then(|| self.expand_row(key, Position::for_block_end(height), row)).transpose()
     }
 
     /// Returns the balance after `height`; 0 if the account did not exist yet.
-    pub fn find_balance(&self, account: AccountId, height: Height) -> HistoryResult<Amount> {
-        let (list, position) = (List::Statement(account), Position::for_block_end(height));
+    pub fn find_balance(&self, key: HoldingKey, height: Height) -> HistoryResult<Amount> {
+        let (list, position) = (select_list(key), Position::for_block_end(height));
         if let Some(entry) = self.scan_backwards(list, Some(position)).next() {
             return Ok(decode::<StoredRow>(&entry?.1)?.balance);
         }
@@ -125,21 +143,26 @@ impl StateReader<'_> {
             let row: StoredRow = decode(&value)?;
             return Ok(Amount((i128::from(row.balance.0) - row.amount) as u64));
         }
-        Ok(self.state.ledger.get_account(account).map_or(Amount(0), |account| account.balance))
+        let ledger = &self.state.ledger;
+        let balance = match key.asset {
+            AssetId::COIN => ledger.get_account(key.account).map(|account| account.balance),
+            _ => ledger.get_holding(key),
+        };
+        Ok(balance.unwrap_or_default())
     }
 
     pub(super) fn decode_row(
         &self,
-        account: AccountId,
+        key: HoldingKey,
         position: Position,
         value: &[u8],
     ) -> HistoryResult<StatementRow> {
-        self.expand_row(account, position, decode(value)?)
+        self.expand_row(key, position, decode(value)?)
     }
 
     fn expand_row(
         &self,
-        account: AccountId,
+        key: HoldingKey,
         Position { height, slot }: Position,
         row: StoredRow,
     ) -> HistoryResult<StatementRow> {
@@ -151,7 +174,8 @@ impl StateReader<'_> {
             _ => None,
         });
         Ok(StatementRow {
-            account,
+            account: key.account,
+            asset: key.asset,
             height,
             index: slot,
             timestamp_ms: self.describe_state(height)?.timestamp_ms,

@@ -37,6 +37,7 @@ pub(super) struct BlockWriter {
     pub keyspace: Keyspace,
     pub height: Height,
     pub row_count: u32,
+    pub asset_row_count: u32,
     pub purchase_count: u32,
     pub trade_count: u32,
     /// Each key, with the range of its value in `values`.
@@ -54,6 +55,7 @@ impl BlockWriter {
             keyspace,
             height,
             row_count,
+            asset_row_count: 0,
             purchase_count,
             trade_count,
             entries,
@@ -140,6 +142,7 @@ impl HistoryStore {
         writer.insert_at_end(List::Headers, &description);
         if let (Some(trace), Some(state)) = (trace, &state) {
             writer.add_draws(&results, &state.ledger);
+            writer.add_plays(&state.ledger);
             writer.add_trace(&trace, &transactions);
             let parent_ledger = parent_state.as_ref().map(|state| &*state.ledger);
             let revert_cost = writer.add_past_accounts(

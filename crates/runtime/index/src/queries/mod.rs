@@ -1,5 +1,6 @@
 //! The marketplace queries, with their cursors and errors.
 
+mod market;
 mod records;
 mod statements;
 
@@ -11,12 +12,12 @@ use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::sync::watch;
 
-use self::records::{collect_draws, collect_items, collect_records};
+use self::records::{collect_draws, collect_items, collect_records, scan_candidates};
 use crate::Index;
 use crate::history::{
     EventPage, HistoryReader, HistoryResult, HistoryStore, Position, StateReader,
 };
-use crate::records::list_keys;
+use crate::records::{iter_newest_ids, list_keys};
 
 impl IndexBackend for Index {
     fn get_history_height(&self) -> Option<Height> {
@@ -48,6 +49,24 @@ impl IndexBackend for Index {
         })
     }
 
+    fn read_owned_editions(
+        &self,
+        owner: AccountId,
+        collection: CollectionId,
+        page: PageRequest,
+    ) -> RecordPageResult<Item> {
+        self.check_account(owner)?;
+        self.check_record::<Collection>("collection", collection.0)?;
+        let start = self.parse_cursor(page, |cursor| cursor.0.try_into().ok())?;
+        self.read_cursor_page(page, |records| {
+            let ids = records.items.iter_owned_members(owner, collection, start.unwrap_or(0));
+            scan_candidates(ids.map(u128::from), page, |id| {
+                let item = records.ledger.get_item(ItemId(id));
+                item.filter(|item| item.get_collection() == Some(collection))
+            })
+        })
+    }
+
     fn read_listings(&self, filter: ListingFilter, page: PageRequest) -> RecordPageResult<Item> {
         self.list_listings(filter, page)
     }
@@ -74,9 +93,9 @@ impl IndexBackend for Index {
         })
     }
 
-    fn read_draws(&self, stage: Option<DrawStage>, page: PageRequest) -> RecordPageResult<Draw> {
+    fn read_draws(&self, filter: DrawFilter, page: PageRequest) -> RecordPageResult<Draw> {
         self.read_records(page, |records, start| {
-            let ids = records.iter_draws(stage, start.unwrap_or(u64::MAX));
+            let ids = iter_newest_ids(&records.draws, (filter.creator, filter.status), start);
             collect_draws(records, ids, page)
         })
     }
@@ -115,10 +134,11 @@ impl IndexBackend for Index {
     fn read_statement(
         &self,
         account: AccountId,
+        asset: AssetId,
         period: StatementPeriod,
         page: PageRequest,
     ) -> IndexResult<StatementPage> {
-        self.list_statement(account, period, page)
+        self.list_statement(HoldingKey { account, asset }, period, page)
     }
 
     fn read_balances(&self, request: &BalancesRequest) -> IndexResult<BalancesResponse> {

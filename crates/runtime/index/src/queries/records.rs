@@ -4,6 +4,7 @@ use dervanta_api::{IndexResult, PageRequest, RecordPageResult};
 use dervanta_types::api::ErrorCode;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
+use itertools::Itertools;
 
 use crate::Index;
 use crate::records::RecordIndex;
@@ -21,6 +22,32 @@ pub(super) fn collect_records<R>(
 ) -> RecordPage<R> {
     let mut entries = ids.filter_map(|id| Some(RecordEntry { id, record: get_record(id)? }));
     (entries.by_ref().take(page.list.limit).collect(), entries.next())
+}
+
+/// A page ends after this many candidates, even if few of them match.
+const MAX_PAGE_CANDIDATE_COUNT: usize = 10_000;
+
+/// Entries, and the cursor of the next page.
+type CursorPage<R> = (Vec<RecordEntry<R>>, Option<u128>);
+
+/// Collects the matching records among `cursors`, whose low halves are IDs.
+pub(super) fn scan_candidates<R>(
+    cursors: impl Iterator<Item = u128>,
+    page: PageRequest,
+    find_match: impl Fn(u64) -> Option<R>,
+) -> CursorPage<R> {
+    let mut entries = Vec::new();
+    for (candidate_count, cursor) in cursors.enumerate() {
+        let id = cursor as u64;
+        let entry = find_match(id).map(|record| RecordEntry { id, record });
+        if candidate_count == MAX_PAGE_CANDIDATE_COUNT
+            || (entry.is_some() && entries.len() == page.list.limit)
+        {
+            return (entries, Some(cursor));
+        }
+        entries.extend(entry);
+    }
+    (entries, None)
 }
 
 pub(super) fn collect_items(
@@ -70,13 +97,19 @@ impl Index {
         let ListingFilter { collection, min_price, max_price, .. } = filter;
         let order = self.select_order(filter)?;
         collection.map_or(Ok(()), |id| self.check_record::<Collection>("collection", id.0))?;
+        let plain_scope =
+            filter.asset.is_none_or(|asset| asset == AssetId::COIN).then_some(collection);
+        let market_scope = filter.asset.map(|asset| (asset, collection));
         if order == ListingOrder::Id {
             return self.read_records(page, |records, start| {
-                collect_items(
-                    records,
-                    records.items.iter_listings(collection, start.unwrap_or(0)),
-                    page,
-                )
+                let start = start.unwrap_or(0);
+                let plain_ids = plain_scope
+                    .into_iter()
+                    .flat_map(|scope| records.items.iter_listings(scope, start));
+                let other_ids = market_scope
+                    .into_iter()
+                    .flat_map(|scope| records.market.iter_listings(scope, start));
+                collect_items(records, plain_ids.merge(other_ids), page)
             });
         }
         let min_key = (min_price.unwrap_or(Amount(0)), 0);
@@ -85,24 +118,29 @@ impl Index {
             .list
             .cursor
             .map(|Cursor(value)| (Amount((value >> u64::BITS) as u64), value as u64));
+        let is_ascending = order == ListingOrder::PriceAscending;
+        let range = if is_ascending {
+            start.unwrap_or(min_key).max(min_key)..=max_key
+        } else {
+            min_key..=start.unwrap_or(max_key).min(max_key)
+        };
         let read = |records: &RecordIndex| {
-            let iter_ids = |range| records.items.iter_listings_by_price(collection, range);
-            if order == ListingOrder::PriceAscending {
-                collect_items(
-                    records,
-                    iter_ids(start.unwrap_or(min_key).max(min_key)..=max_key),
-                    page,
-                )
+            let plain_keys = plain_scope
+                .into_iter()
+                .flat_map(|scope| records.items.iter_listings_by_price(scope, range.clone()));
+            let other_keys = market_scope
+                .into_iter()
+                .flat_map(|scope| records.market.iter_listings_by_price(scope, range.clone()));
+            if is_ascending {
+                collect_items(records, plain_keys.merge(other_keys).map(|key| key.1), page)
             } else {
-                collect_items(
-                    records,
-                    iter_ids(min_key..=start.unwrap_or(max_key).min(max_key)).rev(),
-                    page,
-                )
+                let keys = plain_keys.rev().merge_by(other_keys.rev(), PartialOrd::ge);
+                collect_items(records, keys.map(|key| key.1), page)
             }
         };
         self.read_record_page(page, read, |RecordEntry { id, record }| {
-            u128::from(record.price.unwrap_or_default().0) << u64::BITS | u128::from(id)
+            u128::from(record.get_listing().map_or(0, |listing| listing.price.0)) << u64::BITS
+                | u128::from(id)
         })
     }
 
@@ -127,11 +165,22 @@ impl Index {
         read: impl FnOnce(&RecordIndex) -> RecordPage<R>,
         encode_cursor: impl FnOnce(RecordEntry<R>) -> u128,
     ) -> RecordPageResult<R> {
+        self.read_cursor_page(page, |records| {
+            let (entries, next_entry) = read(records);
+            (entries, next_entry.map(encode_cursor))
+        })
+    }
+
+    pub(super) fn read_cursor_page<R>(
+        &self,
+        page: PageRequest,
+        read: impl FnOnce(&RecordIndex) -> CursorPage<R>,
+    ) -> RecordPageResult<R> {
         // During an update the request waits for the next advance, and so occupies no thread.
         match self.records.try_read().as_deref().and_then(Option::as_ref) {
             Some(records) if records.ledger.get_height() >= page.min_height => {
-                let (height, (entries, next_entry)) = (records.ledger.get_height(), read(records));
-                let next_cursor = next_entry.map(encode_cursor).map(Cursor);
+                let (height, (entries, next_cursor)) = (records.ledger.get_height(), read(records));
+                let next_cursor = next_cursor.map(Cursor);
                 Ok(ListPage { height, first_height: None, entries, next_cursor })
             }
             records => {

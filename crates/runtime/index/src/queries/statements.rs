@@ -10,7 +10,7 @@ use crate::history::{HistoryResult, PastAccounts, Position, StateReader};
 impl Index {
     pub(super) fn list_statement(
         &self,
-        account: AccountId,
+        key: HoldingKey,
         period: StatementPeriod,
         page: PageRequest,
     ) -> IndexResult<StatementPage> {
@@ -20,7 +20,7 @@ impl Index {
         let required_height = period.to_height.or(opening_height).unwrap_or_default();
         self.check_finality(required_height)?;
         // A node below `required_height` cannot know whether the account exists.
-        self.check_account(account)?;
+        self.check_account(key.account)?;
         let start_height = start.map(|position| position.height);
         let min_height = page.min_height.max(required_height).max(start_height.unwrap_or_default());
         self.read_state(min_height, |reader| {
@@ -39,8 +39,7 @@ impl Index {
                     "cursor is outside the heights {from_height} to {to_height}"
                 ));
             }
-            let page =
-                build_page(reader, account, [from_height, to_height], start, page.list.limit);
+            let page = build_page(reader, key, [from_height, to_height], start, page.list.limit);
             self.check_result(page)
         })
     }
@@ -83,25 +82,24 @@ impl Index {
 
 fn build_page(
     reader: &StateReader,
-    account: AccountId,
+    key: HoldingKey,
     [from_height, to_height]: [Height; 2],
     start: Option<Position>,
     limit: usize,
 ) -> HistoryResult<StatementPage> {
     let mut entries = Vec::new();
     if start.is_none() {
-        entries.extend(reader.build_opening_row(account, Height(from_height.0 - 1))?);
+        entries.extend(reader.build_opening_row(key, Height(from_height.0 - 1))?);
     }
     let start = start.unwrap_or(Position::for_block_start(from_height));
-    let (rows, next_position) =
-        reader.list_rows(account, start, to_height, limit - entries.len())?;
+    let (rows, next_position) = reader.list_rows(key, start, to_height, limit - entries.len())?;
     entries.extend(rows);
     Ok(StatementPage {
         height: reader.height,
         first_height: reader.first_height,
         from_height,
         to_height,
-        closing_balance: reader.find_balance(account, to_height)?,
+        closing_balance: reader.find_balance(key, to_height)?,
         entries,
         next_cursor: next_position.map(Position::to_cursor),
     })

@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use dervanta_ledger::{Ledger, RecordChange};
+use dervanta_ledger::RecordChange;
 use dervanta_types::{AccountId, Amount, CollectionId, Item};
 
-use super::update_set;
+use super::sets::update_set;
 
 /// Number of consecutive IDs in one mask of [`ItemIndex::members`].
 const MASK_LENGTH: u64 = u64::BITS as u64;
@@ -26,9 +26,9 @@ pub(crate) struct ItemIndex {
 }
 
 impl ItemIndex {
-    pub(super) fn new(ledger: &Ledger) -> Self {
+    pub(super) fn new(items: impl Iterator<Item = RecordChange<Item>>) -> Self {
         let mut index = Self::default();
-        let owners = ledger.diff_items(None).filter_map(|change| {
+        let owners = items.filter_map(|change| {
             index.update_listings_and_members(&change);
             build_owner_key(change.id, &change.new?)
         });
@@ -54,6 +54,20 @@ impl ItemIndex {
         ids.skip_while(move |&id| id < start)
     }
 
+    /// Returns ascending items of `owner` from `start`, which include all those in `collection`. Each
+    /// step skips the IDs that either set lacks.
+    pub fn iter_owned_members(
+        &self,
+        owner: AccountId,
+        collection: CollectionId,
+        start: u64,
+    ) -> impl Iterator<Item = u64> {
+        let find_next = move |start| {
+            self.iter_owned_items(owner, self.iter_members(collection, start).next()?).next()
+        };
+        std::iter::successors(find_next(start), move |id| find_next(id + 1))
+    }
+
     /// Returns the listed items from `start` of `collection` or of all items, ascending.
     pub fn iter_listings(
         &self,
@@ -69,11 +83,11 @@ impl ItemIndex {
         &self,
         collection: Option<CollectionId>,
         range: RangeInclusive<(Amount, u64)>,
-    ) -> impl DoubleEndedIterator<Item = u64> {
+    ) -> impl DoubleEndedIterator<Item = (Amount, u64)> {
         let (scope, (start, end)) = (get_scope(collection), range.into_inner());
         let keys =
             (start <= end).then(|| self.listings_by_price.range((scope, start)..=(scope, end)));
-        keys.into_iter().flatten().map(|&(_, (_, id))| id)
+        keys.into_iter().flatten().map(|key| key.1)
     }
 
     pub(super) fn apply_change(&mut self, change: &RecordChange<Item>) {
@@ -86,7 +100,7 @@ impl ItemIndex {
         update_set(&mut self.listings_by_id, change, |id, item| {
             list_listing_keys(id, item).map(move |(scope, _)| (scope, id))
         });
-        let collections = [&change.old, &change.new].map(|item| get_collection(item.as_ref()?));
+        let collections = [&change.old, &change.new].map(|item| item.as_ref()?.get_collection());
         // An item joins its collection when it is minted, and leaves it when it is burned.
         if let [Some(collection), None] | [None, Some(collection)] = collections {
             let bit = change.id % MASK_LENGTH;
@@ -105,13 +119,9 @@ fn get_scope(collection: Option<CollectionId>) -> u64 {
     collection.map_or(u64::MAX, |collection| collection.0)
 }
 
-fn get_collection(item: &Item) -> Option<CollectionId> {
-    item.edition.map(|edition| edition.collection)
-}
-
 fn list_listing_keys(id: u64, item: &Item) -> impl Iterator<Item = (u64, (Amount, u64))> + use<> {
     let (collections, price) =
-        ([None].into_iter().chain(get_collection(item).map(Some)), item.price);
+        ([None].into_iter().chain(item.get_collection().map(Some)), item.price);
     collections.filter_map(move |collection| Some((get_scope(collection), (price?, id))))
 }
 

@@ -4,33 +4,41 @@
 //! describes, and advances by the difference between that and the newest one.
 
 mod items;
+mod market;
+mod sets;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Instant;
 
-use dervanta_ledger::{Ledger, RecordChange};
+use dervanta_ledger::Ledger;
 use dervanta_types::marketplace::{AccountKey, DrawStage};
 use dervanta_types::{Account, AccountId};
 
 pub(crate) use self::items::ItemIndex;
+use self::market::MarketSets;
+pub(crate) use self::sets::iter_newest_ids;
+use self::sets::{FilterKey, list_filter_keys, update_set};
 use crate::Index;
 
 pub(crate) struct RecordIndex {
     pub ledger: Arc<Ledger>,
     pub items: ItemIndex,
+    pub market: MarketSets,
     /// It is keyed, so that nobody can create accounts whose hash is that of another key.
     key_hasher: RandomState,
     accounts_by_key_hash: BTreeSet<(u32, AccountId)>,
     /// Each collection is filed under its issuer and under `None`.
     collections_by_issuer: BTreeSet<(Option<AccountId>, u64)>,
-    /// Each draw is filed under its stage and under `None`.
-    draws_by_stage: BTreeSet<(Option<DrawStage>, u64)>,
+    /// The draws by creator and stage.
+    pub draws: BTreeSet<FilterKey<AccountId, DrawStage>>,
 }
 
 /// Brings the record index to the newest ledger, and returns whether there was work.
 pub(crate) fn advance_records(index: &Index) -> bool {
+    // In this order, no listing expires that the ledger could still sell.
+    let time_ms = index.chain.get_confirmed_time_ms();
     let (start_time, ledger) = (Instant::now(), index.chain.read_ledger());
     let height = ledger.get_height();
     let old_ledger = index.records.read().as_ref().map(|records| records.ledger.clone());
@@ -38,9 +46,9 @@ pub(crate) fn advance_records(index: &Index) -> bool {
         return false;
     }
     match &mut *index.records.write() {
-        Some(records) => records.replace_ledger(ledger),
+        Some(records) => records.replace_ledger(ledger, time_ms),
         records => {
-            *records = Some(RecordIndex::new(ledger));
+            *records = Some(RecordIndex::new(ledger, time_ms));
             tracing::info!(%height, duration = ?start_time.elapsed(), "built the record index");
         }
     }
@@ -49,21 +57,25 @@ pub(crate) fn advance_records(index: &Index) -> bool {
 
 impl RecordIndex {
     /// Builds the large sets from lists, which is faster than insertion and fills their nodes.
-    fn new(ledger: Arc<Ledger>) -> Self {
+    fn new(ledger: Arc<Ledger>, time_ms: u64) -> Self {
         let key_hasher = RandomState::new();
         let accounts =
             ledger.diff_accounts(None).filter_map(|change| Some((change.id, change.new?)));
+        let mut market = MarketSets::default();
         let mut index = Self {
             accounts_by_key_hash: accounts
                 .flat_map(|(id, account)| hash_keys(&key_hasher, id, &account))
                 .collect(),
-            items: ItemIndex::new(&ledger),
+            items: ItemIndex::new(
+                ledger.diff_items(None).inspect(|change| market.apply_item_change(change)),
+            ),
+            market,
             key_hasher,
             collections_by_issuer: BTreeSet::new(),
-            draws_by_stage: BTreeSet::new(),
+            draws: BTreeSet::new(),
             ledger,
         };
-        index.update_collections_and_draws(None);
+        index.update_small_sets(None, time_ms);
         index
     }
 
@@ -84,12 +96,7 @@ impl RecordIndex {
         self.collections_by_issuer.range((issuer, 0)..=(issuer, start)).rev().map(|key| key.1)
     }
 
-    /// Returns the draws from `start` in `stage` or in any stage, descending.
-    pub fn iter_draws(&self, stage: Option<DrawStage>, start: u64) -> impl Iterator<Item = u64> {
-        self.draws_by_stage.range((stage, 0)..=(stage, start)).rev().map(|key| key.1)
-    }
-
-    fn replace_ledger(&mut self, ledger: Arc<Ledger>) {
+    fn replace_ledger(&mut self, ledger: Arc<Ledger>, time_ms: u64) {
         let old_ledger = std::mem::replace(&mut self.ledger, ledger);
         let ancestor = Some(&*old_ledger);
         for change in self.ledger.diff_accounts(ancestor) {
@@ -98,19 +105,24 @@ impl RecordIndex {
                 update_set(&mut self.accounts_by_key_hash, &change, list_hashes);
             }
         }
-        self.ledger.diff_items(ancestor).for_each(|change| self.items.apply_change(&change));
-        self.update_collections_and_draws(ancestor);
+        for change in self.ledger.diff_items(ancestor) {
+            self.items.apply_change(&change);
+            self.market.apply_item_change(&change);
+        }
+        self.update_small_sets(ancestor, time_ms);
     }
 
-    fn update_collections_and_draws(&mut self, ancestor: Option<&Ledger>) {
+    fn update_small_sets(&mut self, ancestor: Option<&Ledger>, time_ms: u64) {
+        self.market.apply_ledger(&self.ledger, ancestor);
+        self.market.remove_expired_listings(&self.ledger, time_ms);
         for change in self.ledger.diff_collections(ancestor) {
             update_set(&mut self.collections_by_issuer, &change, |id, collection| {
                 [(None, id), (Some(collection.issuer), id)]
             });
         }
         for change in self.ledger.diff_draws(ancestor) {
-            update_set(&mut self.draws_by_stage, &change, |id, draw| {
-                [(None, id), (Some(DrawStage::from(&draw.status)), id)]
+            update_set(&mut self.draws, &change, |id, draw| {
+                list_filter_keys(draw.creator, DrawStage::from(&draw.status), id)
             });
         }
     }
@@ -129,16 +141,4 @@ fn hash_keys(
 ) -> impl Iterator<Item = (u32, AccountId)> + use<> {
     let hash_key = |key: Option<_>| Some((hasher.hash_one(key?) as u32, AccountId(id as u32)));
     list_keys(account).map(hash_key).into_iter().flatten()
-}
-
-/// Replaces the entries of the old record with those of the new one.
-fn update_set<R, K: Ord, I: IntoIterator<Item = K>>(
-    set: &mut BTreeSet<K>,
-    RecordChange { id, old, new }: &RecordChange<R>,
-    list_entries: impl Fn(u64, &R) -> I,
-) {
-    for entry in old.iter().flat_map(|record| list_entries(*id, record)) {
-        set.remove(&entry);
-    }
-    set.extend(new.iter().flat_map(|record| list_entries(*id, record)));
 }

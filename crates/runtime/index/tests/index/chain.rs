@@ -109,6 +109,10 @@ impl ChainSource for TestChain {
         Height(self.states.read_recursive().len() as u64 - 1)
     }
 
+    fn get_confirmed_time_ms(&self) -> u64 {
+        0
+    }
+
     fn get_max_expiry_distance(&self) -> u64 {
         MAX_EXPIRY_DISTANCE
     }

@@ -126,17 +126,18 @@ impl Node {
 
         let mut draws = scan_draws(&ledger);
         draws.reverse();
-        assert_eq!(self.read_list(None, |index, page| index.read_draws(None, page)), draws);
+        assert_eq!(self.read_list(None, |index, page| index.read_draws(None.into(), page)), draws);
         for stage in DrawStage::ALL {
             let expected = filter_records(&draws, |draw| DrawStage::from(&draw.status) == stage);
-            let actual = self.read_list(None, |index, page| index.read_draws(Some(stage), page));
+            let actual =
+                self.read_list(None, |index, page| index.read_draws(Some(stage).into(), page));
             assert_eq!(actual, expected);
         }
     }
 
     fn check_listings(&self, collection: Option<CollectionId>, items: &[RecordEntry<Item>]) {
         let read_listings = |min_price, max_price, sort| {
-            let filter = ListingFilter { collection, min_price, max_price, sort };
+            let filter = ListingFilter { collection, asset: None, min_price, max_price, sort };
             self.read_list(None, |index, page| index.read_listings(filter, page))
         };
         let mut expected = filter_records(items, |item| item.price.is_some());

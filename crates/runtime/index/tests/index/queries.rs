@@ -24,7 +24,7 @@ fn matches_brute_force_scan() {
         for block_count in [0, 1, 1, 2, 1, 9, 1, 1, 20, 1, 3, 1, 1, 30] {
             node.execute_random_blocks(block_count);
             node.check_records();
-            let draws = node.read_list(None, |index, page| index.read_draws(None, page));
+            let draws = node.read_list(None, |index, page| index.read_draws(None.into(), page));
             stages.extend(draws.iter().map(|draw| DrawStage::from(&draw.record.status)));
         }
         node.check_history(Height(1));
@@ -57,7 +57,7 @@ fn continues_pages_while_blocks_arrive() {
     let node = Node::start(&chain, directory.path());
     node.execute_random_blocks(30);
     let read_history = |index: &_, page| IndexBackend::read_history(index, AccountId(0), page);
-    let read_draws = |index: &_, page| IndexBackend::read_draws(index, None, page);
+    let read_draws = |index: &_, page| IndexBackend::read_draws(index, None.into(), page);
     let history = node.read_list(Some(Height(1)), read_history);
     let draw_ids: Vec<_> = node.read_list(None, read_draws).iter().map(|draw| draw.id).collect();
     let history_cursor = read_history(&node.index, node.create_request(None)).unwrap().next_cursor;
@@ -149,7 +149,7 @@ fn answers_a_history_request_completely_or_states_its_first_height() {
             index.read_history(account, page).unwrap_err(),
             index.read_tickets(account, page).unwrap_err(),
             index.read_trades(ItemId(0), page).unwrap_err(),
-            index.read_statement(account, period, page).unwrap_err(),
+            index.read_statement(account, AssetId::COIN, period, page).unwrap_err(),
             index.read_transaction(TransactionId([7; 32]), None, Height(0)).unwrap_err(),
         ] {
             assert_eq!((error.code, error.first_height), (Pruned, Some(Height(11))));
@@ -200,8 +200,9 @@ fn ends_a_page_of_draws_at_the_limit_of_winners() {
     );
     chain.execute_block(Vec::new());
     let node = Node::start(&chain, directory.path());
-    let page =
-        node.read_when_ready(|index| index.read_draws(None, node.create_request(None))).unwrap();
+    let page = node
+        .read_when_ready(|index| index.read_draws(None.into(), node.create_request(None)))
+        .unwrap();
     assert_eq!((page.entries.len(), page.next_cursor), (2, Some(Cursor(0))));
     let tickets =
         node.read_list(Some(Height(1)), |index, page| index.read_tickets(AccountId(0), page));

@@ -33,7 +33,9 @@ impl Node {
         loop {
             let request = self.create_request(cursor);
             let page = self
-                .read_when_ready(|index| index.read_statement(account, period, request))
+                .read_when_ready(|index| {
+                    index.read_statement(account, AssetId::COIN, period, request)
+                })
                 .unwrap();
             assert!(page.next_cursor.is_none() || page.entries.len() == PAGE_LIMIT);
             entries.extend(page.entries.iter().cloned());
@@ -199,6 +201,7 @@ fn proves_all_accounts_at_every_covered_height() {
             };
             get_error_code(node.index.read_statement(
                 newest_account,
+                AssetId::COIN,
                 period,
                 node.create_request(None),
             ))
@@ -212,7 +215,12 @@ fn lagging_node_does_not_deny_an_account_of_a_later_height() {
     let node = Node::start(&chain, directory.path());
     for (to_height, expected_code) in [(1, ErrorCode::NotFinal), (0, ErrorCode::NotFound)] {
         let period = StatementPeriod { from_height: None, to_height: Some(Height(to_height)) };
-        let result = node.index.read_statement(AccountId(9_999), period, node.create_request(None));
+        let result = node.index.read_statement(
+            AccountId(9_999),
+            AssetId::COIN,
+            period,
+            node.create_request(None),
+        );
         assert_eq!(get_error_code(result), expected_code);
     }
 }

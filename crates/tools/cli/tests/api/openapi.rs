@@ -29,6 +29,7 @@ const STORED_DATA_TEMPLATES: [&str; 7] = [
 async fn every_operation_and_status_matches_the_document() {
     let mut scenario = Scenario::start().await;
     scenario.execute_operations().await;
+    scenario.execute_market_operations().await;
     scenario.check_successes().await;
     scenario.check_receipts().await;
     scenario.check_events().await;
@@ -73,6 +74,11 @@ impl Scenario {
             "/v1/draws?status=open",
             "/v1/collections/0?proof=true",
             "/v1/items/8/trades",
+            "/v1/assets/1?proof=true",
+            "/v1/assets/2?proof=true",
+            "/v1/accounts/1/holdings/1?proof=true",
+            "/v1/accounts/0/grant-status?proof=true",
+            "/v1/accounts/0/statement?asset=1",
             "/v1/groups?stage=active",
             &format!("/v1/accounts?public_key={key}"),
         ] {
@@ -175,8 +181,12 @@ impl Scenario {
         for operation in &self.client.operations {
             for parameter in operation.iter_parameters() {
                 let name = parameter["name"].as_str().unwrap();
-                let fill_template =
-                    |value: &str| operation.template.replace(&format!("{{{name}}}"), value);
+                let fill_template = |value: &str| {
+                    let path = operation.template.replace(&format!("{{{name}}}"), value);
+                    ["{height}", "{index}", "{asset}"]
+                        .iter()
+                        .fold(path, |path, other| path.replace(other, "1"))
+                };
                 if parameter["in"] == "path" {
                     self.get_json(ARCHIVE_NODE, &fill_template("x"), 400).await;
                     let is_hash = parameter["schema"].to_string().contains("TransactionId");

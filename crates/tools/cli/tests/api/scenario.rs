@@ -29,6 +29,8 @@ pub struct Scenario {
     pub client: CheckedClient,
     /// An applied transaction of account 0.
     pub transaction: Transaction,
+    /// Height of the only play.
+    play_height: Height,
 }
 
 impl Scenario {
@@ -47,7 +49,7 @@ impl Scenario {
         let expiry = Height(height.0 + MAX_EXPIRY_DISTANCE / 2);
         let transaction =
             wallet.create_signer().unwrap().sign_operation(&manifest.chain_id, expiry, operation);
-        Self { network, client, transaction }
+        Self { network, client, transaction, play_height: Height(0) }
     }
 
     pub fn get_endpoint(&self, node: usize) -> &str {
@@ -99,6 +101,9 @@ impl Scenario {
         let id = if is_membership { "0".into() } else { self.get_transaction_id().to_string() };
         let path = template.replace("{height}", "1").replace("{index}", "0").replace("{id}", &id);
         match template {
+            "/v1/assets/{index}" => "/v1/assets/1?".into(),
+            "/v1/accounts/{index}/holdings/{asset}" => path.replace("{asset}", "1?"),
+            "/v1/plays/{height}/{index}" => format!("/v1/plays/{}/0?", self.play_height),
             "/v1/accounts" => format!("{path}?public_key={}&", "00".repeat(32)),
             "/v1/key-path" => path + "?from=0&group=0&",
             "/v1/draws/{index}/ticket-proof" => path + "?account=0&",
@@ -161,6 +166,57 @@ impl Scenario {
         ] {
             self.network.execute_operation(&node, operation).await;
         }
+    }
+
+    /// Creates asset 1, a holding, table 0, an offer for collection 0, grant 0 and a settled play.
+    pub async fn execute_market_operations(&mut self) {
+        use MarketOperation::*;
+
+        let (asset, amount, recipient) = (AssetId(1), Amount(9), AccountId(0));
+        let (name, expiry_time_ms) = (String::from("gem"), 1 << 50);
+        let outcomes =
+            vec![TableOutcome { weight: 1, prize: TablePrize::Amount { asset, amount } }];
+        let target = OfferTarget::Collection(CollectionId(0));
+        let terms = GrantTerms {
+            public_key: Wallet::from_seed([1; 32], None).get_public_key(),
+            expiry_time_ms,
+            permissions: vec![Permission::Play],
+            budgets: vec![Budget { kind: BudgetKind::COINS, amount }],
+            counterparties: vec![recipient],
+        };
+        let node = self.network.get_genesis_node(ARCHIVE_NODE);
+        for operation in [
+            CreateAsset(AssetTerms { name: name.clone(), decimals: 2, supply_cap: None }),
+            MintAsset { asset, amount, recipient },
+            CreateTable(TableTerms {
+                name,
+                kind: TableKind::FixedOdds,
+                asset,
+                price: amount,
+                outcomes,
+            }),
+            Play(PlayRequest {
+                table: TableId(0),
+                count: 1,
+                asset,
+                total: amount,
+                recipient,
+                min_stock: None,
+            }),
+            CreateOffer(OfferTerms {
+                target,
+                asset: AssetId::COIN,
+                price: amount,
+                quantity: 1,
+                expiry_time_ms,
+                commission: None,
+            }),
+            CreateGrant { terms, version: RecordVersion(0) },
+        ] {
+            self.network.execute_operation(&node, Operation::Market(operation.into())).await;
+        }
+        let plays = self.wait_for_json(ARCHIVE_NODE, "/v1/accounts/0/plays", |_| true).await;
+        self.play_height = Height(plays["entries"][0]["height"].as_u64().unwrap());
     }
 
     /// Serves the devnet's genesis from this process, where the limits can be set.

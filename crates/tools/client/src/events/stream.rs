@@ -71,5 +71,7 @@ fn parse_data(topic: EventTopic, json: &[u8]) -> Result<EventData, NodeError> {
         EventTopic::Draw => parse_json(json).map(EventData::Draw),
         EventTopic::Transaction => parse_json(json).map(EventData::Transaction),
         EventTopic::Balance => parse_json(json).map(EventData::Balance),
+        EventTopic::Holding => parse_json(json).map(EventData::Holding),
+        EventTopic::Play => parse_json(json).map(EventData::Play),
     }
 }

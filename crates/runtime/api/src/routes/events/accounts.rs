@@ -36,7 +36,7 @@ impl AccountSource {
         first_id: EventId,
     ) -> HttpResult<Page> {
         // A page can pass over any number of heights, unless the stream needs their beacons or blocks.
-        let can_span_heights = topics.iter().all(|topic| EventTopic::OF_ACCOUNTS.contains(topic));
+        let can_span_heights = topics.iter().all(|topic| topic.is_filtered_by_account());
         let indexed_height = self.index.get_event_height().filter(|_| can_span_heights);
         let last_id = EventId::create_end(first_id.height.max(indexed_height.unwrap_or_default()));
         let (index, accounts) = (self.index.clone(), self.accounts.clone());

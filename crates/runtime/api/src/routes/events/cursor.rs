@@ -94,7 +94,7 @@ impl Cursor {
 
     /// Returns the source of the position `id`, unless that is the one that all streams share.
     fn get_account_source(&self, id: EventId) -> Option<&AccountSource> {
-        self.accounts.as_ref().filter(|_| EventTopic::OF_ACCOUNTS.contains(&id.get_topic()))
+        self.accounts.as_ref().filter(|_| id.get_topic().is_filtered_by_account())
     }
 
     async fn wait_for_page(&mut self) {

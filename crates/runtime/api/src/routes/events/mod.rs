@@ -27,7 +27,7 @@ use crate::error::HttpResult;
 use crate::extract::QueryValue;
 use crate::routes::openapi::errors::EventErrors;
 
-/// Each account costs three seeks in the index for each page of a stream.
+/// Each account costs up to five seeks in the index for each page of a stream.
 const MAX_ACCOUNT_COUNT: usize = 256;
 const RESPONSE_HEADERS: [(&str, &str); 2] = [
     ("content-type", "text/event-stream"),
@@ -43,12 +43,12 @@ pub(crate) fn build_event_router() -> ApiRouter {
 #[into_params(parameter_in = Query)]
 struct EventOptions {
     /// The topics, separated by commas. The default is `beacon,block,draw`, or with `account`
-    /// `draw,transaction,balance`. The last two topics require `account`.
+    /// `draw,transaction,balance`. The last two, `holding` and `play` require `account`.
     #[param(
-        pattern = "^((beacon|block|draw|transaction|balance),)*(beacon|block|draw|transaction|balance)$"
+        pattern = "^((beacon|block|draw|transaction|balance|holding|play),)*(beacon|block|draw|transaction|balance|holding|play)$"
     )]
     topics: Option<String>,
-    /// Restricts draws, transactions and balances to those of at most 256 accounts, separated by
+    /// Restricts all topics but `beacon` and `block` to at most 256 accounts, separated by
     /// commas. It requires a node with an index.
     #[param(pattern = "^[0-9]+(,[0-9]+)*$")]
     account: Option<String>,
@@ -79,7 +79,9 @@ struct EventOptions {
         "block": { "$ref": "#/components/schemas/BlockResponse" },
         "draw": { "$ref": "#/components/schemas/DrawEvent" },
         "transaction": { "$ref": "#/components/schemas/TransactionEntry" },
-        "balance": { "$ref": "#/components/schemas/StatementRow" }
+        "balance": { "$ref": "#/components/schemas/StatementRow" },
+        "holding": { "$ref": "#/components/schemas/StatementRow" },
+        "play": { "$ref": "#/components/schemas/PlayEntry" }
     })))
 )]
 async fn stream_events(

@@ -37,7 +37,8 @@ use crate::routes::build_described_router;
     components(schemas(
         ApiError, EventId, DrawEvent, Account, Item, Draw, Receipt, HistoryEntry, DrawRecord,
         ValidatorView, GroupView, DkgView, TicketEntry, AccountHistoryEntry, TradeEntry, Collection,
-        ListingOrder, TicketLeaf
+        ListingOrder, TicketLeaf, Asset, Holding, PrizeTable, Offer, Grant, AccountGrants,
+        PendingPlay, SettledPlay, dervanta_types::market_api::PlayEntry
     ))
 )]
 struct BaseDocument;
