@@ -7,13 +7,17 @@ use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use dervanta_client::list_missing_signers;
 use dervanta_crypto::Ed25519PublicKey;
+use dervanta_ledger::Ledger;
 use dervanta_types::api::*;
+use dervanta_types::market_api::{MarketRecordProof, MarketRecordResponse};
 use dervanta_types::marketplace::{ListPage, RecordEntry};
 use dervanta_types::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::{GROUP_COUNT, MockChain, SharedChain, derive_group_key};
@@ -122,6 +126,20 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
         .route("/v1/accounts/{index}/channels", get(get_channels))
         .route("/v1/items/{index}", get(get_item))
         .route("/v1/collections/{index}", get(get_collection))
+        .route("/v1/assets/{index}", serve_market_record(Ledger::prove_asset))
+        .route("/v1/prize-tables/{index}", serve_market_record(Ledger::prove_table))
+        .route("/v1/offers/{index}", serve_market_record(Ledger::prove_offer))
+        .route("/v1/grants/{index}", serve_market_record(Ledger::prove_grant))
+        .route(
+            "/v1/accounts/{index}/grant-status",
+            serve_market_record(Ledger::prove_account_grants),
+        )
+        .route(
+            "/v1/accounts/{index}/holdings/{asset}",
+            serve_market_record(|ledger, (account, asset)| {
+                ledger.prove_holding(HoldingKey { account, asset })
+            }),
+        )
         .route("/v1/draws/{index}", get(get_draw))
         .route("/v1/draws/{index}/tickets", get(get_tickets))
         .route("/v1/beacons/{height}", get(get_beacon))
@@ -134,6 +152,18 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
     url
+}
+
+/// The unproven fields deny the record, so a client must not use them.
+fn serve_market_record<Id: DeserializeOwned + Send + 'static, R: Serialize + Send + 'static>(
+    prove_record: fn(&Ledger, Id) -> Option<RecordProof<R>>,
+) -> MethodRouter<Node> {
+    get(move |State(node): State<Node>, Path(id): Path<Id>| async move {
+        let chain = node.chain.lock();
+        let record = prove_record(&chain.ledger, id).filter(|_| node.fault != Fault::FalseNotFound);
+        let proof = Some(MarketRecordProof { state: node.get_state(&chain), record });
+        Json(MarketRecordResponse { height: Height(u64::MAX), record: None, proof })
+    })
 }
 
 fn create_error(status: u16, code: ErrorCode) -> (StatusCode, Json<ApiError>) {

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use dervanta_client::List;
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::{Amount, Operation};
+use dervanta_types::market_api::PlayFilter;
+use dervanta_types::{Amount, CollectionId, Operation};
 use serde_json::json;
 
 use crate::account_keys::KeyCommand;
@@ -47,7 +48,17 @@ pub enum AccountCommand {
         account: Option<AccountArgument>,
     },
     /// List an account's items, as a node with an index reports them
-    Items(AccountListArguments),
+    Items {
+        /// List only the items of this collection
+        #[arg(long)]
+        collection: Option<CollectionId>,
+        #[command(flatten)]
+        list: AccountListArguments,
+    },
+    /// List an account's balances of assets, as a node with an index reports them
+    Holdings(AccountListArguments),
+    /// List the plays whose prizes an account got, newest first, as a node with an index reports them
+    Plays(AccountHistoryArguments),
     /// List an account's tickets and their results, newest first, as a node with an index reports them
     Tickets(AccountHistoryArguments),
     /// List an account's transactions and prizes, newest first, as a node with an index reports them
@@ -77,7 +88,19 @@ impl AccountCommand {
                     .await
             }
             Self::Keys(command) => command.run_command(options).await,
-            Self::Items(arguments) => arguments.print_list(options, List::for_items).await,
+            Self::Items { collection, list } => {
+                let select_list = |owner| match collection {
+                    Some(collection) => List::for_owned_editions(owner, collection),
+                    None => List::for_items(owner),
+                };
+                list.print_list(options, select_list).await
+            }
+            Self::Holdings(arguments) => arguments.print_list(options, List::for_holdings).await,
+            Self::Plays(arguments) => {
+                arguments
+                    .print_list(options, |account| List::for_plays(PlayFilter::Recipient(account)))
+                    .await
+            }
             Self::Tickets(arguments) => arguments.print_list(options, List::for_tickets).await,
             Self::History(arguments) => arguments.print_list(options, List::for_history).await,
             Self::Statement(arguments) => arguments.run_command(options).await,

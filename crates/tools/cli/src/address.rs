@@ -39,6 +39,13 @@ impl GlobalOptions {
         }
     }
 
+    pub fn resolve_optional_account(
+        &self,
+        argument: Option<AccountArgument>,
+    ) -> Result<Option<AccountId>> {
+        argument.map(|argument| self.resolve_account(&argument)).transpose()
+    }
+
     pub fn resolve_accounts(&self, arguments: &[AccountArgument]) -> Result<Vec<AccountId>> {
         arguments.iter().map(|argument| self.resolve_account(argument)).collect()
     }

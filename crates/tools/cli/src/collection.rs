@@ -95,7 +95,7 @@ impl CollectionCommand {
                 transaction.execute_builder(options, &client, builder).await
             }
             Self::List { issuer, page } => {
-                let issuer = issuer.map(|account| options.resolve_account(&account)).transpose()?;
+                let issuer = options.resolve_optional_account(issuer)?;
                 page.print_list(options, List::for_collections(issuer)).await
             }
             Self::Items { collection, page } => {

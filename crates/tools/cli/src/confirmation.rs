@@ -3,10 +3,11 @@
 use std::io::{IsTerminal, stderr, stdin};
 
 use anyhow::{Result, ensure};
-use dervanta_client::Client;
-use dervanta_types::Amount;
+use dervanta_client::{AssetUnit, Client};
+use dervanta_types::{Amount, AssetId};
 
 use crate::address::AccountArgument;
+use crate::amounts::describe_amount;
 use crate::options::GlobalOptions;
 use crate::output::escape_text;
 
@@ -41,4 +42,24 @@ pub fn confirm_recipient(options: &GlobalOptions, recipient: &AccountArgument) -
         }
         _ => Ok(()),
     }
+}
+
+/// Fails if a `cost` that no argument states is high, and has no confirmation. The value of an asset
+/// is unknown, so any amount of it counts as high.
+pub fn confirm_payment(
+    options: &GlobalOptions,
+    client: &Client,
+    (unit, cost): (&AssetUnit, Amount),
+    offer: &str,
+) -> Result<()> {
+    let max_coins = get_max_unconfirmed_amount(client);
+    let (max_amount, advice) = match unit.id {
+        AssetId::COIN => (max_coins, format!("above {max_coins} coins, pass it as --total")),
+        _ => (Amount(0), "pass it as --total and --asset".into()),
+    };
+    if cost <= max_amount {
+        return Ok(());
+    }
+    ensure!(is_interactive(options), "the price is {offer}; {advice}. Nothing was sent");
+    prompt_confirmation(&format!("Pay {}?", describe_amount(unit, cost)))
 }

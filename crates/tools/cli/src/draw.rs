@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use dervanta_client::List;
-use dervanta_types::marketplace::DrawStage;
-use dervanta_types::{DrawId, Operation};
+use dervanta_client::{List, Verified};
+use dervanta_types::marketplace::{DrawFilter, DrawStage};
+use dervanta_types::{AssetId, DrawId, Operation};
+use serde_json::json;
 
 use crate::address::AccountArgument;
 use crate::draw_creation::CreationArguments;
@@ -39,6 +40,9 @@ pub enum DrawCommand {
         /// List only the draws with this status
         #[arg(long, value_parser = build_stage_parser())]
         status: Option<DrawStage>,
+        /// List only the draws of this account
+        #[arg(long, value_name = "ACCOUNT")]
+        creator: Option<AccountArgument>,
         #[command(flatten)]
         page: PageArguments,
     },
@@ -96,12 +100,21 @@ impl DrawCommand {
             Self::Odds(arguments) => return arguments.print_odds(options).await,
             Self::Buy(arguments) => return arguments.run_command(options).await,
             Self::Cancel { draw, transaction } => (transaction, Operation::CancelDraw { draw }),
-            Self::List { status, page } => {
-                return page.print_list(options, List::for_draws(status)).await;
+            Self::List { status, creator, page } => {
+                let filter =
+                    DrawFilter { status, creator: options.resolve_optional_account(creator)? };
+                return page.print_list(options, List::for_filtered_draws(filter)).await;
             }
             Self::Show { draw } => {
-                let record = options.connect_client().await?.get_draw(draw).await?;
-                return options.print_record("draw", draw.0, &record);
+                let client = options.connect_client().await?;
+                let Verified { height, value: record } = client.get_draw(draw).await?;
+                let mut value = json!(record);
+                if record.get_asset() != AssetId::COIN {
+                    value["terms"]["asset"] = json!(record.get_asset());
+                }
+                return options
+                    .print_market_record(&client, ("draw", draw.0), &Verified { height, value })
+                    .await;
             }
             Self::Tickets { file: Some(path), .. } => {
                 return verify_player_proof(options, &path).await;
@@ -124,8 +137,7 @@ impl DrawCommand {
                 return verify_draw(options, draw.context("pass a draw or --file")?).await;
             }
             Self::Export { draw, account, output } => {
-                let account =
-                    account.map(|account| options.resolve_account(&account)).transpose()?;
+                let account = options.resolve_optional_account(account)?;
                 return export_draw(options, draw, account, output.as_deref()).await;
             }
         };

@@ -87,7 +87,7 @@ async fn verify_proof(
 }
 
 /// Decides a proof that is not anchored. It stays so unless `verify` confirms or refutes it.
-async fn verify_with_nodes<T>(
+pub async fn verify_with_nodes<T>(
     options: &GlobalOptions,
     verify: impl AsyncFnOnce(&Client) -> Result<T, ClientError>,
 ) -> Result<T> {
@@ -120,7 +120,7 @@ pub async fn verify_player_proof(options: &GlobalOptions, path: &Path) -> Result
 }
 
 /// Anybody can create a chain, so a file's own genesis header is no root of trust.
-fn read_roots_of_trust(options: &GlobalOptions) -> Result<(ChainId, Option<Checkpoint>)> {
+pub fn read_roots_of_trust(options: &GlobalOptions) -> Result<(ChainId, Option<Checkpoint>)> {
     let chain_id = (options.resolve_chain_id()?.ok_or(VerificationError::NotAnchored))
         .context("pass the --chain-id that you expect")?;
     let load_stored = || {

@@ -1,13 +1,14 @@
 //! The `draw odds` and `draw buy` commands.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use dervanta_client::{
-    Client, ClientError, TransactionBuilder, compute_lowest_odds, compute_odds_at_cap,
+    AssetUnit, Client, ClientError, TransactionBuilder, compute_lowest_odds, compute_odds_at_cap,
 };
-use dervanta_types::{Amount, AssetId, Draw, DrawId, Operation};
+use dervanta_types::{Amount, AssetId, Draw, DrawId, MarketOperation, Operation};
 use serde_json::json;
 
-use crate::confirmation::{get_max_unconfirmed_amount, is_interactive, prompt_confirmation};
+use crate::amounts::{DecimalAmount, add_display_amounts, describe_amount};
+use crate::confirmation::confirm_payment;
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, merge_objects};
 use crate::send::report_precheck;
@@ -26,10 +27,13 @@ pub struct TicketArguments {
 pub struct PurchaseArguments {
     #[command(flatten)]
     tickets: TicketArguments,
-    /// The expected price of all the tickets; without it, one above 1,000 base fees needs a
-    /// confirmation at the terminal
-    #[arg(long, value_name = "COINS")]
-    total: Option<Amount>,
+    /// The expected price of all the tickets; without it, one in an asset or above 1,000 base fees
+    /// needs a confirmation at the terminal
+    #[arg(long, value_name = "AMOUNT")]
+    total: Option<DecimalAmount>,
+    /// The asset of --total; 0 is the coin
+    #[arg(long, default_value = "0", requires = "total")]
+    asset: AssetId,
     #[command(flatten)]
     transaction: TransactionOptions,
 }
@@ -44,6 +48,7 @@ impl TicketArguments {
             "name": draw.terms.name,
             "ticket_count": self.ticket_count,
             "ticket_cap": draw.terms.ticket_cap,
+            "asset": draw.get_asset(),
             "total": total,
         });
         let odds = compute_lowest_odds(&draw, self.ticket_count).with_context(|| {
@@ -54,7 +59,7 @@ impl TicketArguments {
         })?;
         let mut fields = merge_objects(offer, json!(odds));
         fields["at_cap"] = json!(compute_odds_at_cap(&draw, self.ticket_count));
-        options.print_result(&fields)
+        options.print_result(&add_display_amounts(&client, fields).await?)
     }
 
     /// Returns the draw and the price of the tickets.
@@ -62,15 +67,9 @@ impl TicketArguments {
         let purchase = Operation::BuyTickets { draw: self.draw, ticket_count: self.ticket_count };
         purchase.check_form().map_err(ClientError::from)?;
         let draw = client.retry_draw_read(|| client.get_draw(self.draw)).await?.value;
-        ensure!(
-            draw.get_asset() == AssetId::COIN,
-            "draw {} sells tickets for asset {}; this command supports only coins",
-            self.draw,
-            draw.get_asset()
-        );
         let cost = draw.terms.compute_ticket_cost(self.ticket_count);
         let cost = (u64::try_from(cost).ok())
-            .with_context(|| format!("the tickets cost {cost} coins, which exceeds any balance"))?;
+            .with_context(|| format!("the tickets cost {cost}, which exceeds any balance"))?;
         Ok((draw, Amount(cost)))
     }
 }
@@ -84,10 +83,17 @@ impl PurchaseArguments {
             self.transaction.select_sender(options, &client)
         )?;
         report_precheck(options, client.check_draw_on_sale(id, &draw).await)?;
-        self.confirm_offer(options, &client, &draw, cost)?;
+        let unit = client.get_asset_unit(draw.get_asset()).await?;
+        self.confirm_offer(options, &client, &draw, (&unit, cost))?;
 
-        let total = self.total.unwrap_or(cost);
-        let operation = Operation::BuyTicketsWithTotal { draw: id, ticket_count, total };
+        let (asset, total) = match &self.total {
+            Some(total) => (self.asset, total.resolve_amount(&client, self.asset).await?),
+            None => (unit.id, cost),
+        };
+        let operation = match asset {
+            AssetId::COIN => Operation::BuyTicketsWithTotal { draw: id, ticket_count, total },
+            _ => MarketOperation::BuyTickets { draw: id, ticket_count, asset, total }.into(),
+        };
         let builder =
             TransactionBuilder::new(sender, operation).with_close_time(draw.terms.close_time_ms);
         let builder = draw
@@ -103,13 +109,12 @@ impl PurchaseArguments {
         options: &GlobalOptions,
         client: &Client,
         draw: &Draw,
-        cost: Amount,
+        (unit, cost): (&AssetUnit, Amount),
     ) -> Result<()> {
         let TicketArguments { draw: id, ticket_count } = self.tickets;
         let noun = if ticket_count == 1 { "ticket" } else { "tickets" };
-        let unit = if cost == Amount(1) { "coin" } else { "coins" };
-        let offer =
-            format!("{cost} {unit} for {ticket_count} {noun} of draw {id} ({})", draw.terms.name);
+        let price = describe_amount(unit, cost);
+        let offer = format!("{price} for {ticket_count} {noun} of draw {id} ({})", draw.terms.name);
         if !options.json {
             eprintln!("Total: {}", escape_text(&offer));
             if let Some(lowest) = compute_lowest_odds(draw, ticket_count) {
@@ -120,14 +125,10 @@ impl PurchaseArguments {
                 );
             }
         }
-        let max_amount = get_max_unconfirmed_amount(client);
-        if self.total.is_some() || cost <= max_amount {
-            return Ok(());
+        if self.total.is_some() {
+            Ok(())
+        } else {
+            confirm_payment(options, client, (unit, cost), &offer)
         }
-        ensure!(
-            is_interactive(options),
-            "the price is {offer}; above {max_amount} coins, pass it as --total. Nothing was sent"
-        );
-        prompt_confirmation(&format!("Pay {cost} coins?"))
     }
 }

@@ -11,10 +11,11 @@ use crate::output::{format_json, print_line};
 
 #[derive(clap::Args)]
 pub struct EventArguments {
-    /// Topics, separated by commas; the default is beacon,block,draw, or with --account draw,transaction,balance
+    /// Topics, separated by commas; the default is beacon,block,draw, or with --account draw,transaction,balance;
+    /// accounts also have holding and play
     #[arg(long, value_delimiter = ',')]
     topics: Vec<EventTopic>,
-    /// Print only the draws, transactions and balances of these accounts, separated by commas
+    /// Print only the events of these accounts, separated by commas
     #[arg(long = "account", value_name = "ACCOUNT", value_delimiter = ',')]
     accounts: Vec<AccountArgument>,
     /// Start after this height; the default is the newest final height

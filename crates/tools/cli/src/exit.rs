@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use dervanta_client::{ClientError, EndpointError, VerificationError};
+use dervanta_client::{AmountError, ClientError, EndpointError, VerificationError};
 use dervanta_types::api::ApiError;
 use dervanta_types::{AddressError, TrustError};
 use serde_json::json;
@@ -83,13 +83,18 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     let verification_error = (error.downcast_ref::<VerificationError>())
         .or(client_error.and_then(ClientError::get_verification_error));
     match (error.downcast_ref::<Failure>(), client_error) {
-        _ if error.is::<EndpointError>() || error.is::<AddressError>() => (2, "invalid_arguments"),
+        _ if error.is::<EndpointError>()
+            || error.is::<AddressError>()
+            || error.is::<AmountError>() =>
+        {
+            (2, "invalid_arguments")
+        }
         (Some(Failure::Receipt(_)), _) | (_, Some(ClientError::ChannelStopped { .. })) => {
             (3, "failed")
         }
         (Some(Failure::Unproven), _) => (4, "unproven"),
         (Some(Failure::Timeout(_)), _)
-        | (_, Some(ClientError::ChannelTimeout { .. }))
+        | (_, Some(ClientError::ChannelTimeout { .. } | ClientError::PlayTimeout { .. }))
         | (_, Some(ClientError::Timeout(_) | ClientError::BeaconTimeout { .. })) => (4, "timeout"),
         _ if verification_error.is_some() => match verification_error {
             Some(VerificationError::NotAnchored) => (10, "not_anchored"),

@@ -1,14 +1,19 @@
 //! The `item` commands.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use dervanta_client::{List, TransactionBuilder};
-use dervanta_types::{Amount, ItemId, Operation};
+use dervanta_types::{AssetId, ItemId, Listing, MarketOperation, Operation};
 
 use crate::address::AccountArgument;
+use crate::amounts::DecimalAmount;
 use crate::confirmation::confirm_recipient;
 use crate::lists::{ListingArguments, PageArguments, RangeArguments};
+use crate::market_arguments::CommissionOption;
 use crate::options::GlobalOptions;
 use crate::signing::TransactionOptions;
+use crate::timestamps::compute_future_time_ms;
 
 #[derive(clap::Subcommand)]
 pub enum ItemCommand {
@@ -38,15 +43,7 @@ pub enum ItemCommand {
         transaction: TransactionOptions,
     },
     /// Offer an item for sale, or change its price
-    List {
-        /// Index of the item
-        item: ItemId,
-        /// Asking price
-        #[arg(long)]
-        price: Amount,
-        #[command(flatten)]
-        transaction: TransactionOptions,
-    },
+    List(SaleArguments),
     /// Withdraw an item from sale
     Cancel {
         /// Index of the item
@@ -55,15 +52,7 @@ pub enum ItemCommand {
         transaction: TransactionOptions,
     },
     /// Buy a listed item
-    Buy {
-        /// Index of the item
-        item: ItemId,
-        /// Price to pay; the purchase fails if the asking price differs
-        #[arg(long)]
-        price: Amount,
-        #[command(flatten)]
-        transaction: TransactionOptions,
-    },
+    Buy(PurchaseArguments),
     /// Destroy an item
     Burn {
         /// Index of the item
@@ -89,6 +78,39 @@ pub enum ItemCommand {
     },
 }
 
+#[derive(clap::Args)]
+pub struct SaleArguments {
+    /// Index of the item
+    item: ItemId,
+    /// Asking price, including the royalty and the commission
+    #[arg(long)]
+    price: DecimalAmount,
+    /// The asset of the price; 0 is the coin
+    #[arg(long, default_value = "0")]
+    asset: AssetId,
+    /// Nobody can buy after this time, such as 10m or 2days
+    #[arg(long, value_parser = dervanta_devnet::parse_duration)]
+    duration: Option<Duration>,
+    #[command(flatten)]
+    commission: CommissionOption,
+    #[command(flatten)]
+    transaction: TransactionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct PurchaseArguments {
+    /// Index of the item
+    item: ItemId,
+    /// Price to pay; the purchase fails if the asking price differs
+    #[arg(long)]
+    price: DecimalAmount,
+    /// The asset of the price; 0 is the coin
+    #[arg(long, default_value = "0")]
+    asset: AssetId,
+    #[command(flatten)]
+    transaction: TransactionOptions,
+}
+
 impl ItemCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let (transaction, operation) = match self {
@@ -101,13 +123,9 @@ impl ItemCommand {
             Self::Swap { item, other_item, transaction } => {
                 return swap_items(options, item, other_item, &transaction).await;
             }
-            Self::List { item, price, transaction } => {
-                (transaction, Operation::ListItem { item, price })
-            }
+            Self::List(arguments) => return arguments.run_command(options).await,
             Self::Cancel { item, transaction } => (transaction, Operation::CancelListing { item }),
-            Self::Buy { item, price, transaction } => {
-                (transaction, Operation::BuyItem { item, price })
-            }
+            Self::Buy(arguments) => return arguments.run_command(options).await,
             Self::Burn { item, transaction } => (transaction, Operation::BurnItem { item }),
             Self::Listings(arguments) => return arguments.print_list(options).await,
             Self::Trades { item, page, range } => {
@@ -115,11 +133,59 @@ impl ItemCommand {
                 return page.print_list(options, list).await;
             }
             Self::Show { item } => {
-                let record = options.connect_client().await?.get_item(item).await?;
-                return options.print_record("item", item.0, &record);
+                let client = options.connect_client().await?;
+                return options
+                    .print_market_record(&client, ("item", item.0), &client.get_item(item).await?)
+                    .await;
             }
         };
         transaction.execute_operation(options, operation).await
+    }
+}
+
+impl SaleArguments {
+    async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self { item, price, asset, duration, commission, transaction } = self;
+        let client = options.connect_client().await?;
+        let price = price.resolve_amount(&client, asset).await?;
+        let expiry_time_ms = match duration {
+            Some(duration) => Some(compute_future_time_ms(&client, duration).await?),
+            None => None,
+        };
+        let listing = Listing {
+            asset,
+            price,
+            expiry_time_ms,
+            commission: commission.resolve_commission(options)?,
+        };
+        let operation = if listing == Listing::from_coins(price) {
+            Operation::ListItem { item, price }
+        } else {
+            MarketOperation::ListItem { item, listing }.into()
+        };
+        transaction.execute_with_client(options, &client, operation).await
+    }
+}
+
+impl PurchaseArguments {
+    async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self { item, price, asset, transaction } = self;
+        let client = options.connect_client().await?;
+        let (price, buyer, record) = tokio::join!(
+            price.resolve_amount(&client, asset),
+            transaction.select_sender(options, &client),
+            client.get_item(item)
+        );
+        // The plain operation is smaller, but buys no listing with terms.
+        let has_terms = record.is_ok_and(|record| record.value.listing.is_some());
+        let operation = if asset == AssetId::COIN && !has_terms {
+            Operation::BuyItem { item, price: price? }
+        } else {
+            MarketOperation::BuyItem { item, asset, price: price? }.into()
+        };
+        transaction
+            .execute_builder(options, &client, TransactionBuilder::new(buyer?, operation))
+            .await
     }
 }
 

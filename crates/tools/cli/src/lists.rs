@@ -2,15 +2,16 @@
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
-use dervanta_client::{List, PastEvent};
+use dervanta_client::{Client, List, PastEvent};
 use dervanta_types::marketplace::{
     Cursor, DEFAULT_LIST_LIMIT, DrawStage, ListOptions, ListingFilter, ListingOrder, MAX_LIST_LIMIT,
 };
-use dervanta_types::{AccountId, Amount, CollectionId, Height};
+use dervanta_types::{AccountId, AssetId, CollectionId, Height};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::address::AccountArgument;
+use crate::amounts::{DecimalAmount, add_display_amounts};
 use crate::options::GlobalOptions;
 use crate::wallet::resolve_wallet_account;
 
@@ -31,8 +32,17 @@ impl PageArguments {
         options: &GlobalOptions,
         list: List<T>,
     ) -> Result<()> {
-        let client = options.connect_client().await?;
-        options.print_unverified(&client.get_unverified_list(&list, self.into()).await?)
+        self.print_with_client(options, &options.connect_client().await?, list).await
+    }
+
+    pub async fn print_with_client<T: Serialize + DeserializeOwned>(
+        self,
+        options: &GlobalOptions,
+        client: &Client,
+        list: List<T>,
+    ) -> Result<()> {
+        let page = serde_json::to_value(client.get_unverified_list(&list, self.into()).await?)?;
+        options.print_unverified(&add_display_amounts(client, page).await?)
     }
 }
 
@@ -97,12 +107,15 @@ pub struct ListingArguments {
     /// List only the items of this collection
     #[arg(long)]
     collection: Option<CollectionId>,
+    /// The asset of the prices; 0 is the coin. Without it, only items with a plain price appear
+    #[arg(long)]
+    asset: Option<AssetId>,
     /// Lowest price to list
-    #[arg(long, value_name = "COINS")]
-    min_price: Option<Amount>,
+    #[arg(long, value_name = "AMOUNT")]
+    min_price: Option<DecimalAmount>,
     /// Highest price to list
-    #[arg(long, value_name = "COINS")]
-    max_price: Option<Amount>,
+    #[arg(long, value_name = "AMOUNT")]
+    max_price: Option<DecimalAmount>,
     /// The order; the default is id, or price_ascending with a bound on the price
     #[arg(long, value_parser = build_name_parser::<ListingOrder>(&["id", "price_ascending", "price_descending"]))]
     sort: Option<ListingOrder>,
@@ -112,9 +125,14 @@ pub struct ListingArguments {
 
 impl ListingArguments {
     pub async fn print_list(self, options: &GlobalOptions) -> Result<()> {
-        let Self { collection, min_price, max_price, sort, page } = self;
-        let filter = ListingFilter { collection, asset: None, min_price, max_price, sort };
-        page.print_list(options, List::for_filtered_listings(filter)).await
+        let Self { collection, asset, min_price, max_price, sort, page } = self;
+        let client = options.connect_client().await?;
+        let unit = client.get_asset_unit(asset.unwrap_or(AssetId::COIN)).await?;
+        let [min_price, max_price] = [min_price, max_price]
+            .map(|bound| bound.map(|price| price.convert_amount(&unit)).transpose());
+        let filter =
+            ListingFilter { collection, asset, min_price: min_price?, max_price: max_price?, sort };
+        page.print_with_client(options, &client, List::for_filtered_listings(filter)).await
     }
 }
 

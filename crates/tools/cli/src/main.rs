@@ -7,6 +7,7 @@ extern crate anstream;
 mod account;
 mod account_keys;
 mod address;
+mod amounts;
 mod bench;
 mod chain;
 mod checkpoint;
@@ -25,6 +26,8 @@ mod init;
 mod item;
 mod key_changes;
 mod lists;
+mod market;
+mod market_arguments;
 mod membership;
 mod node;
 mod options;
@@ -32,6 +35,7 @@ mod ordered_send;
 mod output;
 mod output_file;
 mod own_listings;
+mod play_results;
 mod preconditions;
 mod recover;
 mod runtime;
@@ -98,6 +102,18 @@ enum Command {
     /// Run, enter and verify prize draws
     #[command(subcommand)]
     Draw(draw::DrawCommand),
+    /// Issue, send and inspect fungible assets
+    #[command(subcommand)]
+    Asset(market::AssetCommand),
+    /// Make, accept and inspect escrowed offers for items
+    #[command(subcommand)]
+    Offer(market::OfferCommand),
+    /// Run, play and verify scratch cards and loot boxes
+    #[command(subcommand)]
+    PrizeTable(market::PrizeTableCommand),
+    /// Let scoped keys sign for an account within a budget
+    #[command(subcommand)]
+    Grant(market::GrantCommand),
     /// Execute atomic groups; inspect, sign and send transaction files
     #[command(subcommand)]
     Transaction(transaction::TransactionCommand),
@@ -220,6 +236,10 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Item(command) => run_async(command.run_command(options)),
         Command::Collection(command) => run_async(command.run_command(options)),
         Command::Draw(command) => run_async(command.run_command(options)),
+        Command::Asset(command) => run_async(command.run_command(options)),
+        Command::Offer(command) => run_async(command.run_command(options)),
+        Command::PrizeTable(command) => run_async(command.run_command(options)),
+        Command::Grant(command) => run_async(command.run_command(options)),
         Command::Transaction(command) => run_async(command.run_command(options)),
         Command::Beacon(command) => run_async(command.run_command(options)),
         Command::Block(command) => run_async(command.run_command(options)),

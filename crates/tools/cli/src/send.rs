@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientError, NodeError, SendOptions, SendOutcome};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use dervanta_client::{Client, ClientError, NodeError, SendOptions, SendOutcome, list_plays};
 use dervanta_crypto::ed25519::verify_signature;
 use dervanta_types::api::ErrorCode;
 use dervanta_types::encoding::encode;
@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
 use crate::output::{ClosedStdout, merge_objects};
+use crate::play_results::wait_for_results;
 use crate::timestamps::describe_close_times;
 
 #[derive(clap::Args)]
@@ -34,7 +35,35 @@ impl WaitOptions {
     ) -> Result<()> {
         let signed = (Some(client.get_chain_id()), transaction);
         let (outcome, cause) = self.wait_for_outcome(options, client, signed).await;
-        report_outcome(options, client, transaction, outcome, cause)
+        self.report_with_results(options, client, signed, outcome, cause).await
+    }
+
+    /// Prints `outcome` together with the results of the plays that it has bought.
+    async fn report_with_results(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        signed: (Option<ChainId>, &Transaction),
+        outcome: SendOutcome,
+        cause: Option<Cause>,
+    ) -> Result<()> {
+        let plays = list_plays(&outcome);
+        if plays.is_empty() {
+            return report_chain_outcome(options, client, signed, outcome, cause);
+        }
+        let results = tokio::select! {
+            Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("the command was interrupted")),
+            results = wait_for_results(client, &plays, self.timeout) => results,
+        };
+        let (key, (mut fields, _)) = describe_outcome(client, signed, outcome);
+        match results {
+            Ok(results) => {
+                fields["results"] = results;
+                print_outcome(options, key, (fields, None))
+            }
+            Err(error) => print_outcome(options, key, (fields, Some(Failure::LostResult)))
+                .context(format!("{error:#}; `dervanta prize-table verify` shows the results")),
+        }
     }
 
     async fn wait_for_outcome(
@@ -91,13 +120,25 @@ pub fn report_outcome(
 fn report_chain_outcome(
     options: &GlobalOptions,
     client: &Client,
-    (signed_chain_id, transaction): (Option<ChainId>, &Transaction),
+    signed: (Option<ChainId>, &Transaction),
     outcome: SendOutcome,
     cause: Option<Cause>,
 ) -> Result<()> {
+    let (key, (mut fields, failure)) = describe_outcome(client, signed, outcome);
+    let Some(cause) = cause else { return print_outcome(options, key, (fields, failure)) };
+    fields["cause"] = cause.fields;
+    print_outcome(options, key, (fields, failure)).context(cause.message)
+}
+
+/// Returns the arguments of [`print_outcome`].
+fn describe_outcome(
+    client: &Client,
+    (signed_chain_id, transaction): (Option<ChainId>, &Transaction),
+    outcome: SendOutcome,
+) -> (Value, (Value, Option<Failure>)) {
     let (id, expiry) =
         (transaction.body.compute_id(&client.get_chain_id()), transaction.body.expiry);
-    let (mut fields, failure) = match outcome {
+    let (fields, failure) = match outcome {
         SendOutcome::Final { height, outcome, fee, group } => {
             describe_receipt(height, Receipt { transaction_id: id, outcome, fee, group })
         }
@@ -117,9 +158,7 @@ fn report_chain_outcome(
         json!({ "id": id, "expiry": expiry }),
         describe_close_times(&transaction.body),
     );
-    let Some(cause) = cause else { return print_outcome(options, key, (fields, failure)) };
-    fields["cause"] = cause.fields;
-    print_outcome(options, key, (fields, failure)).context(cause.message)
+    (key, (fields, failure))
 }
 
 #[derive(clap::Args)]
@@ -165,7 +204,7 @@ impl ResendOptions {
                  chain for which it was signed"
             );
         }
-        report_chain_outcome(options, &client, signed, outcome, cause)
+        self.wait.report_with_results(options, &client, signed, outcome, cause).await
     }
 }
 
@@ -285,6 +324,7 @@ fn describe_created(created: Created) -> Value {
         Created::Nothing => json!({}),
         Created::Items { first_item } => json!({ "first_item": first_item }),
         Created::Tickets { first_ticket } => json!({ "first_ticket": first_ticket }),
+        Created::Plays { play_index } => json!({ "play_index": play_index }),
         // Each of the others serializes as its kind and its ID.
         _ => json!(created),
     }

@@ -7,7 +7,10 @@ use anyhow::{Context, Result, bail};
 use dervanta_client::{
     Client, ClientError, TransactionBuilder, WalletFile, list_missing_signers, save_transaction,
 };
-use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Failure, Operation, Transaction};
+use dervanta_types::{
+    AccountId, Amount, ChainId, Cosigner, Failure, GrantId, Operation, ScopedKey, Transaction,
+};
+use tokio::sync::OnceCell;
 
 use crate::address::AccountArgument;
 use crate::key_changes::{
@@ -35,6 +38,12 @@ pub struct TransactionOptions {
     /// The account that pays the fee; it must sign too
     #[arg(long, value_name = "ACCOUNT")]
     sponsor: Option<AccountArgument>,
+    /// Sign for this grant's account, with the grant's scoped key as --wallet
+    #[arg(long, conflicts_with = "channel")]
+    grant: Option<GrantId>,
+    /// The account and the key of `grant`, once they are read.
+    #[arg(skip)]
+    grant_signer: OnceCell<(AccountId, ScopedKey)>,
     /// The wallet file of a further signer; may be repeated
     #[arg(long = "cosigner", value_name = "WALLET")]
     cosigner_paths: Vec<PathBuf>,
@@ -81,13 +90,25 @@ impl TransactionOptions {
         self.execute_builder(options, client, builder).await
     }
 
-    /// Returns the account of --from, or else the wallet's.
+    /// Returns the account of --from, or of --grant, or else the wallet's.
     pub async fn select_sender(
         &self,
         options: &GlobalOptions,
         client: &Client,
     ) -> Result<AccountId> {
-        select_account(options, client, self.from.clone()).await
+        match self.read_grant_signer(client).await? {
+            Some((account, _)) if self.from.is_none() => Ok(account),
+            _ => select_account(options, client, self.from.clone()).await,
+        }
+    }
+
+    async fn read_grant_signer(&self, client: &Client) -> Result<Option<(AccountId, ScopedKey)>> {
+        let Some(grant) = self.grant else { return Ok(None) };
+        let signer = self.grant_signer.get_or_try_init(async || {
+            let record = client.retry_lagging_read(|| client.get_grant(grant)).await?.value;
+            anyhow::Ok((record.account, ScopedKey { grant, public_key: record.terms.public_key }))
+        });
+        Ok(Some(*signer.await?))
     }
 
     /// Checks and signs the transaction of `builder`, whose sender is [`Self::select_sender`]. It then
@@ -109,7 +130,10 @@ impl TransactionOptions {
 
         let chain_id = client.get_chain_id();
         let mut transaction = build_transaction(options, client, builder).await?;
-        if let Some(wallet) = wallet {
+        if let Some(mut wallet) = wallet {
+            if self.grant.is_some() {
+                wallet.set_account(transaction.body.sender);
+            }
             wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
         }
         if let Some(wallet) = new_wallet {
@@ -207,6 +231,9 @@ impl TransactionOptions {
         if let Some(sponsor) = &self.sponsor {
             builder = builder.with_sponsor(options.resolve_account(sponsor)?);
         }
+        if let Some((_, key)) = self.read_grant_signer(client).await? {
+            builder = builder.with_scoped_key(key);
+        }
         if let Some(memo) = &self.memo {
             builder = builder.with_memo(memo);
         }
@@ -239,7 +266,7 @@ async fn build_transaction(
         let (fee, max_fee) = (quote.compute_fee(body), body.max_fee.unwrap_or_default());
         let has_purchase =
             body.iter_operations().any(|operation| operation.get_purchase().is_some());
-        let qualifier = if has_purchase { "up to " } else { "" };
+        let qualifier = if has_purchase || body.uses_market() { "up to " } else { "" };
         eprintln!("Fee: {qualifier}{fee} at the current prices, at most {max_fee}");
     }
     Ok(transaction)

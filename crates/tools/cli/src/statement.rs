@@ -1,10 +1,11 @@
 //! The `account statement` and `account balances` commands.
 
 use anyhow::Result;
-use dervanta_types::{Height, StatementPeriod, StatementRow};
+use dervanta_types::{AssetId, Height, HoldingKey, StatementPeriod, StatementRow};
 use serde_json::json;
 
 use crate::address::AccountArgument;
+use crate::amounts::add_display_amounts;
 use crate::chain::resolve_height;
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, print_bytes};
@@ -39,6 +40,9 @@ pub struct StatementArguments {
     /// Last height; the default is the newest final height
     #[arg(long, value_name = "HEIGHT")]
     to_height: Option<Height>,
+    /// An asset instead of the coin; amounts are in its smallest units
+    #[arg(long, conflicts_with = "to_height")]
+    asset: Option<AssetId>,
     /// Print the rows as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -46,13 +50,19 @@ pub struct StatementArguments {
 
 impl StatementArguments {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let Self { account, from_height, to_height, csv } = self;
+        let Self { account, from_height, to_height, asset, csv } = self;
         let client = options.connect_client().await?;
         let account = select_account(options, &client, account).await?;
-        let statement =
-            client.get_statement(account, StatementPeriod { from_height, to_height }).await?;
+        let statement = match asset {
+            Some(asset) => {
+                client.get_asset_statement(HoldingKey { account, asset }, from_height).await?
+            }
+            None => {
+                client.get_statement(account, StatementPeriod { from_height, to_height }).await?
+            }
+        };
         if !csv {
-            return options.print_result(&statement);
+            return options.print_result(&add_display_amounts(&client, json!(statement)).await?);
         }
         let mut writer = csv::Writer::from_writer(Vec::new());
         writer.write_record(COLUMNS.map(|(name, _)| name))?;

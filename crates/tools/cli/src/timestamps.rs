@@ -1,7 +1,10 @@
-//! Timestamps in results.
+//! Timestamps in arguments and results.
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{CLOCK_SKEW, Client};
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Operation, TransactionBody};
 use serde_json::{Value, json};
 
@@ -22,4 +25,21 @@ pub fn describe_close_times(body: &TransactionBody) -> Value {
         [time] => json!({ "close_time": time }),
         times => json!({ "close_times": times }),
     }
+}
+
+/// Returns the chain's time after `duration`. A certified timestamp corrects a local clock that is
+/// behind, and the read fails if that clock is far ahead.
+pub async fn compute_future_time_ms(client: &Client, duration: Duration) -> Result<u64> {
+    let state = client.get_state().await?.value;
+    let (chain_time_ms, clock_ms) = (state.get_statement().timestamp_ms, get_unix_time_ms());
+    // Either time may be the wrong one, and the first sale makes the close time permanent.
+    ensure!(
+        !(state.get_confirmed_time_ms()..chain_time_ms)
+            .contains(&(clock_ms + CLOCK_SKEW.as_millis() as u64)),
+        "--duration has no certain start: the chain's time is unconfirmed, and {} ms ahead of the \
+         local clock; correct that clock, or try again later",
+        chain_time_ms - clock_ms
+    );
+    let now_ms = clock_ms.max(chain_time_ms);
+    u64::try_from(u128::from(now_ms) + duration.as_millis()).context("--duration is too long")
 }

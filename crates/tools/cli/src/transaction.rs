@@ -100,7 +100,7 @@ impl TransactionCommand {
                 let chain_id = options.require_chain_id()?;
                 let transaction = load_transaction(&file, &chain_id)?;
                 let effects = print_review(options, &chain_id, &transaction, true).await?;
-                check_effects(options, &transaction.body, &effects, None)
+                check_effects(options, &effects, None)
             }
             Self::Sign(arguments) => arguments.sign_file(options).await,
             Self::SendInOrder(arguments) => arguments.run_command(options).await,
@@ -118,6 +118,12 @@ impl SignArguments {
         let mut wallet = unlock_wallet(options, &options.wallet)?;
         if let Some(account) = &self.account {
             wallet.set_account(options.resolve_account(account)?);
+        } else if transaction
+            .body
+            .get_scoped_key()
+            .is_some_and(|key| key.public_key == wallet.get_public_key())
+        {
+            wallet.set_account(transaction.body.sender);
         }
         let create_signer = || wallet.create_signer().context("pass --account or --as-key");
         match self.sponsor_up_to {
@@ -129,8 +135,7 @@ impl SignArguments {
         let account = wallet.get_account().filter(|_| !self.as_key);
         let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
         if !self.no_precheck {
-            check_effects(options, &transaction.body, &effects, Some(signer))
-                .context("nothing was signed")?;
+            check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
             check_listing_order(&options.wallet, &chain_id, &transaction.body)
                 .context("nothing was signed")?;
             check_wallet_key_changes(options, &chain_id, &transaction.body)

@@ -3,6 +3,8 @@
 use dervanta_client::{AccountEffect, EffectRecord};
 use serde_json::{Value, json};
 
+use crate::timestamps::format_time;
+
 pub fn describe_effect(effect: &AccountEffect) -> Value {
     let account = describe_record(&effect.account);
     let change = match &effect.change {
@@ -21,10 +23,33 @@ pub fn describe_effect(effect: &AccountEffect) -> Value {
         "listings": Value::from_iter(listings),
         "not_included": effect.omissions,
     });
-    if !change.tickets.is_empty() {
-        fields["tickets"] = (change.tickets.iter())
-            .map(|(draw, count)| json!({ "draw": describe_record(draw), "ticket_count": count }))
-            .collect();
+    let tickets = (change.tickets.iter())
+        .map(|(draw, count)| json!({ "draw": describe_record(draw), "ticket_count": count }));
+    let assets = (change.assets.iter()).map(|(asset, amount)| {
+        let asset = describe_record(asset);
+        json!({ "asset": asset, "amount": amount.to_string() })
+    });
+    let plays = (change.plays.iter())
+        .map(|(table, count)| json!({ "table": describe_record(table), "count": count }));
+    let market_listings = change.market_listings.iter().map(|listing| {
+        json!({
+            "item": describe_items(&listing.item),
+            "asset": describe_record(&listing.asset),
+            "price": listing.price,
+            "commission_ppm": listing.commission_ppm,
+            "expiry_time": listing.expiry_time_ms.map(format_time),
+        })
+    });
+    for (name, entries) in [
+        ("tickets", Vec::from_iter(tickets)),
+        ("assets", assets.collect()),
+        ("plays", plays.collect()),
+        ("market_listings", market_listings.collect()),
+        ("new_grants", change.grants.iter().map(|terms| json!(terms)).collect()),
+    ] {
+        if !entries.is_empty() {
+            fields[name] = entries.into();
+        }
     }
     if let Some(key) = change.public_key {
         fields["new_public_key"] = json!(key);

@@ -5,6 +5,7 @@ use dervanta_client::{AccountEffect, Client, Records, compute_effects};
 use dervanta_types::{ChainId, Cosigner, Transaction, TransactionBody};
 use serde_json::json;
 
+use crate::amounts::add_display_amounts;
 use crate::options::GlobalOptions;
 use crate::output::merge_objects;
 use crate::transaction_description::describe_transaction;
@@ -23,10 +24,7 @@ pub async fn print_review(
     let mut effects = compute_effects(body, &Records::default());
     let is_incomplete = check_completeness(&effects, None).is_err();
     let is_inexact = effects.iter().any(|effect| !effect.is_exact);
-    if (is_incomplete || (is_read_required && is_inexact))
-        && options.has_endpoints()
-        && !body.uses_market()
-    {
+    if (is_incomplete || (is_read_required && is_inexact)) && options.has_endpoints() {
         match async { read_effects(&options.connect_client().await?, body).await }.await {
             Ok(detailed_effects) => {
                 // They are unknown for a buyer that owns the item, as it does after the purchase. Only
@@ -43,7 +41,16 @@ pub async fn print_review(
         }
     }
     let fields = json!({ "effects": Vec::from_iter(effects.iter().map(describe_effect)) });
-    options.print_result(&merge_objects(describe_transaction(chain_id, transaction), fields))?;
+    let mut review = merge_objects(describe_transaction(chain_id, transaction), fields);
+    if body.uses_market() && options.has_endpoints() {
+        match async { add_display_amounts(&options.connect_client().await?, review.clone()).await }
+            .await
+        {
+            Ok(fields) => review = fields,
+            Err(error) => eprintln!("warning: cannot read the transaction's assets: {error:#}"),
+        }
+    }
+    options.print_result(&review)?;
     Ok(effects)
 }
 
@@ -71,13 +78,9 @@ fn check_completeness(effects: &[AccountEffect], signer: Option<Cosigner>) -> Re
 /// Fails unless `effects` are known for `signer`, or else for every signer.
 pub fn check_effects(
     options: &GlobalOptions,
-    body: &TransactionBody,
     effects: &[AccountEffect],
     signer: Option<Cosigner>,
 ) -> Result<()> {
-    if body.uses_market() {
-        return check_completeness(effects, signer);
-    }
     check_completeness(effects, signer).context(if options.has_endpoints() {
         "the transaction cannot apply, names a record that does not exist, or buys a signer's item \
          without a list_item step"

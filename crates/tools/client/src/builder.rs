@@ -16,6 +16,16 @@ pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation
     std::iter::once(first_step).chain(body.get_group_operations().iter().cloned())
 }
 
+/// Returns the counterparties of the grants that `body` creates, which no list of its IDs includes.
+pub(crate) fn iter_counterparties(body: &TransactionBody) -> impl Iterator<Item = RecordId> {
+    let lists =
+        body.iter_operations().filter_map(|operation| match operation.get_market_operation()? {
+            MarketOperation::CreateGrant { terms, .. } => Some(&terms.counterparties),
+            _ => None,
+        });
+    lists.flatten().copied().map(RecordId::Account)
+}
+
 /// Describes a transaction of one or more operations, which apply together or not at all.
 #[derive(Debug, Clone)]
 #[must_use]
@@ -28,14 +38,26 @@ pub struct TransactionBuilder {
     max_fee: Option<Amount>,
     pub(crate) validity: Option<Duration>,
     close_time_ms: Option<u64>,
+    scoped_key: Option<ScopedKey>,
 }
 
 impl TransactionBuilder {
     /// Starts a transaction whose operation 0 `sender` requests.
     pub fn new(sender: AccountId, operation: Operation) -> Self {
         let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations: Vec::new() };
-        let (memo, preconditions, max_fee, validity, close_time_ms) = Default::default();
-        Self { sender, operation, group, memo, preconditions, max_fee, validity, close_time_ms }
+        let (memo, preconditions, max_fee, validity, close_time_ms, scoped_key) =
+            Default::default();
+        Self {
+            sender,
+            operation,
+            group,
+            memo,
+            preconditions,
+            max_fee,
+            validity,
+            close_time_ms,
+            scoped_key,
+        }
     }
 
     /// Appends an `operation` that `account` requests.
@@ -66,6 +88,12 @@ impl TransactionBuilder {
     pub fn with_sponsor(mut self, sponsor: AccountId) -> Self {
         self.group.payer_index = self.insert_signer(Cosigner::Account(sponsor));
         self
+    }
+
+    /// Lets the key of a grant sign for the sender. [`Client::sign_builder`](crate::Client::sign_builder)
+    /// sets it for a [`Signer`](crate::Signer) with a grant.
+    pub fn with_scoped_key(self, key: ScopedKey) -> Self {
+        Self { scoped_key: Some(key), ..self }
     }
 
     /// Sets the text for the recipient.
@@ -172,6 +200,7 @@ impl TransactionBuilder {
                 self.preconditions.into_values().collect(),
             ));
         }
+        extensions.extend(self.scoped_key.map(|key| TransactionExtension::ScopedKey(key.into())));
         let mut body = quote.create_extended_body(self.sender, expiry, self.operation, extensions);
         body.max_fee = self.max_fee.or(body.max_fee);
         body.check_form()?;

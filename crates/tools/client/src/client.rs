@@ -33,6 +33,12 @@ pub struct Verified<T> {
     pub value: T,
 }
 
+impl<T> Verified<T> {
+    pub(crate) fn map_value<U>(self, convert: impl FnOnce(T) -> U) -> Verified<U> {
+        Verified { height: self.height, value: convert(self.value) }
+    }
+}
+
 /// Verified access to one chain through untrusted nodes.
 ///
 /// Clones share connections, endpoint health, the resend budget, verified certificates and the

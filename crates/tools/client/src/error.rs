@@ -40,6 +40,8 @@ pub enum VerificationError {
     InvalidPath(&'static str),
     #[error("the proof's leaf {leaf_index} does not hold record {record_index}")]
     WrongLeaf { record_index: u64, leaf_index: u64 },
+    #[error(transparent)]
+    InvalidRecord(#[from] InvalidRecordProof),
     #[error("the receipt belongs to transaction {actual}; expected {expected}")]
     WrongTransaction { expected: TransactionId, actual: TransactionId },
     #[error("the proof does not exclude transaction {0} from the included IDs")]
@@ -215,6 +217,8 @@ pub enum ClientError {
     DrawNotSettled { draw: DrawId, wait_timeout: Duration },
     #[error("no endpoint served the beacon of height {height} within {wait_timeout:?}")]
     BeaconTimeout { height: Height, wait_timeout: Duration },
+    #[error("no endpoint proved play {index} of block {height} within {wait_timeout:?}")]
+    PlayTimeout { height: Height, index: u32, wait_timeout: Duration },
     #[error("from_height {from_height} is above to_height {to_height}")]
     InvalidPeriod { from_height: Height, to_height: Height },
     #[error("cannot get a checkpoint from the trusted URL: {0}")]

@@ -83,6 +83,8 @@ impl Client {
         signer: &Signer,
         builder: TransactionBuilder,
     ) -> Result<Transaction, ClientError> {
+        let builder =
+            signer.get_scoped_key().into_iter().fold(builder, TransactionBuilder::with_scoped_key);
         let has_items = builder.iter_versioned_items().next().is_some();
         let _guard = OptionFuture::from(has_items.then(|| self.signing_mutex.lock())).await;
         let mut transaction = self.prepare_versioned_builder(builder).await?.0;

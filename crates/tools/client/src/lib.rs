@@ -38,6 +38,7 @@ mod height_store;
 mod history;
 mod item_versions;
 mod keys;
+mod market;
 mod marketplace;
 mod node;
 mod ordered_sender;
@@ -74,12 +75,16 @@ pub use draw::{
     PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw,
     WonPrize, compute_lowest_odds, compute_odds_at_cap,
 };
-pub use effects::{AccountChange, AccountEffect, EffectRecord, compute_effects};
+pub use effects::{AccountChange, AccountEffect, EffectRecord, ListingEffect, compute_effects};
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
+pub use market::{
+    AmountError, AssetUnit, PlayExecution, PlayProofFile, PlayStage, VerifiedPlay,
+    compute_table_odds, create_play_request, find_top_prize, list_plays,
+};
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};
 pub use ordered_sender::ChannelPosition;

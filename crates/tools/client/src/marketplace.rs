@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::ReadOptions;
+use dervanta_types::market_api::{OfferFilter, PlayEntry, PlayFilter, TableFilter};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::de::DeserializeOwned;
@@ -36,6 +37,7 @@ impl<T> List<T> {
 pub trait PastEvent {}
 
 impl PastEvent for TradeEntry {}
+impl PastEvent for PlayEntry {}
 impl PastEvent for TicketEntry {}
 impl PastEvent for AccountHistoryEntry {}
 
@@ -62,6 +64,11 @@ impl List<RecordEntry<Item>> {
     /// The items that `owner` holds, by ascending ID.
     pub fn for_items(owner: AccountId) -> Self {
         Self::new(format!("/v1/accounts/{owner}/items?"))
+    }
+
+    /// The items of `collection` that `owner` holds, by ascending ID.
+    pub fn for_owned_editions(owner: AccountId, collection: CollectionId) -> Self {
+        Self::new(format!("/v1/accounts/{owner}/items?collection={collection}&"))
     }
 
     /// The items that are for sale, by ascending ID.
@@ -97,7 +104,65 @@ impl List<TradeEntry> {
 impl List<RecordEntry<Draw>> {
     /// The draws in `stage`, or all draws, newest first.
     pub fn for_draws(stage: Option<DrawStage>) -> Self {
-        Self::new(format!("/v1/draws?{}", format_filter(&json!({ "status": stage }))))
+        Self::for_filtered_draws(stage.into())
+    }
+
+    /// The draws that match `filter`, newest first.
+    pub fn for_filtered_draws(filter: DrawFilter) -> Self {
+        Self::new(format!("/v1/draws?{}", format_filter(&filter)))
+    }
+}
+
+impl List<RecordEntry<Asset>> {
+    /// The assets of `issuer`, or all assets, newest first.
+    pub fn for_assets(issuer: Option<AccountId>) -> Self {
+        Self::new(format!("/v1/assets?{}", format_filter(&json!({ "issuer": issuer }))))
+    }
+}
+
+impl List<RecordEntry<Holding>> {
+    /// The holdings of `account`, by ascending asset.
+    pub fn for_holdings(account: AccountId) -> Self {
+        Self::new(format!("/v1/accounts/{account}/holdings?"))
+    }
+}
+
+impl List<RecordEntry<PrizeTable>> {
+    /// The prize tables that match `filter`, newest first.
+    pub fn for_prize_tables(filter: TableFilter) -> Self {
+        Self::new(format!("/v1/prize-tables?{}", format_filter(&filter)))
+    }
+}
+
+impl List<RecordEntry<Offer>> {
+    /// The offers that match `filter`, in its order.
+    pub fn for_offers(filter: OfferFilter) -> Self {
+        Self::new(match filter {
+            OfferFilter::Bidder(account) => format!("/v1/accounts/{account}/offers?"),
+            OfferFilter::Best(OfferTarget::Item(id), asset) => {
+                format!("/v1/items/{id}/offers?asset={asset}&")
+            }
+            OfferFilter::Best(OfferTarget::Collection(id), asset) => {
+                format!("/v1/collections/{id}/offers?asset={asset}&")
+            }
+        })
+    }
+}
+
+impl List<RecordEntry<Grant>> {
+    /// The grants of `account` that have not ended, newest first.
+    pub fn for_grants(account: AccountId) -> Self {
+        Self::new(format!("/v1/accounts/{account}/grants?"))
+    }
+}
+
+impl List<PlayEntry> {
+    /// The settled plays that match `filter`, newest first.
+    pub fn for_plays(filter: PlayFilter) -> Self {
+        Self::new(match filter {
+            PlayFilter::Recipient(account) => format!("/v1/accounts/{account}/plays?"),
+            PlayFilter::Table(table) => format!("/v1/prize-tables/{table}/plays?"),
+        })
     }
 }
 

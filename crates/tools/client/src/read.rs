@@ -372,7 +372,7 @@ pub(crate) fn explain_missing_receipt(
 }
 
 /// Returns whether a read that failed with `error` can succeed later without the caller's help.
-fn is_transient(error: &ClientError) -> bool {
+pub(crate) fn is_transient(error: &ClientError) -> bool {
     match error {
         ClientError::Exhausted { error, .. } => !matches!(
             error,

@@ -31,6 +31,10 @@ pub enum SigningError {
     OperationOfSponsor(AccountId),
     #[error("the transaction advances a channel of the sponsor, account {0}")]
     ChannelOfSponsor(AccountId),
+    #[error("the transaction names grant {0}, so key {1} must sign for its sender")]
+    ScopedKeyRequired(GrantId, Ed25519PublicKey),
+    #[error("the transaction does not name grant {0}, so its key cannot sign")]
+    GrantNotNamed(GrantId),
     #[error("the transaction also needs the signature of {0}")]
     OtherSigner(Cosigner),
     #[error("the transaction has max_fee {actual}; expected at most {maximum}")]
@@ -185,12 +189,24 @@ impl Quote {
 pub struct Signer {
     account: AccountId,
     key: SigningKey,
+    grant: Option<GrantId>,
 }
 
 impl Signer {
     /// Returns a signer for `account`, whose key is `key`.
     pub fn new(account: AccountId, key: SigningKey) -> Self {
-        Self { account, key }
+        Self { account, key, grant: None }
+    }
+
+    /// Declares that the key is the scoped key of `grant`, and not the account's own.
+    #[must_use]
+    pub fn with_grant(self, grant: GrantId) -> Self {
+        Self { grant: Some(grant), ..self }
+    }
+
+    /// Returns the grant and the key, if the signer has a grant.
+    pub fn get_scoped_key(&self) -> Option<ScopedKey> {
+        self.grant.map(|grant| ScopedKey { grant, public_key: self.key.get_public_key() })
     }
 
     /// Returns the signing account.
@@ -211,6 +227,14 @@ impl Signer {
         chain_id: &ChainId,
         transaction: &mut Transaction,
     ) -> Result<(), SigningError> {
+        let body = &transaction.body;
+        match (body.get_scoped_key().filter(|_| body.sender == self.account), self.grant) {
+            (Some(key), _) if key.public_key != self.key.get_public_key() => {
+                return Err(SigningError::ScopedKeyRequired(key.grant, key.public_key));
+            }
+            (None, Some(grant)) => return Err(SigningError::GrantNotNamed(grant)),
+            _ => {}
+        }
         add_signature(chain_id, transaction, Cosigner::Account(self.account), &self.key)
     }
 
@@ -254,7 +278,11 @@ impl Signer {
             state_bytes: 0,
             parameters,
         };
-        self.sign_body(chain_id, quote.create_body(self.account, expiry, operation))
+        let key = self.get_scoped_key().map(|key| TransactionExtension::ScopedKey(key.into()));
+        self.sign_body(
+            chain_id,
+            quote.create_extended_body(self.account, expiry, operation, Vec::from_iter(key)),
+        )
     }
 
     /// Fails unless the account is the only signer of `body`.

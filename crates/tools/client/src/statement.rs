@@ -21,6 +21,8 @@ const TIMEOUT_FACTOR: u32 = 4;
 pub struct Statement {
     /// The account.
     pub account: AccountId,
+    /// The asset of the amounts; 0 for the coin.
+    pub asset: AssetId,
     /// The first height.
     pub from_height: Height,
     /// The last height.
@@ -42,7 +44,7 @@ impl Statement {
         let amount = i128::from(row.balance.0) - i128::from(self.closing_balance.0);
         if !is_ordered
             || height > self.to_height
-            || (row.account, row.amount.0) != (self.account, amount)
+            || (row.account, row.asset, row.amount.0) != (self.account, self.asset, amount)
             || row.memo.as_ref().is_some_and(|memo| memo.len() > MAX_MEMO_BYTES)
         {
             return Err(VerificationError::InvalidStatementRow { height, index });
@@ -62,7 +64,20 @@ impl NodeClient {
         list: ListOptions,
         options: ReadOptions,
     ) -> Result<StatementPage, NodeError> {
-        let path_prefix = format!("/v1/accounts/{account}/statement?{}", format_filter(&period));
+        let key = HoldingKey { account, asset: AssetId::COIN };
+        self.get_asset_statement_page(key, period, list, options).await
+    }
+
+    /// `GET /v1/accounts/{index}/statement?asset=A`
+    pub async fn get_asset_statement_page(
+        &self,
+        HoldingKey { account, asset }: HoldingKey,
+        period: StatementPeriod,
+        list: ListOptions,
+        options: ReadOptions,
+    ) -> Result<StatementPage, NodeError> {
+        let path_prefix =
+            format!("/v1/accounts/{account}/statement?asset={asset}&{}", format_filter(&period));
         self.get_page(&path_prefix, list, options).await
     }
 }
@@ -81,12 +96,37 @@ impl Client {
             }
             None => self.get_account(account).await?,
         };
-        if let Some(from_height) = period.from_height.filter(|&start| start > height.get_next()) {
-            return Err(ClientError::InvalidPeriod { from_height, to_height: height });
-        }
         let balance = Verified { height, value: value.balance };
+        self.read_statement(
+            HoldingKey { account, asset: AssetId::COIN },
+            period.from_height,
+            balance,
+        )
+        .await
+    }
+
+    /// Performs [`Self::get_statement`] in any asset. It ends at the current height, because no node
+    /// proves a past holding.
+    pub async fn get_asset_statement(
+        &self,
+        key: HoldingKey,
+        from_height: Option<Height>,
+    ) -> Result<Statement, ClientError> {
+        self.read_statement(key, from_height, self.get_balance(key.account, key.asset).await?).await
+    }
+
+    async fn read_statement(
+        &self,
+        key: HoldingKey,
+        from_height: Option<Height>,
+        balance: Verified<Amount>,
+    ) -> Result<Statement, ClientError> {
+        let to_height = balance.height;
+        if let Some(from_height) = from_height.filter(|&start| start > to_height.get_next()) {
+            return Err(ClientError::InvalidPeriod { from_height, to_height });
+        }
         let timeout = self.config.read_timeout.saturating_mul(TIMEOUT_FACTOR);
-        let read = |node| fetch_statement(node, account, period.from_height, balance);
+        let read = |node| fetch_statement(node, key, from_height, balance);
         self.endpoints.read_from_index_within(timeout, read).await
     }
 
@@ -107,15 +147,15 @@ impl Client {
 
 async fn fetch_statement(
     node: &NodeClient,
-    account: AccountId,
+    key @ HoldingKey { account, asset }: HoldingKey,
     from_height: Option<Height>,
     Verified { height: to_height, value: balance }: Verified<Amount>,
 ) -> Result<Statement, NodeError> {
     let fetch_page = |from_height, cursor| {
         let period = StatementPeriod { from_height, to_height: Some(to_height) };
         let options = ReadOptions { min_height: to_height, ..ReadOptions::default() };
-        node.get_statement_page(
-            account,
+        node.get_asset_statement_page(
+            key,
             period,
             ListOptions { cursor, limit: MAX_LIST_LIMIT },
             options,
@@ -123,8 +163,14 @@ async fn fetch_statement(
     };
     let mut page = fetch_page(from_height, None).await?;
     let from_height = from_height.unwrap_or(page.from_height.min(to_height.get_next()));
-    let mut statement =
-        Statement { account, from_height, to_height, closing_balance: Amount(0), rows: Vec::new() };
+    let mut statement = Statement {
+        account,
+        asset,
+        from_height,
+        to_height,
+        closing_balance: Amount(0),
+        rows: Vec::new(),
+    };
     loop {
         let row_count = page.entries.len();
         page.entries.into_iter().try_for_each(|row| statement.append_row(row))?;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use crate::VerificationError as Error;
 use crate::trusted_keys::TrustedKeys;
 
-/// Maximum number of valid state certificates that the verifier caches.
+/// Maximum number of valid state certificates and beacons that the verifier caches.
 const MAX_CACHED_CERTIFICATE_COUNT: usize = 128;
 /// A local clock that is further behind a certified timestamp cannot judge the age of keys.
 const MAX_CLOCK_LAG_MS: u64 = 3_600_000;
@@ -214,11 +214,22 @@ impl Verifier {
 
     fn is_certificate_valid(&self, group: &GroupKey, certificate: &StateCertificate) -> bool {
         let StateCertificate { statement, signature, .. } = certificate;
-        let key = (statement.height, hash_value("dervanta/certificate-cache", certificate));
+        let message = statement.compute_message(&self.chain_id);
+        self.is_cached_signature_valid(statement.height, group, &message, signature)
+    }
+
+    /// Checks a state certificate or a beacon of `height`, which many proofs share.
+    pub(crate) fn is_cached_signature_valid(
+        &self,
+        height: Height,
+        group: &GroupKey,
+        message: &Hash,
+        signature: &BlsSignature,
+    ) -> bool {
+        let key = (height, hash_value("dervanta/certificate-cache", &(group, message, signature)));
         let cell = self.certificates.lock().entry(key).or_default().clone();
         *cell.get_or_init(|| {
-            let message = statement.compute_message(&self.chain_id);
-            let is_valid = self.is_signature_valid(group, &message, signature);
+            let is_valid = self.is_signature_valid(group, message, signature);
             // Only a valid certificate evicts another, so forgeries cannot flush the cache.
             let mut certificates = self.certificates.lock();
             if !is_valid {

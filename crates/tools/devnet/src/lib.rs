@@ -31,6 +31,7 @@ pub mod views;
 
 pub use self::account_keys::derive_account_seed;
 pub use self::command::ARCHIVE_NODE_COUNT;
+pub use self::demo::{DemoResult, run_demo};
 pub use self::duration::parse_duration;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};

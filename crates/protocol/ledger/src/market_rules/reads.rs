@@ -34,6 +34,15 @@ impl Ledger {
         Some(self.market.holdings.get_row(self.market.find_holding(key)?)?.balance)
     }
 
+    /// Returns the balance of an account in any asset, or 0 if it has none.
+    pub fn get_asset_balance(&self, key: HoldingKey) -> Amount {
+        let balance = match key.asset {
+            AssetId::COIN => self.get_account(key.account).map(|account| account.balance),
+            _ => self.get_holding(key),
+        };
+        balance.unwrap_or_default()
+    }
+
     /// Returns the holdings of `account` from `first_asset`, ascending by asset.
     pub fn iter_holdings(
         &self,

@@ -182,6 +182,26 @@ impl PartialLedger {
         self.0.get_collection(id)
     }
 
+    /// Returns the asset `id`, if the ledger has its record.
+    pub fn get_asset(&self, id: AssetId) -> Option<Asset> {
+        self.0.get_asset(id)
+    }
+
+    /// Performs [`Ledger::get_asset_balance`].
+    pub fn get_balance(&self, key: HoldingKey) -> Amount {
+        self.0.get_asset_balance(key)
+    }
+
+    /// Returns the prize table `id`, if the ledger has its record.
+    pub fn get_table(&self, id: TableId) -> Option<PrizeTable> {
+        self.0.get_table(id)
+    }
+
+    /// Returns the offer `id`, if the ledger has its record.
+    pub fn get_offer(&self, id: OfferId) -> Option<dervanta_types::Offer> {
+        self.0.get_offer(id)
+    }
+
     fn apply_body(
         &mut self,
         context: &BlockContext,

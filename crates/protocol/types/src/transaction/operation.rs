@@ -174,6 +174,20 @@ impl Operation {
             || self.get_draw_terms().is_some_and(|(terms, rules)| terms.uses_market(rules))
     }
 
+    /// Returns the price that a purchase of tickets states.
+    pub fn get_ticket_total(&self) -> Option<crate::AssetAmount> {
+        let (asset, amount) = if let Self::BuyTicketsWithTotal { total, .. } = *self {
+            (crate::AssetId::COIN, total)
+        } else if let MarketOperation::BuyTickets { asset, total, .. } =
+            *self.get_market_operation()?
+        {
+            (asset, total)
+        } else {
+            return None;
+        };
+        Some(crate::AssetAmount { asset, amount })
+    }
+
     /// Returns the first version whose blocks may hold the operation.
     pub fn get_min_version(&self) -> ProtocolVersion {
         use Operation::*;

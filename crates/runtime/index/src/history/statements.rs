@@ -143,12 +143,7 @@ impl StateReader<'_> {
             let row: StoredRow = decode(&value)?;
             return Ok(Amount((i128::from(row.balance.0) - row.amount) as u64));
         }
-        let ledger = &self.state.ledger;
-        let balance = match key.asset {
-            AssetId::COIN => ledger.get_account(key.account).map(|account| account.balance),
-            _ => ledger.get_holding(key),
-        };
-        Ok(balance.unwrap_or_default())
+        Ok(self.state.ledger.get_asset_balance(key))
     }
 
     pub(super) fn decode_row(

@@ -110,7 +110,7 @@ impl ChainSource for TestChain {
     }
 
     fn get_confirmed_time_ms(&self) -> u64 {
-        0
+        self.get_height().0 * crate::fixture::ROUND_INTERVAL_MS
     }
 
     fn get_max_expiry_distance(&self) -> u64 {
@@ -164,12 +164,13 @@ struct TestReplay {
 impl Replay for TestReplay {
     fn get_state(&self) -> StateDescription {
         let (ledger, root) = (self.state.ledger.get_summary(), History::default().get_root());
+        let roots = self.state.ledger.list_roots().into_iter();
         let summary = StateSummary {
             ledger,
             history: root,
             group_keys: root,
             membership_hash: Hash::ZERO,
-            extension: None,
+            extension: Some(SummaryExtension::new(0, roots.map(|entry| (entry.kind, entry.root)))),
         };
         StateDescription {
             height: ledger.height,

@@ -6,6 +6,7 @@ mod events;
 mod expectations;
 mod large_blocks;
 mod market;
+mod market_lists;
 mod marketplace_workload;
 mod operations;
 mod queries;

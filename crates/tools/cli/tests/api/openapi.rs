@@ -283,6 +283,7 @@ impl Scenario {
             ("/v1/transactions", Some(&body)),
             ("/ready", None),
             ("/v1/state", None),
+            ("/v1/plays/1/0", None),
             ("/v1/history/draws/0", None),
             ("/v1/draws/0/ticket-proof?account=0", None),
         ] {

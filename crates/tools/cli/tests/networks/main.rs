@@ -9,6 +9,7 @@ mod key_changes;
 #[cfg(target_os = "linux")]
 mod load;
 mod market;
+mod market_commands;
 #[cfg(target_os = "linux")]
 mod plan;
 mod relaunch;

@@ -211,7 +211,7 @@ impl Client {
     }
 
     /// Returns the configured checkpoint, or else that of genesis, unless both have expired.
-    fn find_public_root(&self) -> Option<Checkpoint> {
+    pub(crate) fn find_public_root(&self) -> Option<Checkpoint> {
         let roots = [self.config.checkpoint, Some(Checkpoint::from_genesis(self.get_genesis()))];
         let now_ms = self.verifier.get_time_ms();
         roots.into_iter().flatten().find(|root| !root.is_expired(self.get_genesis(), now_ms))

@@ -15,6 +15,7 @@ use serde::Serialize;
 pub use self::odds::{LowestOdds, Odds, compute_lowest_odds, compute_odds_at_cap};
 pub use self::player_proof::PlayerProof;
 pub use self::proof::{ClosedDrawAnchor, DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
+pub(crate) use self::proof::{check_genesis, find_root_of_trust};
 pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 

@@ -9,6 +9,8 @@ use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_ledger::{Records, Totals};
 use dervanta_types::*;
 
+use super::assumed_market::{AssumedMarket, iter_market_ids};
+use crate::builder::iter_counterparties;
 use crate::iter_steps;
 
 pub(super) struct AssumedState {
@@ -26,6 +28,8 @@ impl AssumedState {
             .chain(known.draws.values().map(|draw| draw.creator));
         let ids = (body.list_named_ids().into_iter())
             .chain(parties.map(RecordId::Account))
+            .chain(iter_counterparties(body))
+            .chain(iter_market_ids(known))
             .chain(known.collections.keys().copied().map(RecordId::Collection))
             .chain(prizes.filter_map(|prize| match *prize {
                 Prize::Item(item) => Some(RecordId::Item(item)),
@@ -38,7 +42,15 @@ impl AssumedState {
                     totals.account_count = totals.account_count.max(id.0.saturating_add(2));
                     records.accounts.insert(id, create_account(body));
                 }
-                RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => {}
+                RecordId::Asset(id) => {
+                    totals.market.asset_count = totals.market.asset_count.max(id.0.into())
+                }
+                RecordId::Table(id) => {
+                    totals.market.table_count = totals.market.table_count.max(id.0 + 1)
+                }
+                RecordId::Offer(id) => {
+                    totals.market.offer_count = totals.market.offer_count.max(id.0 + 1)
+                }
                 RecordId::Item(id) => totals.item_count = totals.item_count.max(id.0 + 1),
                 RecordId::Draw(id) => totals.draw_count = totals.draw_count.max(id.0 + 1),
                 RecordId::Collection(id) => {
@@ -62,6 +74,13 @@ impl AssumedState {
         for (step, signer) in iter_steps(body).zip(body.list_requesters()) {
             state.assume_records(body, known, &step, signer.unwrap_or(state.unknown_account));
         }
+        // An offer requires only that its item exists.
+        for id in body.list_named_ids() {
+            if let RecordId::Item(id) = id {
+                let item = Item::new(state.unknown_account, String::new());
+                state.records.items.entry(id).or_insert(item);
+            }
+        }
         for precondition in body.get_preconditions() {
             state.assume_precondition(precondition);
         }
@@ -77,24 +96,36 @@ impl AssumedState {
         signer: AccountId,
     ) {
         let (records, unknown_account) = (&mut self.records, self.unknown_account);
+        let (totals, market) = (&mut self.totals.market, &mut records.market);
+        AssumedMarket { body, known: &known.market, unknown_account, totals, records: market }
+            .assume_records(step, signer);
         for id in step.list_literal_ids() {
             match id {
                 RecordId::Account(_)
                 | RecordId::Asset(_)
                 | RecordId::Table(_)
                 | RecordId::Offer(_) => {}
+                RecordId::Item(_) if is_offer_creation(&step.operation) => {}
                 RecordId::Item(id) => {
                     let item =
                         known.items.get(&id).filter(|item| item.owner != Owner::Burned).cloned();
                     let item = item.unwrap_or_else(|| Item::new(unknown_account, String::new()));
-                    let (owner, price) = if let Operation::BuyItem { price, .. } = step.operation {
-                        (item.owner.get_account().unwrap_or(unknown_account), Some(price))
+                    let seller = item.owner.get_account().unwrap_or(unknown_account);
+                    let (owner, price, listing) = if let Operation::BuyItem { price, .. } =
+                        step.operation
+                    {
+                        (seller, Some(price), None)
+                    } else if let Some(&MarketOperation::BuyItem { asset, price, .. }) =
+                        step.operation.get_market_operation()
+                    {
+                        (seller, None, Some(Listing { asset, ..Listing::from_coins(price) }.into()))
                     } else {
-                        (signer, item.price)
+                        (signer, item.price, None)
                     };
                     records.items.entry(id).or_insert(Item {
                         owner: Owner::Account(owner),
                         price,
+                        listing,
                         version: RecordVersion(0),
                         ..item
                     });
@@ -102,7 +133,7 @@ impl AssumedState {
                 RecordId::Draw(id) => {
                     let creator = step.operation.get_purchase().map_or(signer, |_| unknown_account);
                     let draw = known.draws.get(&id).map_or_else(
-                        || create_open_draw(creator, infer_terms(body, id), Vec::new()),
+                        || create_open_draw(creator, infer_terms(body, id), infer_rules(body, id)),
                         |draw| {
                             create_open_draw(draw.creator, draw.terms.clone(), draw.rules.clone())
                         },
@@ -127,8 +158,7 @@ impl AssumedState {
                     .push(Channel { channel, next_number: number });
             }
             Precondition::Item { item, ref versions } => {
-                let create_item = || Item::new(self.unknown_account, String::new());
-                items.entry(item).or_insert_with(create_item).version = versions[0];
+                items.entry(item).and_modify(|item| item.version = versions[0]);
             }
             Precondition::Recovery { account, version } => {
                 key_histories.entry(account).or_default().recovery_version = version;
@@ -138,17 +168,29 @@ impl AssumedState {
 }
 
 /// Returns the ticket price that a purchase of `body` implies for the draw `id`.
-pub(super) fn infer_ticket_price(body: &TransactionBody, id: DrawId) -> Option<Amount> {
+pub(super) fn infer_ticket_price(body: &TransactionBody, id: DrawId) -> Option<AssetAmount> {
     iter_steps(body).filter(|step| step.reference_mask == 0).find_map(|step| {
-        let Operation::BuyTicketsWithTotal { draw, ticket_count, total } = step.operation else {
-            return None;
-        };
-        (draw == id).then(|| Amount(total.0 / u64::from(ticket_count)))
+        let ((draw, ticket_count), total) =
+            step.operation.get_purchase().zip(step.operation.get_ticket_total())?;
+        (draw == id).then(|| AssetAmount {
+            amount: Amount(total.amount.0 / u64::from(ticket_count)),
+            ..total
+        })
     })
 }
 
+/// Such an operation names an item, but says nothing about its owner or its listing.
+pub(super) fn is_offer_creation(operation: &Operation) -> bool {
+    matches!(operation.get_market_operation(), Some(MarketOperation::CreateOffer(_)))
+}
+
+fn infer_rules(body: &TransactionBody, id: DrawId) -> Vec<DrawRule> {
+    let asset = infer_ticket_price(body, id).map(|price| price.asset);
+    Vec::from_iter(asset.filter(|&asset| asset != AssetId::COIN).map(DrawRule::Asset))
+}
+
 fn infer_terms(body: &TransactionBody, id: DrawId) -> DrawTerms {
-    let ticket_price = infer_ticket_price(body, id).unwrap_or_default();
+    let ticket_price = infer_ticket_price(body, id).map_or(Amount(0), |price| price.amount);
     DrawTerms {
         name: String::new(),
         ticket_price,

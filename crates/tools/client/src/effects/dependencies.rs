@@ -1,11 +1,12 @@
 //! The parts of a computed effect that rest on an assumption.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use dervanta_ledger::Records;
 use dervanta_types::*;
 
-use super::assumed_state::infer_ticket_price;
+use super::assumed_state::{infer_ticket_price, is_offer_creation};
 use super::{AppliedStep, Execution};
 
 pub(super) struct Dependencies<'a> {
@@ -13,7 +14,7 @@ pub(super) struct Dependencies<'a> {
     pub unknown_causes: BTreeMap<AccountId, String>,
     /// For each account, what its computed effect may omit.
     pub omissions: BTreeMap<AccountId, Vec<String>>,
-    /// The accounts with an omission that a record would remove.
+    /// The accounts with an omission that can add to their change.
     pub inexact_accounts: BTreeSet<AccountId>,
     known: &'a Records,
     execution: &'a Execution,
@@ -39,6 +40,7 @@ impl<'a> Dependencies<'a> {
             parties,
         };
         result.add_guessed_item();
+        result.add_guessed_market_records(body);
         for (index, step) in execution.steps.iter().enumerate() {
             result.add_step(body, index, step);
         }
@@ -61,6 +63,109 @@ impl<'a> Dependencies<'a> {
         }
     }
 
+    /// An ID that is not known may be that of an asset, table or offer which a step creates.
+    fn add_guessed_market_records(&mut self, body: &TransactionBody) {
+        let created_ids =
+            self.execution.steps.iter().filter_map(|step| step.created.get_record_id());
+        let created_kinds = Vec::from_iter(created_ids.map(|id| discriminant(&id)));
+        for id in body.list_named_ids() {
+            let kind = match id {
+                RecordId::Asset(AssetId::COIN) => continue,
+                RecordId::Asset(_) => "asset",
+                RecordId::Table(_) => "table",
+                RecordId::Offer(_) => "offer",
+                RecordId::Account(_)
+                | RecordId::Item(_)
+                | RecordId::Draw(_)
+                | RecordId::Collection(_) => continue,
+            };
+            if created_kinds.contains(&discriminant(&id)) && !self.is_known(id) {
+                for account in self.requesters.clone() {
+                    self.add_cause(account, format!("whether {kind} {} exists", id.get_index()));
+                }
+            }
+        }
+    }
+
+    fn add_market_step(&mut self, index: usize, step: &AppliedStep, operation: &MarketOperation) {
+        use MarketOperation::*;
+
+        let account = step.account;
+        match *operation {
+            BuyItem { item, price, .. } => {
+                self.add_purchase(index, step, item, price);
+                // The seller can replace the commission, and keep the price.
+                if price > Amount(0) && self.is_public_sale(index, item) {
+                    self.add_cause(
+                        step.seller.expect("a purchase pays its seller"),
+                        format!("the commission of item {item} at execution"),
+                    );
+                    self.add_omission_for_all(&format!(
+                        "the commission of step {index} if the listing names the account"
+                    ));
+                }
+            }
+            AcceptOffer { offer, item, .. } => {
+                if !self.is_known(RecordId::Offer(offer)) || !self.is_known(RecordId::Item(item)) {
+                    self.add_omission_for_all(&format!("the item, royalty or commission of step {index} if the account receives one"));
+                }
+            }
+            CancelOffer { offer } => {
+                let assumed_offer = self.execution.before.records.market.offers.get(&offer);
+                let max_quantity =
+                    self.known.market.offers.get(&offer).map(|offer| offer.remaining_quantity);
+                if assumed_offer.is_some_and(|offer| Some(offer.remaining_quantity) != max_quantity)
+                {
+                    self.add_omission(
+                        account,
+                        format!("any further escrow that offer {offer} returns"),
+                    );
+                }
+            }
+            Play(PlayRequest { table, recipient, .. }) => {
+                self.add_note(recipient, "the prizes of the plays, which the next block pays");
+                if !self.is_known(RecordId::Table(table)) {
+                    self.add_omission_for_all(&format!(
+                        "the price of step {index} if the account created table {table}"
+                    ));
+                }
+            }
+            MintAsset { .. } => {
+                self.add_note(account, "new units, which raise the supply of the account's asset")
+            }
+            CreateTable(_) => self.add_note(
+                account,
+                "a new prize table, whose plays can mint the account's editions and assets",
+            ),
+            CloseTable { .. } => self.add_note(
+                account,
+                "the end of a table's sales, and the return of its stock in the next block",
+            ),
+            CreateOffer(_) => {
+                self.add_note(account, "the items that the new offer buys, or its refund")
+            }
+            RevokeGrant { grant } => self.add_note(account, &format!("the end of grant {grant}")),
+            RevokeAllGrants => self.add_note(account, "the end of all of the account's grants"),
+            // The transaction alone determines their effects.
+            CreateAsset(_)
+            | TransferAsset { .. }
+            | BurnAsset { .. }
+            | BuyTickets { .. }
+            | ListItem { .. }
+            | CreateGrant { .. } => {}
+        }
+    }
+
+    /// No signature binds the seller of an item that no step before `index` names.
+    fn is_public_sale(&self, index: usize, item: ItemId) -> bool {
+        let id = RecordId::Item(item);
+        let mut operations = self.execution.steps[..index].iter().map(|step| &step.operation);
+        self.execution.find_creation(id).is_none()
+            && !operations.any(|operation| {
+                !is_offer_creation(operation) && operation.list_record_ids().contains(&id)
+            })
+    }
+
     fn add_step(&mut self, body: &TransactionBody, index: usize, step: &AppliedStep) {
         use Operation::*;
 
@@ -76,13 +181,9 @@ impl<'a> Dependencies<'a> {
             CancelDraw { draw } => {
                 if !self.is_known(RecordId::Draw(draw)) {
                     self.add_omission(account, format!("the return of the prizes of draw {draw}"));
-                } else if (self.known.draws.get(&draw))
-                    .is_some_and(|draw| draw.terms.uses_market(&draw.rules))
-                {
-                    self.add_note(account, &format!("the return of any assets of draw {draw}"));
                 }
             }
-            Market(_) => self.add_cause(account, "records of the market".to_owned()),
+            Market(ref operation) => self.add_market_step(index, step, operation),
             MintEditions { .. } => self
                 .add_note(account, "new editions, which use up supply of the account's collection"),
             Bond(_) => self.add_note(account, "the payment of the bond"),
@@ -109,13 +210,9 @@ impl<'a> Dependencies<'a> {
     }
 
     fn add_purchase(&mut self, index: usize, step: &AppliedStep, item: ItemId, price: Amount) {
-        let Execution { steps, before, after, .. } = self.execution;
+        let Execution { before, after, .. } = self.execution;
         let seller = step.seller.expect("a purchase pays its seller");
-        // No signature binds the seller of an item that no earlier step names.
-        let is_public = self.execution.find_creation(RecordId::Item(item)).is_none()
-            && !steps[..index]
-                .iter()
-                .any(|step| step.operation.list_record_ids().contains(&RecordId::Item(item)));
+        let is_public = self.is_public_sale(index, item);
         let is_royalty_known = price == Amount(0) || self.is_known(RecordId::Item(item));
         let final_owner = after.get_item(item).and_then(|item| item.owner.get_account());
         for account in self.parties.clone() {
@@ -159,7 +256,9 @@ impl<'a> Dependencies<'a> {
             RecordId::Item(id) => self.known.items.contains_key(&id),
             RecordId::Draw(id) => self.known.draws.contains_key(&id),
             RecordId::Collection(id) => self.known.collections.contains_key(&id),
-            RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => false,
+            RecordId::Asset(id) => self.known.market.assets.contains_key(&id),
+            RecordId::Table(id) => self.known.market.tables.contains_key(&id),
+            RecordId::Offer(id) => self.known.market.offers.contains_key(&id),
         }
     }
 
@@ -170,6 +269,13 @@ impl<'a> Dependencies<'a> {
     fn add_omission(&mut self, account: AccountId, omission: String) {
         self.inexact_accounts.insert(account);
         self.add_note(account, &omission);
+    }
+
+    fn add_omission_for_all(&mut self, omission: &str) {
+        self.parties
+            .clone()
+            .into_iter()
+            .for_each(|account| self.add_omission(account, omission.into()));
     }
 
     /// Adds an omission that no record removes.

@@ -3,13 +3,14 @@
 //! The steps apply together or not at all, so they run in a state in which each succeeds. Unlike a
 //! simulation of the current state, the result holds whenever the transaction applies.
 
+mod assumed_market;
 mod assumed_state;
 mod dependencies;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_ledger::{BlockTimes, PartialLedger, Records, TraceEvent};
+use dervanta_ledger::{BalanceChange, BlockTimes, PartialLedger, Records, TraceEvent};
 use dervanta_types::*;
 
 use self::assumed_state::AssumedState;
@@ -30,17 +31,40 @@ pub enum EffectRecord {
     },
 }
 
+/// A listing with an asset, an expiry or a commission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ListingEffect {
+    /// The item.
+    pub item: EffectRecord,
+    /// Asset of the price.
+    pub asset: EffectRecord,
+    /// What a buyer pays.
+    pub price: Amount,
+    /// Millionths of the price that the seller pays as a commission.
+    pub commission_ppm: u32,
+    /// Time from which nobody can buy.
+    pub expiry_time_ms: Option<u64>,
+}
+
 /// What all steps together change for one account, without the fee.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct AccountChange {
     /// Change of the balance, after royalties.
     pub coins: i128,
+    /// Each other asset whose balance changes, with that change, ascending.
+    pub assets: Vec<(EffectRecord, i128)>,
     /// The items that it owns only before, and those that it mints and does not keep.
     pub given_items: Vec<EffectRecord>,
     /// The items that it owns only afterwards.
     pub received_items: Vec<EffectRecord>,
     /// The final price of each named item that it keeps, and of each listed item that it receives.
     pub listings: Vec<(EffectRecord, Option<Amount>)>,
+    /// The final terms of such items, if they have more than a price. Those are not in `listings`.
+    pub market_listings: Vec<ListingEffect>,
+    /// The table and the count of each purchase of plays whose prizes it receives.
+    pub plays: Vec<(EffectRecord, u32)>,
+    /// The terms of each grant that it creates. Its key can spend all of those budgets.
+    pub grants: Vec<GrantTerms>,
     /// The draw and the ticket count of each of its purchases.
     pub tickets: Vec<(EffectRecord, u32)>,
     /// Its final key, if a step sets one.
@@ -60,7 +84,7 @@ pub struct AccountEffect {
     pub change: Result<AccountChange, String>,
     /// What `change` may omit. Only those of validators can cost the account coins.
     pub omissions: Vec<String>,
-    /// Whether `change` is known, and further records cannot add to it.
+    /// Whether `change` is known, and the state at execution cannot add to it.
     pub is_exact: bool,
 }
 
@@ -80,24 +104,14 @@ struct Execution {
     before: AssumedState,
     after: PartialLedger,
     steps: Vec<AppliedStep>,
-    coins: BTreeMap<AccountId, i128>,
+    balances: BTreeMap<AccountId, BTreeMap<AssetId, i128>>,
 }
 
 /// Returns the effect of the well-formed `body` on each of its parties, ascending by account.
 ///
 /// `records` are those of [`Client::get_named_records`](crate::Client::get_named_records). Offline,
-/// pass none: an effect that depends on one is then unknown, or has an omission. A body that
-/// [uses the market](TransactionBody::uses_market) has one unknown effect, with all of its signers.
+/// pass none: an effect that depends on one is then unknown, or has an omission.
 pub fn compute_effects(body: &TransactionBody, records: &Records) -> Vec<AccountEffect> {
-    if body.uses_market() {
-        return vec![AccountEffect {
-            account: EffectRecord::Existing(body.sender.0.into()),
-            signers: body.iter_signers().collect(),
-            change: Err("uses the market, for which this release computes no effects".to_owned()),
-            omissions: Vec::new(),
-            is_exact: false,
-        }];
-    }
     let (execution, failure) = Execution::run_body(body, records);
     let dependencies = Dependencies::new(body, records, &execution);
     let mut signers_by_account = BTreeMap::<_, Vec<_>>::new();
@@ -109,7 +123,7 @@ pub fn compute_effects(body: &TransactionBody, records: &Records) -> Vec<Account
         signers.extend((!signers.contains(&signer)).then_some(signer));
     }
     Vec::from_iter(signers_by_account.into_iter().map(|(account, signers)| {
-        let cause = (failure.map(|failure| format!("would fail: {failure}")))
+        let cause = (failure.map(|failure| describe_failure(failure, body, records)))
             .or_else(|| Some(format!("depends on {}", dependencies.unknown_causes.get(&account)?)));
         AccountEffect {
             account: execution.describe_record(RecordId::Account(account)),
@@ -119,6 +133,14 @@ pub fn compute_effects(body: &TransactionBody, records: &Records) -> Vec<Account
             omissions: dependencies.omissions.get(&account).cloned().unwrap_or_default(),
         }
     }))
+}
+
+/// A market operation signs values that only its records explain, such as the proceeds of a sale.
+fn describe_failure(failure: Failure, body: &TransactionBody, records: &Records) -> String {
+    if body.uses_market() && *records == Records::default() {
+        return format!("depends on the market's records, without which it would fail: {failure}");
+    }
+    format!("would fail: {failure}")
 }
 
 impl Execution {
@@ -131,14 +153,22 @@ impl Execution {
             max_block_bytes: u32::MAX,
             ..Parameters::default()
         };
-        let simulation = after.simulate_body(&parameters, BlockTimes::default(), body);
-        let (mut steps, mut coins, mut seller) = (Vec::new(), BTreeMap::new(), None);
+        // A grant decides only whether the transaction applies.
+        let mut unscoped_body = body.clone();
+        unscoped_body
+            .extensions
+            .retain(|extension| !matches!(extension, TransactionExtension::ScopedKey(_)));
+        let simulation = after.simulate_body(&parameters, BlockTimes::default(), &unscoped_body);
+        let (mut steps, mut balances, mut seller) =
+            (Vec::new(), BTreeMap::<_, BTreeMap<_, _>>::new(), None);
+        let mut add_change = |asset, BalanceChange { account, amount, .. }| {
+            *balances.entry(account).or_default().entry(asset).or_default() += amount;
+        };
         let mut signers = iter_steps(body).filter_map(|step| body.get_signer(step.signer_index));
         for event in simulation.events {
             match event {
-                TraceEvent::Balance(change) => {
-                    *coins.entry(change.account).or_default() += change.amount
-                }
+                TraceEvent::Balance(change) => add_change(AssetId::COIN, change),
+                TraceEvent::Holding(asset, change) => add_change(asset, change),
                 TraceEvent::Sale(sale) => seller = Some(sale.seller),
                 TraceEvent::Operation { signer: account, operation, created } => {
                     let signer = signers.next().expect("each operation has a signer");
@@ -150,19 +180,22 @@ impl Execution {
                         seller: seller.take(),
                     });
                 }
-                TraceEvent::Holding(..)
-                | TraceEvent::Play { .. }
+                TraceEvent::Play { .. }
                 | TraceEvent::Ownership(_)
                 | TraceEvent::Receipt
                 | TraceEvent::TransactionsStart => {}
             }
         }
-        (Self { before, after, steps, coins }, simulation.failure)
+        (Self { before, after, steps, balances }, simulation.failure)
     }
 
     fn compute_change(&self, account: AccountId) -> AccountChange {
-        let coins = self.coins.get(&account).copied().unwrap_or(0);
-        let mut change = AccountChange { coins, ..AccountChange::default() };
+        let mut balances = self.balances.get(&account).cloned().unwrap_or_default();
+        let coins = balances.remove(&AssetId::COIN).unwrap_or(0);
+        let assets = (balances.into_iter().filter(|&(_, amount)| amount != 0))
+            .map(|(asset, amount)| (self.describe_record(RecordId::Asset(asset)), amount))
+            .collect();
+        let mut change = AccountChange { coins, assets, ..AccountChange::default() };
         for id in self.list_items() {
             let (record, owner) =
                 (self.describe_record(RecordId::Item(id)), Owner::Account(account));
@@ -172,11 +205,22 @@ impl Execution {
                 .find_creation(RecordId::Item(id))
                 .is_some_and(|(_, step)| step.account == account);
             match self.after.get_item(id).filter(|item| item.owner == owner) {
-                Some(Item { price, .. }) => {
+                Some(Item { price, listing, .. }) => {
                     change.received_items.extend((!was_owned).then_some(record));
-                    change
-                        .listings
-                        .extend((was_owned || price.is_some()).then_some((record, price)));
+                    match listing {
+                        Some(listing) => change.market_listings.push(ListingEffect {
+                            item: record,
+                            asset: self.describe_record(RecordId::Asset(listing.asset)),
+                            price: listing.price,
+                            commission_ppm: listing
+                                .commission
+                                .map_or(0, |commission| commission.share_ppm),
+                            expiry_time_ms: listing.expiry_time_ms,
+                        }),
+                        None => change
+                            .listings
+                            .extend((was_owned || price.is_some()).then_some((record, price))),
+                    }
                 }
                 None => change.given_items.extend((was_owned || is_issued).then_some(record)),
             }
@@ -187,6 +231,19 @@ impl Execution {
                 change.tickets.push((self.describe_record(RecordId::Draw(draw)), ticket_count));
             } else if let Operation::SetRecoveryKey { .. } = step.operation {
                 change.recovery_key = after.key_change.map(|keys| keys.recovery_key);
+            }
+        }
+        for step in &self.steps {
+            match step.operation.get_market_operation() {
+                Some(MarketOperation::Play(play)) if play.recipient == account => {
+                    change
+                        .plays
+                        .push((self.describe_record(RecordId::Table(play.table)), play.count));
+                }
+                Some(MarketOperation::CreateGrant { terms, .. }) if step.account == account => {
+                    change.grants.push(terms.clone())
+                }
+                _ => {}
             }
         }
         let before = self.before.records.accounts.get(&account);

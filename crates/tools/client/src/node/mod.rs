@@ -26,7 +26,7 @@ pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_JSON_BYTES: usize = 8 * 1024 * 1024;
 /// Every record except a draw is under 64 KiB with its proof. A record's flattened fields
 /// are buffered while they are parsed, at up to 64 times their size.
-const MAX_RECORD_BYTES: usize = 256 * 1024;
+pub(crate) const MAX_RECORD_BYTES: usize = 256 * 1024;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Above this many nodes, requests rarely repeat a node, and idle connections would exhaust the
 /// file descriptors. They are then kept only from a submission to its first poll.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use dervanta_types::api::{ReadOptions, *};
+use dervanta_types::market_api::{PlayId, PlayOptions, PlayResponse};
 use dervanta_types::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -162,6 +163,17 @@ impl NodeClient {
     /// `GET /v1/draws/{index}/winners`
     pub async fn get_winners(&self, draw: DrawId) -> Result<WinnersResponse, NodeError> {
         self.get_json(&format!("/v1/draws/{draw}/winners")).await
+    }
+
+    /// `GET /v1/plays/{height}/{index}`
+    pub async fn get_play(
+        &self,
+        PlayId { height, index }: PlayId,
+        PlayOptions { wait_ms, settled }: PlayOptions,
+    ) -> Result<PlayResponse, NodeError> {
+        let path = format!("/v1/plays/{height}/{index}?wait_ms={wait_ms}&settled={settled}");
+        let wait_time = Duration::from_millis(wait_ms);
+        parse_json(&self.send_request(&path, None, wait_time, MAX_RECORD_BYTES).await?)
     }
 
     /// `GET /v1/validators`, `GET /v1/groups` or `GET /v1/dkgs`

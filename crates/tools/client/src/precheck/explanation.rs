@@ -5,6 +5,7 @@ use dervanta_ledger::{PartialLedger, Records};
 use dervanta_types::Failure::*;
 use dervanta_types::*;
 
+use super::market_explanation::{explain_grant_failure, explain_market_failure};
 use crate::Quote;
 
 /// Explains the `failure` of `body` before its first operation.
@@ -18,13 +19,13 @@ pub(super) fn explain_body_failure(
     if let Some(id) = signers.find(|id| !records.accounts.contains_key(id)) {
         return Some(format!("no account has index {id}"));
     }
+    let grant_cause = explain_grant_failure(failure, body, &records.market);
     match failure {
         InsufficientFee => {
             let (payer, fee) = (body.get_payer(), quote.compute_exact_fee(body, &records.draws));
-            Some(format!(
-                "account {payer} has {}; the fee is {fee}",
-                records.accounts.get(&payer)?.balance
-            ))
+            let balance = records.accounts.get(&payer)?.balance;
+            let grant_cause = grant_cause.map(|cause| format!("; {cause}")).unwrap_or_default();
+            Some(format!("account {payer} has {balance}; the fee is {fee}{grant_cause}"))
         }
         PreconditionRequired => {
             let key = body.find_missing_precondition().or_else(|| {
@@ -37,7 +38,9 @@ pub(super) fn explain_body_failure(
         StateFull | BlockLimitExceeded => {
             Some(format!("the state has {} bytes", quote.state_bytes))
         }
-        _ => body.get_preconditions().iter().find_map(|entry| explain_precondition(entry, records)),
+        _ => grant_cause.or_else(|| {
+            body.get_preconditions().iter().find_map(|entry| explain_precondition(entry, records))
+        }),
     }
 }
 
@@ -68,6 +71,11 @@ pub(super) fn explain_operation_failure(
     quote: &Quote,
     ledger: &PartialLedger,
 ) -> Option<String> {
+    if let cause @ Some(_) =
+        explain_market_failure(failure, requester, operation, quote.timestamp_ms, ledger)
+    {
+        return cause;
+    }
     let ids = operation.list_record_ids();
     match failure {
         InsufficientBalance => Some(format!(
@@ -152,10 +160,10 @@ fn explain_draw(
             purchase?.1
         ),
         PriceMismatch => {
-            let Operation::BuyTicketsWithTotal { ticket_count, total, .. } = *operation else {
-                return None;
-            };
-            let cost = draw?.terms.compute_ticket_cost(ticket_count);
+            let (cost, total) = (
+                draw?.terms.compute_ticket_cost(purchase?.1),
+                operation.get_ticket_total()?.amount,
+            );
             format!("the tickets of draw {id} cost {cost}; total is {total}")
         }
         AssetMismatch => format!("draw {id} sells tickets for asset {}", draw?.get_asset()),

@@ -2,6 +2,7 @@
 
 mod admission;
 mod explanation;
+mod market_explanation;
 mod records;
 
 use dervanta_crypto::Ed25519PublicKey;
@@ -18,7 +19,7 @@ impl Client {
     /// Reads the records that `body` names, and returns why the next block would fail it.
     ///
     /// A transaction that has executed can appear to fail, so this decides nothing about one that
-    /// may have been sent. It predicts nothing for a body that [uses the market](TransactionBody::uses_market).
+    /// may have been sent. No proof covers the supply that other prize tables have reserved.
     pub async fn predict_failure(
         &self,
         body: &TransactionBody,
@@ -144,17 +145,22 @@ impl Client {
 
     /// Runs `body` on `records`, in the block after the highest verified state.
     fn find_failure(&self, body: &TransactionBody, records: &Records) -> Option<PredictedFailure> {
-        // Without the market's records, such a body would appear to fail.
-        if body.uses_market() {
-            return None;
-        }
+        // The next block first settles the pending plays, and releases what they have reserved.
+        let records = &mut records.clone();
+        let tables = records.market.tables.values_mut();
+        tables
+            .filter(|table| table.terms.kind == TableKind::FixedOdds)
+            .for_each(|table| table.pending_count = 0);
         let state = self.highest_state.lock().expect("the reads have verified a state");
         let quote = self.create_quote(&state);
         let times = BlockTimes {
             timestamp_ms: quote.timestamp_ms,
             closing_time_ms: state.get_confirmed_time_ms(),
         };
-        let mut ledger = PartialLedger::new(&Totals::new(state.get_ledger(), &[]), records);
+        let mut ledger = PartialLedger::new(
+            &Totals::new(state.get_ledger(), state.get_summary().get_roots()),
+            records,
+        );
         let simulation = ledger.simulate_body(&quote.parameters, times, body);
         let failure = simulation.failure?;
         let (mut message, mut operation_index) =
@@ -196,6 +202,14 @@ pub(crate) fn needs_simulation(body: &TransactionBody, ledger: &LedgerSummary) -
             | BuyItem { .. }
             | BuyTickets { .. }
             | BuyTicketsWithTotal { .. }
+    ) || matches!(
+        body.operation.get_market_operation(),
+        Some(
+            MarketOperation::TransferAsset { .. }
+                | MarketOperation::BuyTickets { .. }
+                | MarketOperation::BuyItem { .. }
+                | MarketOperation::Play(_)
+        )
     );
     let is_assigned = |id| match id {
         RecordId::Account(id) => id.0 < ledger.account_count,

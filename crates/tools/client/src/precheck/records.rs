@@ -1,25 +1,33 @@
 //! Reads of the proven records that a transaction names.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use dervanta_ledger::Records;
 use dervanta_types::*;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use crate::builder::iter_counterparties;
 use crate::{Client, ClientError};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
 impl Client {
-    /// Returns the existing records on which the outcome and the effects of `body` depend,
-    /// except for those of the market, which no route serves.
+    /// Returns the existing records on which the outcome and the effects of `body` depend.
     pub async fn get_named_records(&self, body: &TransactionBody) -> Result<Records, ClientError> {
         body.check_form()?;
-        let records = self.load_records(body.list_named_ids(), Records::default()).await?;
+        let ids = body.list_named_ids().into_iter().chain(iter_counterparties(body)).collect();
+        let records = self.load_records(ids, Records::default()).await?;
         let editions = records.items.values().filter_map(|item| item.edition);
-        let ids = editions.map(|edition| RecordId::Collection(edition.collection)).collect();
-        let mut records = self.load_records(ids, records).await?;
+        let ids = editions.map(|edition| RecordId::Collection(edition.collection));
+        let sources = records.market.tables.values().flat_map(|table| table.terms.list_sources());
+        let ids = ids.chain(sources.map(|(source, _)| match source {
+            PrizeSource::Asset(id) => RecordId::Asset(id),
+            PrizeSource::Collection(id) => RecordId::Collection(id),
+        }));
+        let mut records = self.load_records(ids.collect(), records).await?;
+        self.load_holdings(&mut records).await?;
+        self.load_grants(body, &mut records).await?;
         let mut keys = Vec::from_iter(body.get_preconditions().iter().map(Precondition::get_key));
         for (operation, requester) in body.iter_operations().zip(body.list_requesters()) {
             if let Operation::ChangeKey { .. } = operation {
@@ -41,6 +49,41 @@ impl Client {
             }
         }
         Ok(records)
+    }
+
+    /// Adds the holdings that a step can debit or create. The fee depends on the latter.
+    async fn load_holdings(&self, records: &mut Records) -> Result<(), ClientError> {
+        let keys = list_holding_keys(records);
+        let reads = stream::iter(keys).map(|key| async move {
+            self.get_holding(key).await.map(|holding| Some(key).zip(holding.value))
+        });
+        let holdings: Vec<_> = reads.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
+        records.market.holdings.extend(holdings.into_iter().flatten());
+        Ok(())
+    }
+
+    async fn load_grants(
+        &self,
+        body: &TransactionBody,
+        records: &mut Records,
+    ) -> Result<(), ClientError> {
+        let mut grants = BTreeSet::from_iter(body.get_scoped_key().map(|key| key.grant));
+        let mut accounts = BTreeSet::from_iter(body.get_scoped_key().map(|_| body.sender));
+        for (operation, requester) in body.iter_operations().zip(body.list_requesters()) {
+            match operation.get_market_operation() {
+                Some(&MarketOperation::RevokeGrant { grant }) => _ = grants.insert(grant),
+                Some(MarketOperation::CreateGrant { .. } | MarketOperation::RevokeAllGrants) => {}
+                _ => continue,
+            }
+            accounts.extend(requester);
+        }
+        for id in grants {
+            records.market.grants.extend(Some(id).zip(self.find_grant_record(id).await?.value));
+        }
+        for id in accounts {
+            records.market.account_grants.insert(id, self.get_grant_status(id).await?.value);
+        }
+        Ok(())
     }
 
     /// Returns `records` with those of `ids` that exist.
@@ -77,7 +120,19 @@ impl Client {
                 let draw = self.get_draw(id).await?.value;
                 records.lock().draws.insert(id, draw);
             }
-            RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => {}
+            RecordId::Asset(AssetId::COIN) => {}
+            RecordId::Asset(id) => {
+                let asset = self.get_asset(id).await?.value;
+                records.lock().market.assets.insert(id, asset);
+            }
+            RecordId::Table(id) => {
+                let table = self.get_prize_table(id).await?.value;
+                records.lock().market.tables.insert(id, table);
+            }
+            RecordId::Offer(id) => {
+                let offer = self.get_offer(id).await?.value;
+                records.lock().market.offers.insert(id, offer);
+            }
             RecordId::Collection(id) => {
                 let collection = self.get_collection(id).await?.value;
                 records.lock().collections.insert(id, collection);
@@ -85,4 +140,19 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Returns the key of each asset in `records`, with each account that can pay or be paid.
+fn list_holding_keys(records: &Records) -> Vec<HoldingKey> {
+    let Records { accounts, items, collections, market, .. } = records;
+    let listings = items.values().filter_map(|item| item.listing.as_ref()?.commission);
+    let commissions =
+        listings.chain(market.offers.values().filter_map(|offer| offer.terms.commission));
+    let accounts = (accounts.keys().copied())
+        .chain(commissions.map(|commission| commission.recipient))
+        .chain(items.values().filter_map(|item| item.owner.get_account()))
+        .chain(collections.values().map(|collection| collection.issuer))
+        .chain(market.tables.values().map(|table| table.creator));
+    let list_keys = |account| market.assets.keys().map(move |&asset| HoldingKey { account, asset });
+    BTreeSet::from_iter(accounts).into_iter().flat_map(list_keys).collect()
 }

@@ -1,8 +1,10 @@
 //! What each signer is shown, compared with what a whole ledger then does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use dervanta_client::{AccountChange, EffectRecord, Records, compute_effects, iter_steps};
+use dervanta_client::{
+    AccountChange, EffectRecord, ListingEffect, Records, compute_effects, iter_steps,
+};
 use dervanta_ledger::Ledger;
 use dervanta_ledger_fixture::fixture::{Fixture, build_parameters};
 use dervanta_ledger_fixture::random_bodies::BodyGenerator;
@@ -11,6 +13,7 @@ use serde_json::json;
 
 /// Every operation except the four on validators.
 const PLAYER_OPERATION_COUNT: usize = 18;
+const MARKET_OPERATION_COUNT: usize = 16;
 
 /// A block with one transaction, and the states around it.
 pub struct Case {
@@ -35,7 +38,11 @@ fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Option<C
             let mut next = fixture.clone();
             next.execute_block(&[]);
             let [old, new] = [&fixture, &next].map(|fixture| fixture.ledger.get_summary());
-            if (old.accounts, old.items) == (new.accounts, new.items) {
+            let [old_holdings, new_holdings] = [&fixture, &next]
+                .map(|fixture| RootKind::HOLDINGS.find_root(&fixture.ledger.list_roots()));
+            if (old.accounts, old.items) == (new.accounts, new.items)
+                && old_holdings == new_holdings
+            {
                 break;
             }
             fixture = next;
@@ -80,7 +87,15 @@ impl Case {
         let (ledger, mut records) = (&self.before, Records::default());
         for id in self.transaction.body.list_named_ids() {
             match id {
-                RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => {}
+                RecordId::Asset(id) => {
+                    records.market.assets.extend(Some(id).zip(ledger.get_asset(id)))
+                }
+                RecordId::Table(id) => {
+                    records.market.tables.extend(Some(id).zip(ledger.get_table(id)))
+                }
+                RecordId::Offer(id) => {
+                    records.market.offers.extend(Some(id).zip(ledger.get_offer(id)))
+                }
                 RecordId::Account(id) => {
                     records.accounts.extend(Some(id).zip(ledger.get_account(id)));
                     records.channels.extend(Some(id).zip(ledger.get_channels(id)));
@@ -129,6 +144,21 @@ impl Case {
                 .filter(|&key| key != old.and_then(get_recovery_key)),
             ..AccountChange::default()
         };
+        let describe_asset = |id| {
+            let is_new = id != AssetId::COIN && before.get_asset(id).is_none();
+            self.describe_record(RecordId::Asset(id), is_new).unwrap()
+        };
+        for Holding { key, balance, .. } in after.iter_holdings(account, AssetId::COIN) {
+            let amount = i128::from(balance.0) - i128::from(before.get_asset_balance(key).0);
+            change.assets.extend((amount != 0).then(|| (describe_asset(key.asset), amount)));
+        }
+        for play in after.iter_pending_plays().filter(|play| play.recipient == account) {
+            let table = self.describe_record(
+                RecordId::Table(play.table),
+                before.get_table(play.table).is_none(),
+            );
+            change.plays.push((table.unwrap(), play.count));
+        }
         let is_owned = |item: &Item| item.owner == Owner::Account(account);
         for id in (0..after.get_summary().item_count).map(ItemId) {
             let (old, new) = (before.get_item(id), after.get_item(id).unwrap());
@@ -143,8 +173,20 @@ impl Case {
                 _ => {}
             }
             let old_terms = old.map_or((None, None), |old| (old.price, old.listing));
+            let listing = new.listing.clone();
             if is_owned(&new) && (new.price, new.listing) != old_terms {
-                change.listings.push((record, new.price));
+                match listing {
+                    Some(listing) => change.market_listings.push(ListingEffect {
+                        item: record,
+                        asset: describe_asset(listing.asset),
+                        price: listing.price,
+                        commission_ppm: listing
+                            .commission
+                            .map_or(0, |commission| commission.share_ppm),
+                        expiry_time_ms: listing.expiry_time_ms,
+                    }),
+                    None => change.listings.push((record, new.price)),
+                }
             }
         }
         for id in after.iter_draw_ids() {
@@ -218,6 +260,21 @@ impl Case {
             let item = self.before.get_item(ItemId(index)).unwrap();
             (item.owner, item.price, item.listing) != (Owner::Account(account), price, None)
         });
+        change.market_listings.retain(|listing| {
+            let EffectRecord::Existing(index) = listing.item else { return true };
+            let [old, new] =
+                [&self.before, &self.after].map(|ledger| ledger.get_item(ItemId(index)).unwrap());
+            (old.owner, old.listing) != (new.owner, new.listing)
+        });
+        // A later step can revoke a new grant, so the ledger may lack some of those that are shown.
+        let new_grants =
+            self.after.diff_grants(Some(&self.before)).filter(|grant| grant.old.is_none());
+        for grant in
+            new_grants.filter_map(|grant| grant.new).filter(|grant| grant.account == account)
+        {
+            assert!(change.grants.contains(&grant.terms));
+        }
+        change.grants.clear();
         change.tickets.sort_by_key(|&(draw, _)| draw);
     }
 }
@@ -263,25 +320,50 @@ fn shows_each_signer_what_the_ledger_then_does() {
 }
 
 #[test]
-fn shows_no_false_effect_in_a_state_with_market_records() {
-    let mut exact_count = 0;
+fn shows_each_signer_what_the_market_then_does() {
+    let (mut exact_count, mut market_operations) = (0, HashSet::new());
     let chains = (0..8).map(|seed| execute_bodies(BodyGenerator::with_market(seed)).take(1500));
     for case in chains.flatten().flatten() {
         let body = &case.transaction.body;
-        for records in [case.list_records(), Records::default()] {
-            for effect in compute_effects(body, &records) {
-                let Ok(mut change) = effect.change else { continue };
-                assert!(!body.uses_market(), "{body:?}");
-                if effect.is_exact && get_failure(&case.receipt).is_none() {
-                    let account = case.resolve_account(effect.account);
+        for (is_online, records) in [(true, case.list_records()), (false, Records::default())] {
+            let effects = compute_effects(body, &records);
+            for effect in effects.into_iter().filter(|_| get_failure(&case.receipt).is_none()) {
+                let context = format!("{effect:?} of {body:?}");
+                let mut change = match effect.change {
+                    Ok(change) => change,
+                    Err(cause) => {
+                        assert!(
+                            cause.contains(if is_online { "at execution" } else { "depends on" }),
+                            "{context}"
+                        );
+                        continue;
+                    }
+                };
+                let account = case.resolve_account(effect.account);
+                let expected = case.observe_change(account);
+                if effect.is_exact {
                     case.remove_unchanged_values(account, &mut change);
-                    assert_eq!(change, case.observe_change(account), "{body:?}");
+                    assert_eq!(change, expected, "{context}");
                     exact_count += 1;
+                    let operations =
+                        body.iter_operations().filter_map(Operation::get_market_operation);
+                    market_operations.extend(operations.map(std::mem::discriminant));
+                } else {
+                    let mut gains = BTreeMap::from_iter(expected.assets);
+                    change
+                        .assets
+                        .into_iter()
+                        .for_each(|(asset, amount)| *gains.entry(asset).or_default() -= amount);
+                    assert!(
+                        change.coins <= expected.coins && gains.values().all(|&gain| gain >= 0),
+                        "{context}"
+                    );
                 }
             }
         }
     }
     assert!(exact_count > 1000, "{exact_count}");
+    assert_eq!(market_operations.len(), MARKET_OPERATION_COUNT);
 }
 
 #[test]

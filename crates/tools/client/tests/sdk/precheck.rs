@@ -48,26 +48,67 @@ async fn predicts_the_receipts_of_random_groups() {
     assert_eq!(failures.len(), 24, "{failures:?}");
 }
 
+/// The generator's times count from 0, and the mock chain has the current time.
+fn postpone_expiry(operation: &mut Operation) {
+    let Operation::Market(operation) = operation else { return };
+    match &mut **operation {
+        MarketOperation::ListItem { listing, .. } => listing.expiry_time_ms = None,
+        MarketOperation::CreateOffer(terms) => terms.expiry_time_ms = 1 << 50,
+        MarketOperation::CreateGrant { terms, .. } => terms.expiry_time_ms = 1 << 50,
+        _ => {}
+    }
+}
+
 #[tokio::test]
-async fn predicts_no_false_failure_in_a_state_with_market_records() {
+async fn predicts_the_receipts_of_random_market_transactions() {
     let chain = create_chain(600_000);
     let client = connect_client(&chain, &[Honest]).await;
-    let (mut generator, mut prediction_count) = (BodyGenerator::with_market(1), 0);
+    let (mut generator, mut failures) = (BodyGenerator::with_market(1), HashSet::new());
     for _ in 0..2000 {
-        let body = generator.generate_body(&chain.lock().ledger);
+        let mut body = generator.generate_body(&chain.lock().ledger);
+        postpone_expiry(&mut body.operation);
         let prediction = client.predict_failure(&body).await.unwrap();
         let mut chain = chain.lock();
-        let prediction = prediction.filter(|_| !depends_on_earlier_tickets(&chain.ledger, &body));
+        let is_unpredictable = depends_on_earlier_tickets(&chain.ledger, &body);
         chain.produce_block(&[Transaction::new(body.clone(), Ed25519Signature([0; 64]))]);
-        if let Some(prediction) = prediction {
-            let receipt = chain.prove_receipt(&body.compute_id(&chain.chain_id)).unwrap().receipt;
-            assert_eq!(receipt.leaf.outcome, Outcome::Failed(prediction.failure), "{body:?}");
-            prediction_count += 1;
-        }
+        let actual = prediction.map(|prediction| prediction.failure);
+        let Some(proof) = chain.prove_receipt(&body.compute_id(&chain.chain_id)) else {
+            // The grant is not valid, or its budget cannot pay a fee.
+            assert!(actual.is_some(), "{body:?}");
+            continue;
+        };
+        let expected = get_failure(&proof.receipt.leaf).map(|(failure, _)| failure);
+        // No proof covers the supply that other tables have reserved.
+        let is_reserved = expected == Some(Failure::SupplyCapExceeded);
+        assert!(
+            actual == expected || is_reserved || is_unpredictable,
+            "{actual:?}, {expected:?}: {body:?}"
+        );
+        failures.extend(actual.filter(|_| body.uses_market()));
         // The next block pays prizes and returns the stock of closed tables.
         chain.produce_block(&[]);
     }
-    assert!(prediction_count > 100, "{prediction_count}");
+    assert!(failures.len() >= 24 && failures.contains(&Failure::SupplyCapExceeded), "{failures:?}");
+}
+
+#[tokio::test]
+async fn rejects_a_false_absence_of_a_market_record() {
+    use dervanta_ledger_fixture::market::{build_asset, build_asset_mint};
+
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Honest]).await;
+    for operation in [build_asset(None), build_asset_mint(1, 5, 2)] {
+        let transaction = client.sign_operation(&create_signer(1), operation).await.unwrap();
+        chain.lock().produce_block(&[transaction]);
+    }
+    assert_eq!(client.get_balance(AccountId(2), AssetId(1)).await.unwrap().value, Amount(5));
+    assert_eq!(client.get_balance(AccountId(1), AssetId(1)).await.unwrap().value, Amount(0));
+    assert!(matches!(client.get_asset(AssetId(2)).await, Err(ClientError::NotFound { .. })));
+    let client = connect_client(&chain, &[Fault::FalseNotFound]).await;
+    let balance_error = client.get_balance(AccountId(2), AssetId(1)).await.unwrap_err();
+    for error in [balance_error, client.get_asset(AssetId(1)).await.unwrap_err()] {
+        assert_eq!(error.get_verification_error(), Some(&InvalidRecordProof.into()));
+    }
 }
 
 #[tokio::test]

@@ -279,25 +279,41 @@ impl DrawAnchor {
         checkpoint: Option<Checkpoint>,
         now_ms: u64,
     ) -> Result<RootOfTrust, Error> {
-        let chain_id = genesis.compute_chain_id();
-        let usable_certification = self.certification.as_ref().and_then(|certification| {
-            Some((
-                certification,
-                find_path_start(&certification.key_path, genesis, checkpoint, now_ms)?,
-            ))
-        });
-        let Some((certification, (start, root_of_trust))) = usable_certification else {
-            return (checkpoint
-                .filter(|root| root.has_history_root(&chain_id, &self.history_root)))
+        find_root_of_trust(
+            &self.history_root,
+            self.certification.as_ref(),
+            genesis,
+            checkpoint,
+            now_ms,
+        )
+    }
+}
+
+/// Performs [`DrawAnchor::find_root_of_trust`] for any `history_root`.
+pub(crate) fn find_root_of_trust(
+    history_root: &MerkleRoot,
+    certification: Option<&Certification>,
+    genesis: &GenesisHeader,
+    checkpoint: Option<Checkpoint>,
+    now_ms: u64,
+) -> Result<RootOfTrust, Error> {
+    let chain_id = genesis.compute_chain_id();
+    let usable_certification = certification.and_then(|certification| {
+        Some((
+            certification,
+            find_path_start(&certification.key_path, genesis, checkpoint, now_ms)?,
+        ))
+    });
+    let Some((certification, (start, root_of_trust))) = usable_certification else {
+        return (checkpoint.filter(|root| root.has_history_root(&chain_id, history_root)))
             .map(|_| RootOfTrust::Checkpoint)
             .ok_or(Error::NotAnchored);
-        };
-        certification.verify_state(&chain_id, &start)?;
-        if certification.state.summary.history != self.history_root {
-            return Err(Error::InvalidPath("history entry"));
-        }
-        Ok(root_of_trust)
+    };
+    certification.verify_state(&chain_id, &start)?;
+    if certification.state.summary.history != *history_root {
+        return Err(Error::InvalidPath("history entry"));
     }
+    Ok(root_of_trust)
 }
 
 /// Verifies that `beacon` decides `draw`, with the inputs that `proof` has under `root`.
@@ -339,7 +355,7 @@ fn find_path_start(
 }
 
 /// Fails unless `genesis` hashes to each of `chain_ids`.
-pub(super) fn check_genesis(genesis: &GenesisHeader, chain_ids: [ChainId; 2]) -> Result<(), Error> {
+pub(crate) fn check_genesis(genesis: &GenesisHeader, chain_ids: [ChainId; 2]) -> Result<(), Error> {
     let actual = genesis.compute_chain_id();
     match chain_ids.into_iter().find(|id| *id != actual) {
         Some(expected) => Err(Error::ChainIdMismatch { expected, actual }),

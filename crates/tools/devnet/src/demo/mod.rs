@@ -1,6 +1,8 @@
-//! A prize draw and an item trade on a devnet, through the SDK.
+//! A prize draw, an item trade and a market on a devnet, through the SDK.
 //!
 //! The client trusts only the chain ID, so every printed result has been verified.
+
+mod market;
 
 use std::env;
 use std::path::Path;
@@ -11,7 +13,7 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_client::{Client, SendOutcome, TransactionBuilder, VerifiedDraw};
 use dervanta_types::{
     AccountId, Amount, Created, DrawId, DrawTerms, Height, ItemId, Operation, Outcome, Owner,
-    Prize, Winner,
+    Prize, TableId, Winner,
 };
 use futures::future::try_join_all;
 
@@ -49,10 +51,12 @@ pub struct DemoResult {
     pub item_id: ItemId,
     /// The draw that stays open for a visitor.
     pub open_draw_id: DrawId,
+    /// The loot box that stays open.
+    pub table_id: TableId,
 }
 
-/// Plays a draw and a trade with accounts 0 to 3, and prints each step. It leaves an open draw
-/// and some listings, and can be repeated.
+/// Plays a draw and a trade with accounts 0 to 3, and prints each step. It leaves an open draw,
+/// some listings and a market, and can be repeated.
 pub async fn run_demo(manifest: &DevnetManifest) -> Result<DemoResult> {
     let account_count = manifest.account_count;
     ensure!(account_count >= 4, "--accounts is {account_count}; the demo requires at least 4");
@@ -64,8 +68,12 @@ pub async fn run_demo(manifest: &DevnetManifest) -> Result<DemoResult> {
     let item_id = demo.trade_item().await?;
     println!("\nFor a visitor");
     let listings = LISTINGS.map(|(name, price)| demo.list_new_item(name, price));
-    let (open_draw_id, _) = tokio::try_join!(demo.open_visitor_draw(), try_join_all(listings))?;
-    Ok(DemoResult { draw_id, draw, item_id, open_draw_id })
+    let (open_draw_id, table_id, _) = tokio::try_join!(
+        demo.open_visitor_draw(),
+        Box::pin(demo.open_market()),
+        try_join_all(listings)
+    )?;
+    Ok(DemoResult { draw_id, draw, item_id, open_draw_id, table_id })
 }
 
 /// Prints shell commands that inspect `result` and continue from it.
@@ -74,7 +82,7 @@ pub fn print_commands(
     result: &DemoResult,
     explorer_url: Option<&str>,
 ) -> Result<()> {
-    let DemoResult { draw_id, draw, item_id, open_draw_id } = result;
+    let DemoResult { draw_id, draw, item_id, open_draw_id, table_id } = result;
     let program = quote_path(&env::current_exe()?)?;
     let manifest_path = quote_path(&devnet.get_manifest_path())?;
     let wallet_path = quote_path(&devnet.get_wallet_path(ITEM_BUYER))?;
@@ -90,6 +98,7 @@ pub fn print_commands(
         format!("item show {item_id}"),
         format!("item list {item_id} --price 900"),
         format!("draw buy {open_draw_id} --tickets 2"),
+        format!("prize-table play {table_id}"),
     ] {
         println!("  {program} {arguments}");
     }

@@ -1,0 +1,82 @@
+//! The `prize-table play` command.
+
+use anyhow::{Result, ensure};
+use dervanta_client::{TransactionBuilder, compute_table_odds, create_play_request};
+use dervanta_types::{AssetId, MarketOperation, MinStock, TableId};
+
+use crate::address::AccountArgument;
+use crate::amounts::{DecimalAmount, describe_amount};
+use crate::confirmation::{confirm_payment, confirm_recipient};
+use crate::options::GlobalOptions;
+use crate::output::escape_text;
+use crate::signing::TransactionOptions;
+
+#[derive(clap::Args)]
+pub struct PlayArguments {
+    /// Index of the table
+    table: TableId,
+    /// Number of plays, up to 32
+    #[arg(long, default_value_t = 1)]
+    count: u32,
+    /// The expected price of all the plays; without it, one in an asset or above 1,000 base fees
+    /// needs a confirmation at the terminal
+    #[arg(long, value_name = "AMOUNT")]
+    total: Option<DecimalAmount>,
+    /// The asset of --total; 0 is the coin
+    #[arg(long, default_value = "0", requires = "total")]
+    asset: AssetId,
+    /// In a series, fail unless this many of its rarest remaining prize are left [default: all that
+    /// are left now]
+    #[arg(long = "min-top-prizes", value_name = "COUNT")]
+    min_top_prize_count: Option<u32>,
+    /// Address or index of the account that gets the prizes; the default is the player
+    #[arg(long, value_name = "ACCOUNT")]
+    recipient: Option<AccountArgument>,
+    #[command(flatten)]
+    transaction: TransactionOptions,
+}
+
+impl PlayArguments {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self { table: id, count, asset, transaction, .. } = self;
+        self.recipient.iter().try_for_each(|account| confirm_recipient(options, account))?;
+        let client = options.connect_client().await?;
+        let read_table =
+            async { Ok(client.retry_lagging_read(|| client.get_prize_table(id)).await?) };
+        let (table, player) =
+            tokio::try_join!(read_table, transaction.select_sender(options, &client))?;
+        let recipient = options.resolve_optional_account(self.recipient)?.unwrap_or(player);
+        let mut request = create_play_request(id, &table.value, count, recipient);
+        if let Some(count) = self.min_top_prize_count {
+            ensure!(
+                count == 0 || request.min_stock.is_some(),
+                "--min-top-prizes is {count}, but table {id} has no stock of prizes"
+            );
+            request.min_stock =
+                request.min_stock.map(|stock| MinStock { count, ..stock }).filter(|_| count > 0);
+        }
+        let unit = client.get_asset_unit(request.asset).await?;
+        let (cost, noun) =
+            (describe_amount(&unit, request.total), if count == 1 { "play" } else { "plays" });
+        let offer = format!("{cost} for {count} {noun} of table {id} ({})", table.value.terms.name);
+        if !options.json {
+            eprintln!("Total: {}", escape_text(&offer));
+            if let Some(MinStock { outcome_index, count }) = request.min_stock {
+                eprintln!(
+                    "Top prize at height {}: 1 in {:.1}; the purchase fails with fewer than {count} left",
+                    table.height,
+                    compute_table_odds(&table.value)[usize::from(outcome_index)].recip()
+                );
+            }
+        }
+        match self.total {
+            Some(total) => {
+                (request.asset, request.total) =
+                    (asset, total.resolve_amount(&client, asset).await?)
+            }
+            None => confirm_payment(options, &client, (&unit, request.total), &offer)?,
+        }
+        let builder = TransactionBuilder::new(player, MarketOperation::Play(request).into());
+        transaction.execute_builder(options, &client, builder).await
+    }
+}

@@ -1,0 +1,77 @@
+//! Operations that sign what a user was shown: a table's price and stock, or an offer's proceeds.
+
+use dervanta_types::*;
+
+use crate::{Client, ClientError, TransactionBuilder};
+
+/// Returns the probability of each outcome for the next play of `table`. Without stock, all are 0.
+pub fn compute_table_odds(table: &PrizeTable) -> Vec<f64> {
+    let counts =
+        table.terms.outcomes.iter().enumerate().map(|(index, outcome)| match table.terms.kind {
+            TableKind::Series => {
+                table.remaining_counts.get(index).map_or(0.0, |&count| count.into())
+            }
+            TableKind::FixedOdds => f64::from(outcome.weight),
+        });
+    let total = counts.clone().sum::<f64>().max(1.0);
+    counts.map(|count| count / total).collect()
+}
+
+/// Returns the top prize of a series with its count: the remaining prize that had the lowest weight.
+pub fn find_top_prize(table: &PrizeTable) -> Option<MinStock> {
+    (table.terms.outcomes.iter().zip(&table.remaining_counts).zip(0..))
+        .filter(|&((outcome, &count), _)| count > 0 && outcome.prize != TablePrize::Nothing)
+        .min_by_key(|((outcome, _), _)| outcome.weight)
+        .map(|((_, &count), outcome_index)| MinStock { outcome_index, count })
+}
+
+/// Returns a purchase of `count` plays of the displayed `table`. In a series it fails once anybody has
+/// won one of [`find_top_prize`]. A total above every balance saturates, and the ledger refuses it.
+pub fn create_play_request(
+    id: TableId,
+    table: &PrizeTable,
+    count: u32,
+    recipient: AccountId,
+) -> PlayRequest {
+    let (asset, total) =
+        (table.terms.asset, Amount(table.terms.price.0.saturating_mul(count.into())));
+    PlayRequest { table: id, count, asset, total, recipient, min_stock: find_top_prize(table) }
+}
+
+impl Client {
+    /// Returns the sale of `item` of `seller` to `offer`, and the proceeds that it signs.
+    pub async fn prepare_acceptance(
+        &self,
+        seller: AccountId,
+        offer: OfferId,
+        item: ItemId,
+    ) -> Result<(TransactionBuilder, AssetAmount), ClientError> {
+        let (bid, record) = tokio::try_join!(self.get_offer(offer), self.get_item(item))?;
+        let proceeds = self.compute_proceeds(seller, &bid.value.terms, &record.value).await?;
+        let sale = MarketOperation::AcceptOffer {
+            offer,
+            item,
+            asset: proceeds.asset,
+            proceeds: proceeds.amount,
+        };
+        let builder = TransactionBuilder::new(seller, sale.into());
+        Ok((builder.with_item_version(item, record.value.version), proceeds))
+    }
+
+    /// Returns what `seller` gets for `item` from an offer with `terms`. It reads the royalty.
+    pub async fn compute_proceeds(
+        &self,
+        seller: AccountId,
+        terms: &OfferTerms,
+        item: &Item,
+    ) -> Result<AssetAmount, ClientError> {
+        let collection = match item.get_collection() {
+            Some(id) => Some(self.get_collection(id).await?.value),
+            None => None,
+        };
+        let collection = collection.filter(|collection| collection.issuer != seller);
+        let amount =
+            terms.compute_proceeds(collection.map_or(0, |record| record.terms.royalty_ppm));
+        Ok(AssetAmount { asset: terms.asset, amount })
+    }
+}

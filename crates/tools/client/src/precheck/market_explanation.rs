@@ -1,0 +1,134 @@
+//! The values that cause a predicted failure of a market operation or of a scoped key.
+
+use dervanta_ledger::{MarketRecords, PartialLedger};
+use dervanta_types::Failure::*;
+use dervanta_types::*;
+use serde_json::json;
+
+/// Explains a `failure` that the grant of `body` causes.
+pub(super) fn explain_grant_failure(
+    failure: Failure,
+    body: &TransactionBody,
+    records: &MarketRecords,
+) -> Option<String> {
+    let ScopedKey { grant: id, public_key } = *body.get_scoped_key()?;
+    let terms = records.grants.get(&id).map(|grant| &grant.terms);
+    Some(match failure {
+        UnknownGrant => {
+            format!("account {} has no valid grant {id} for key {public_key}", body.sender)
+        }
+        NotPermitted => format!(
+            "grant {id} has the permissions {} and the counterparties {}",
+            json!(terms?.permissions),
+            json!(terms?.counterparties)
+        ),
+        BudgetExceeded | InsufficientFee => {
+            format!("grant {id} has the budgets {}", json!(terms?.budgets))
+        }
+        _ => return None,
+    })
+}
+
+/// Explains the `failure` of an `operation` that `requester` requests, in the `ledger` that it left.
+pub(super) fn explain_market_failure(
+    failure: Failure,
+    requester: Option<AccountId>,
+    operation: &Operation,
+    time_ms: u64,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    match failure {
+        ExpiryTimePassed => return Some(format!("the chain's time is {time_ms}")),
+        CommissionTooHigh => {
+            return Some(format!("share_ppm and royalty_ppm together exceed {MAX_SHARE_PPM}"));
+        }
+        GrantLimitExceeded => {
+            return Some(format!("the account has {MAX_LIVE_GRANT_COUNT} grants"));
+        }
+        _ => {}
+    }
+    let mut causes = Vec::new();
+    for id in operation.list_record_ids() {
+        let cause = match id {
+            RecordId::Asset(id) => explain_asset(failure, requester, id, ledger),
+            RecordId::Table(id) => explain_table(failure, id, ledger),
+            RecordId::Offer(id) => explain_offer(failure, id, ledger),
+            RecordId::Item(id) => explain_listing(failure, operation, id, ledger),
+            RecordId::Account(_) | RecordId::Draw(_) | RecordId::Collection(_) => None,
+        };
+        causes.extend(cause.filter(|cause| !causes.contains(cause)));
+    }
+    (!causes.is_empty()).then(|| causes.join("; "))
+}
+
+fn explain_asset(
+    failure: Failure,
+    requester: Option<AccountId>,
+    id: AssetId,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    let asset = ledger.get_asset(id);
+    Some(match failure {
+        UnknownAsset if asset.is_none() => format!("asset {id} has no record"),
+        NotAssetIssuer => format!("account {} issues asset {id}", asset?.issuer),
+        SupplyCapExceeded => {
+            let Asset { terms, supply, .. } = asset?;
+            format!("asset {id} has supply {supply} and supply_cap {}", terms.supply_cap?)
+        }
+        InsufficientBalance => {
+            let balance = ledger.get_balance(HoldingKey { account: requester?, asset: id });
+            format!("account {} has {balance} of the smallest units of asset {id} left", requester?)
+        }
+        _ => return None,
+    })
+}
+
+fn explain_table(failure: Failure, id: TableId, ledger: &PartialLedger) -> Option<String> {
+    let Some(PrizeTable { creator, terms, remaining_counts, pending_count, .. }) =
+        ledger.get_table(id)
+    else {
+        return (failure == UnknownTable).then(|| format!("no prize table has index {id}"));
+    };
+    Some(match failure {
+        TableNotOpen => format!("the creator has closed table {id}"),
+        NotTableCreator => format!("account {creator} created table {id}"),
+        SoldOut | StockBelowMinimum => {
+            format!(
+                "table {id} has remaining_counts {remaining_counts:?} and pending_count {pending_count}"
+            )
+        }
+        AssetMismatch | PriceMismatch => {
+            format!("table {id} has price {} in asset {}", terms.price, terms.asset)
+        }
+        _ => return None,
+    })
+}
+
+fn explain_offer(failure: Failure, id: OfferId, ledger: &PartialLedger) -> Option<String> {
+    let Some(Offer { bidder, terms, item_count, .. }) = ledger.get_offer(id) else {
+        return (failure == UnknownOffer)
+            .then(|| format!("offer {id} is filled, refunded or unassigned"));
+    };
+    Some(match failure {
+        NotBidder => format!("account {bidder} made offer {id}"),
+        ItemNotCovered => {
+            format!("offer {id} has target {} and item_count {item_count}", json!(terms.target))
+        }
+        AssetMismatch | PriceMismatch => {
+            format!("offer {id} has price {} in asset {}", terms.price, terms.asset)
+        }
+        _ => return None,
+    })
+}
+
+fn explain_listing(
+    failure: Failure,
+    operation: &Operation,
+    id: ItemId,
+    ledger: &PartialLedger,
+) -> Option<String> {
+    let Listing { asset, price, .. } = ledger.get_item(id)?.get_listing()?;
+    let is_purchase = matches!(operation.get_market_operation()?, MarketOperation::BuyItem { .. });
+    (is_purchase && matches!(failure, AssetMismatch | PriceMismatch))
+        .then(|| format!("item {id} has price {price} in asset {asset}"))
+}
