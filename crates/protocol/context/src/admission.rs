@@ -96,7 +96,7 @@ fn create_validator_admission(
         state.membership.get_priority(body, &compute_seed(state, order_secret));
     let (class, group_id) = (FIRST_VALIDATOR_CLASS + kind as u8, body.operation.get_group_id());
     Admission {
-        payer: Payer { class, index: body.validator.0, group_id },
+        payer: Payer { class, index: body.validator.0.into(), group_id },
         cost: 1,
         allowance: 1,
         priority: pack_priority(due_height.0, &sender_rank),

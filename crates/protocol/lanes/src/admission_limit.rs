@@ -16,7 +16,7 @@ pub(crate) const MAX_LIGHT_BYTES: usize = 4096;
 const MAX_WAITING_SENDER_COUNT: usize = 256;
 
 /// The time until which each sender counts as heavy.
-pub(crate) type HeavySenders = HashMap<u32, Duration>;
+pub(crate) type HeavySenders = HashMap<u64, Duration>;
 
 /// The bytes that admission may still accept. Each class has its own, and producers serve light
 /// senders first, so a flood uses up only the allowance of its own class.
@@ -28,13 +28,13 @@ pub struct AdmissionLimit {
     pub(crate) free_bytes: [usize; CLASS_COUNT],
     pub(crate) heavy_senders: Arc<HeavySenders>,
     /// An absent sender has [`MAX_LIGHT_BYTES`] if it is light, and otherwise at most one transaction.
-    pub(crate) sender_free_bytes: HashMap<u32, usize>,
+    pub(crate) sender_free_bytes: HashMap<u64, usize>,
     /// Number of heavy senders with an entry in the backlog.
     pub(crate) waiting_sender_count: usize,
     /// For plain and for large transactions.
     pub(crate) has_sender_allowances: [bool; LIGHT_CLASS_COUNT],
     /// What each light sender has been charged since this limit was computed.
-    pub(crate) light_sender_bytes: HashMap<u32, usize>,
+    pub(crate) light_sender_bytes: HashMap<u64, usize>,
 }
 
 impl AdmissionLimit {
@@ -69,7 +69,7 @@ impl AdmissionLimit {
     }
 }
 
-pub(crate) fn get_class(heavy_senders: &HeavySenders, sender_index: u32, weight: usize) -> usize {
+pub(crate) fn get_class(heavy_senders: &HeavySenders, sender_index: u64, weight: usize) -> usize {
     LIGHT_CLASS_COUNT * usize::from(heavy_senders.contains_key(&sender_index))
         + usize::from(weight as u64 > SPACE_UNIT_BYTES)
 }

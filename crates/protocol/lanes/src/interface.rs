@@ -74,8 +74,8 @@ pub struct Payer {
     /// Each class has its own share of a lane. Bond requests, accounts' evidence and each kind of
     /// validator transaction have a value besides the two constants, and a limited share.
     pub class: u8,
-    /// Index of the account or validator.
-    pub index: u32,
+    /// The queue index of an account transaction, or the ID of a validator.
+    pub index: u64,
     /// The group of a key-setup transaction.
     pub group_id: Option<GroupId>,
 }

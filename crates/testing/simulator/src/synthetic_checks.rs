@@ -51,7 +51,7 @@ impl SyntheticChecks<'_> {
             Entry::Account(transaction) => (0, transaction.body.sender.0, u64::MAX),
             Entry::Validator(transaction) => (1, transaction.body.validator.0, 1),
         };
-        let payer = Payer { class, index, group_id: None };
+        let payer = Payer { class, index: index.into(), group_id: None };
         EntryVerdict::Valid(Admission {
             payer,
             cost: 1,

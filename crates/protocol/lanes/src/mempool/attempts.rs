@@ -26,10 +26,10 @@ const REGIONAL_LOAD: f64 = 0.2;
 pub(super) type AvoidedTerms = BTreeMap<TermId, Duration>;
 
 /// Returns the index of the payer. An account and a validator may share one, which is harmless.
-pub(super) fn get_sender_index(entry: &Entry) -> u32 {
+pub(super) fn get_sender_index(entry: &Entry) -> u64 {
     match entry {
         Entry::Account(transaction) => transaction.body.get_queue_index(),
-        Entry::Validator(transaction) => transaction.body.validator.0,
+        Entry::Validator(transaction) => transaction.body.validator.0.into(),
     }
 }
 

@@ -38,7 +38,7 @@ fn get_period(env: &Environment) -> Duration {
 /// An entry that joined the backlog at `time`.
 struct WaitingEntry {
     time: Duration,
-    sender_index: u32,
+    sender_index: u64,
     weight: usize,
 }
 
@@ -72,10 +72,10 @@ impl LaneUsage {
 pub(super) struct Backlog {
     waiting_entries: HashMap<TransactionId, WaitingEntry>,
     /// The time, class, sender and weight of each entry that reached a lane in the last period.
-    served_entries: VecDeque<(Duration, usize, u32, usize)>,
+    served_entries: VecDeque<(Duration, usize, u64, usize)>,
     usage: LaneUsage,
     /// Each sender's bytes in the lanes during the period that lasts until `period_end`.
-    lane_bytes: HashMap<u32, usize>,
+    lane_bytes: HashMap<u64, usize>,
     period_end: Duration,
     heavy_senders: Arc<HeavySenders>,
     /// A period after the lanes were last full. `None` while they set no limit.
@@ -101,7 +101,7 @@ impl Backlog {
         &mut self,
         time: Duration,
         id: TransactionId,
-        sender_index: u32,
+        sender_index: u64,
         weight: usize,
     ) {
         self.waiting_entries.insert(id, WaitingEntry { time, sender_index, weight });
@@ -181,7 +181,7 @@ impl Backlog {
     }
 
     fn compute_limit(&mut self, env: &Environment) -> AdmissionLimit {
-        let mut sender_bytes = HashMap::<u32, usize>::default();
+        let mut sender_bytes = HashMap::<u64, usize>::default();
         for entry in self.waiting_entries.values() {
             *sender_bytes.entry(entry.sender_index).or_default() += entry.weight;
         }
@@ -194,7 +194,7 @@ impl Backlog {
         let min_bytes = (env.limits.window_bytes / member_count).max(MAX_LIGHT_BYTES);
         let factor = (WAIT_DELAY_COUNT * env.limits.delay).div_duration_f64(get_period(env));
         let [mut served_bytes, mut waiting_bytes] = [[0; CLASS_COUNT]; 2];
-        let mut served_sender_bytes = HashMap::<u32, usize>::default();
+        let mut served_sender_bytes = HashMap::<u64, usize>::default();
         for &(_, class, sender_index, weight) in &self.served_entries {
             served_bytes[class] += weight;
             if self.heavy_senders.contains_key(&sender_index) {
@@ -227,7 +227,7 @@ impl Backlog {
         }
     }
 
-    fn mark_heavy(&mut self, env: &Environment, sender_index: u32) {
+    fn mark_heavy(&mut self, env: &Environment, sender_index: u64) {
         let end_time = env.get_time() + 2 * get_period(env);
         Arc::make_mut(&mut self.heavy_senders).insert(sender_index, end_time);
     }

@@ -22,7 +22,7 @@ const RATE_FACTOR: u32 = 2;
 const MAX_LATENCY_DELAY_COUNT: u32 = 8;
 
 /// The node's own heartbeats and key setup go before its clients' transactions.
-fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, entry: &Entry) {
+fn queue_entry(queue: &mut FairQueue<u64, TransactionId>, id: TransactionId, entry: &Entry) {
     let priority = u64::from(matches!(entry, Entry::Account(_)));
     queue.push_value(get_sender_index(entry), priority, entry.get_weight(), id);
 }
@@ -60,8 +60,8 @@ pub(super) struct Router {
     /// The newest held entry of each channel.
     channel_tails: BTreeMap<PreconditionKey, TransactionId>,
     /// Entries that wait for their first attempt, and for a retry. Senders take turns.
-    new_ids: FairQueue<u32, TransactionId>,
-    retry_ids: FairQueue<u32, TransactionId>,
+    new_ids: FairQueue<u64, TransactionId>,
+    retry_ids: FairQueue<u64, TransactionId>,
     budget: RetryBudget,
     avoided_terms: AvoidedTerms,
     is_retry_turn: bool,

@@ -5,8 +5,9 @@ use dervanta_crypto::Ed25519PublicKey;
 use super::{
     FormError, MarketOperation, Operation, PlayRequest, TransactionBody, TransactionExtension,
 };
+use crate::encoding::hash_value;
 use crate::{
-    AccountId, Amount, AssetId, BudgetKind, Listing, MAX_GRANT_COUNT, Permission, ScopedKey,
+    AccountId, Amount, AssetId, BudgetKind, Listing, Permission, ScopedKey,
 };
 
 impl TransactionBody {
@@ -25,14 +26,17 @@ impl TransactionBody {
         self.get_scoped_key().map_or(account_key, |key| key.public_key)
     }
 
-    /// Returns the index of the queue in which nodes hold the transaction: the ID of its payer, or the
-    /// complement of the ID of a grant that pays. A stolen key thus cannot delay its own revocation.
+    /// Returns the index of the queue in which nodes hold the transaction: the ID of its payer, or a
+    /// value of at least 2^63 if a grant pays. A stolen key thus cannot delay its own revocation.
     #[inline]
-    pub fn get_queue_index(&self) -> u32 {
+    pub fn get_queue_index(&self) -> u64 {
         let payer = self.get_payer();
         let key = self.get_scoped_key().filter(|_| payer == self.sender);
-        // Anybody can sign with an unassigned ID, whose complement may be the ID of an account.
-        key.map_or(payer.0, |key| !(key.grant.0 % MAX_GRANT_COUNT))
+        // A valid batch can name any sender and grant, but only a key that has signed.
+        key.map_or(payer.0.into(), |key| {
+            let hash = hash_value("dervanta/grant-queue", &(payer, key));
+            u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")) | 1 << 63
+        })
     }
 
     /// Checks a body that has a scoped key.

@@ -22,7 +22,7 @@ const INCLUDED_BYTES_FACTOR: usize = 3;
 /// The data path holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
     /// The queue index of the paying account or grant.
-    payer: u32,
+    payer: u64,
     fee: Amount,
     period: HoldPeriod,
     weight: u32,
@@ -38,9 +38,9 @@ struct PayerTotal {
 #[derive(Default)]
 pub(crate) struct PendingSet {
     entries: HashMap<TransactionId, PendingEntry>,
-    payers: HashMap<u32, PayerTotal>,
+    payers: HashMap<u64, PayerTotal>,
     /// The size of each payer's entries that blocks have included. Each later block halves it.
-    included_bytes: HashMap<u32, usize>,
+    included_bytes: HashMap<u64, usize>,
     weight: usize,
 }
 
@@ -49,7 +49,7 @@ impl PendingSet {
         self.entries.contains_key(id)
     }
 
-    pub fn sum_fees(&self, payer: u32) -> u128 {
+    pub fn sum_fees(&self, payer: u64) -> u128 {
         self.payers.get(&payer).map_or(0, |total| total.fee)
     }
 

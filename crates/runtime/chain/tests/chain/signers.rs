@@ -145,7 +145,8 @@ async fn scoped_key_has_its_own_queue_and_its_revocation_invalidates_no_batch() 
     assert!(!node.chain.verifier.verify_batch(&build_batch(&forged), Height(1)));
     let verdict = node.chain.verifier.check_entries(&entries, Height(1))[0];
     let EntryVerdict::Valid(admission) = verdict else { panic!("the verdict is {verdict:?}") };
-    assert_eq!((admission.payer.index, admission.allowance), (u32::MAX, 2));
+    assert!(admission.payer.index > u32::MAX.into(), "the grant shares the queue of an account");
+    assert_eq!(admission.allowance, 2);
     assert_eq!(node.api.submit_transactions(&transfers[..2]).await, Ok(vec![Pending; 2]));
     assert_eq!(node.api.submit_transactions(&transfers[2..]).await, Err((400, InsufficientFee)));
 

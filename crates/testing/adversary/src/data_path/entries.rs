@@ -21,7 +21,7 @@ const HEARTBEAT_BYTES: f64 = 80.0;
 
 /// Makes the local producer take an entry whatever its check says.
 const UNLIMITED_ADMISSION: Admission = Admission {
-    payer: Payer { class: 0, index: u32::MAX, group_id: None },
+    payer: Payer { class: 0, index: u32::MAX as u64, group_id: None },
     cost: 0,
     allowance: u64::MAX,
     priority: 0,

@@ -270,18 +270,24 @@ fn forged_grant_cannot_select_the_queue_of_an_account() {
     let transfer = build_transaction(1, 9, 0, build_transfer(0, 1));
     for grant in [!1, 1 << 31, u32::MAX] {
         let forged = add_scoped_key(transfer.clone(), grant);
-        assert!(forged.body.get_queue_index() >= 1 << 31, "grant {grant}");
+        assert!(forged.body.get_queue_index() > u32::MAX.into(), "grant {grant}");
     }
 }
 
 /// A batch's validity needs no state, so a faulty producer can name the grant of another account.
 #[test]
-#[should_panic(expected = "known issue: a forged transaction shares the queue of the grant")]
-fn known_issue_forged_transactions_fill_the_queue_of_a_grant() {
-    let [genuine, forged] = [1, 2].map(|sender| {
-        add_scoped_key(build_transaction(sender, 9, 0, build_transfer(0, 1)), 0)
-            .body
-            .get_queue_index()
+fn forged_transaction_cannot_select_the_queue_of_a_grant() {
+    let [genuine, other_sender] = [1, 2].map(|sender| {
+        add_scoped_key(build_transaction(sender, 9, 0, build_transfer(0, 1)), 0).body
     });
-    assert_ne!(genuine, forged, "known issue: a forged transaction shares the queue of the grant");
+    let mut other_key = genuine.clone();
+    let [TransactionExtension::ScopedKey(key)] = &mut other_key.extensions[..] else {
+        panic!("expected only a scoped key");
+    };
+    key.public_key.0[31] ^= 1;
+    for forged in [other_sender, other_key] {
+        assert_ne!(forged.get_queue_index(), genuine.get_queue_index());
+    }
+    let successor = TransactionBody { salt: 1, ..genuine.clone() };
+    assert_eq!(successor.get_queue_index(), genuine.get_queue_index());
 }
