@@ -122,6 +122,7 @@ impl Dissemination {
 
     pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.trees.remove_peer(peer);
+        self.puller.remove_peer(peer);
         self.subscribers.remove_peer(peer);
         self.budget.remove_peer(peer);
     }

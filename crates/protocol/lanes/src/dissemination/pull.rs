@@ -2,8 +2,10 @@
 //!
 //! One request is outstanding for each batch. Timeouts follow each peer's response time, and all
 //! waits grow while requests produce duplicates, so slowness does not multiply traffic.
+//!
+//! A poll visits only the batches whose timer has expired, or whose holder has room for a request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_types::{TermId, ValidatorId};
@@ -36,11 +38,18 @@ struct MissingBatch {
     request_counts: BTreeMap<ValidatorId, u32>,
     /// The peer of the outstanding request, and its time.
     request: Option<(ValidatorId, Duration)>,
+    /// Its key in [`Puller::timers`].
+    poll_time: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(super) struct Puller {
     missing_batches: BTreeMap<Position, MissingBatch>,
+    timers: BTreeSet<(Duration, Position)>,
+    /// The number of outstanding requests to each peer.
+    outstanding_counts: BTreeMap<ValidatorId, usize>,
+    /// For each peer, the batches that were due while it had [`MAX_LOAD`]. No set is empty.
+    waiting_positions: BTreeMap<ValidatorId, BTreeSet<Position>>,
     /// The last request for each batch that has not arrived twice.
     last_requests: BTreeMap<Position, (ValidatorId, Duration)>,
     /// Smoothed response times. A timeout doubles one, so it is also the peer's record.
@@ -68,14 +77,25 @@ impl Puller {
     ) {
         let holders = &mut self.missing_batches.entry(position).or_default().holders;
         let time = env.get_time() + extra_delay;
-        holders.entry(peer).and_modify(|earlier| *earlier = time.min(*earlier)).or_insert(time);
+        if holders.get(&peer).is_none_or(|&earlier_time| time < earlier_time) {
+            holders.insert(peer, time);
+            self.set_timer(position, Some(Duration::ZERO));
+        }
+    }
+
+    /// Makes the requests to the disconnected `peer` due.
+    pub fn remove_peer(&mut self, peer: ValidatorId) {
+        let batches = (self.missing_batches.iter())
+            .filter(|(_, missing)| missing.request.is_some_and(|(id, _)| id == peer));
+        for position in Vec::from_iter(batches.map(|(&position, _)| position)) {
+            self.set_timer(position, Some(Duration::ZERO));
+        }
     }
 
     /// Records the first copy of a batch.
     pub fn record_arrival(&mut self, env: &Environment, position: Position, peer: ValidatorId) {
         self.delay = self.get_delay(env).mul_f64(DELAY_DECAY);
-        let request = self.missing_batches.remove(&position).and_then(|missing| missing.request);
-        if let Some(request) = request {
+        if let Some(request) = self.remove_batch(position) {
             self.measure_response(env, request, peer);
         }
     }
@@ -122,70 +142,124 @@ impl Puller {
 
     /// Returns the requests that are due.
     pub fn poll_requests(&mut self, env: &mut Environment) -> Vec<(ValidatorId, Position)> {
+        let due_timers = self.timers.iter().take_while(|&&(time, _)| time <= env.get_time());
+        let mut due_positions = BTreeSet::from_iter(due_timers.map(|&(_, position)| position));
+        let mut requests = Vec::new();
+        while let Some(position) = self.pop_position(&mut due_positions) {
+            requests.extend(self.poll_batch(env, position).map(|peer| (peer, position)));
+        }
+        if let Some(&(time, _)) = self.timers.first() {
+            env.clock.has_reached(time);
+        }
+        requests
+    }
+
+    /// Removes the lowest position that is due, or that waits for a holder with room for a request.
+    fn pop_position(&mut self, due_positions: &mut BTreeSet<Position>) -> Option<Position> {
+        let ready_sets = (self.waiting_positions.iter_mut())
+            .filter(|(peer, _)| compute_load(&self.outstanding_counts, **peer) < MAX_LOAD)
+            .map(|(_, positions)| positions);
+        let sets = ready_sets.chain([due_positions]).filter(|positions| !positions.is_empty());
+        let position = sets.min_by_key(|positions| positions.first().copied())?.pop_first();
+        self.waiting_positions.retain(|_, positions| !positions.is_empty());
+        position
+    }
+
+    /// Returns the peer to ask for the batch at `position` now, and sets the batch's timer.
+    fn poll_batch(&mut self, env: &Environment, position: Position) -> Option<ValidatorId> {
         let (delay, now) = (self.get_delay(env), env.get_time());
         // Faulty peers can cause duplicates at will, so the delay applies only as far as many
         // neighbours or the holder's own response time confirm it.
         let confirmed_delay = self.compute_confirmed_delay(env);
         let limit_delay = |response_time: Duration| delay.min(confirmed_delay.max(response_time));
-        let (mut requests, mut outstanding_counts) = (Vec::new(), BTreeMap::<_, usize>::new());
-        for (peer, _) in self.missing_batches.values().filter_map(|missing| missing.request) {
-            *outstanding_counts.entry(peer).or_default() += 1;
-        }
-        for (&position, missing) in &mut self.missing_batches {
-            missing.holders.retain(|&peer, _| env.is_reachable(peer));
-            let (mut best, mut best_idle) = (None, None);
-            for (&peer, &start_time) in &missing.holders {
-                let load = outstanding_counts.get(&peer).unwrap_or(&0) / LOAD_STEP_COUNT;
-                // Each poll visits up to a window of each term, most of which waits for a holder.
-                if load >= MAX_LOAD && missing.request.is_none() {
-                    continue;
-                }
-                let estimate = estimate_response_time(&self.response_times, env, peer);
-                if env.clock.has_reached(start_time + limit_delay(estimate)) {
-                    let request_count = missing.request_counts.get(&peer).copied();
-                    best = best.into_iter().chain([(request_count, estimate, peer)]).min();
-                    if load < MAX_LOAD {
-                        best_idle = best_idle
-                            .into_iter()
-                            .chain([(request_count, load, estimate, peer)])
-                            .min();
-                    }
-                }
+        // The estimates behind a deadline can fall, so no timer exceeds the least pull delay.
+        let (max_poll_time, mut poll_time) = (now + env.limits.delay / MIN_DELAY_DIVISOR, None);
+        let mut has_reached = |deadline: Duration| {
+            if now < deadline {
+                poll_time = Some(deadline.min(poll_time.unwrap_or(max_poll_time)));
             }
-            if let Some((peer, request_time)) = missing.request {
-                // A peer with a bad record cannot make the node wait for longer than a good one.
-                let estimate = estimate_response_time(&self.response_times, env, peer);
-                let expected_time = best.map_or(estimate, |(_, other, _)| estimate.min(2 * other));
-                let deadline = request_time + 2 * expected_time + limit_delay(expected_time);
-                if env.is_reachable(peer) && !env.clock.has_reached(deadline) {
-                    continue;
-                }
-                // Requests that time out together count once.
-                let estimate =
-                    estimate.max(deadline - request_time).min(MAX_DELAY_COUNT * env.limits.delay);
-                outstanding_counts.entry(peer).and_modify(|count| *count -= 1);
-                self.response_times.insert(peer, estimate);
-            }
-            missing.request = best_idle.map(|(.., peer)| (peer, now));
-            if let Some((.., peer)) = best_idle {
-                *outstanding_counts.entry(peer).or_default() += 1;
-                *missing.request_counts.entry(peer).or_default() += 1;
-                missing.holders.remove(&peer);
-                self.last_requests.insert(position, (peer, now));
-                requests.push((peer, position));
+            deadline <= now
+        };
+        let missing = self.missing_batches.get_mut(&position)?;
+        missing.holders.retain(|&peer, _| env.is_reachable(peer));
+        let mut due_holders = Vec::new();
+        for (&peer, &start_time) in &missing.holders {
+            let estimate = estimate_response_time(&self.response_times, env, peer);
+            if has_reached(start_time + limit_delay(estimate)) {
+                let load = compute_load(&self.outstanding_counts, peer);
+                due_holders.push((missing.request_counts.get(&peer).copied(), load, estimate, peer));
             }
         }
-        requests
+        if let Some((peer, request_time)) = missing.request {
+            // A peer with a bad record cannot make the node wait for longer than a good one.
+            let estimate = estimate_response_time(&self.response_times, env, peer);
+            let best = due_holders.iter().map(|&(count, _, estimate, _)| (count, estimate)).min();
+            let expected_time = best.map_or(estimate, |(_, other)| estimate.min(2 * other));
+            let deadline = request_time + 2 * expected_time + limit_delay(expected_time);
+            if env.is_reachable(peer) && !has_reached(deadline) {
+                self.set_timer(position, poll_time);
+                return None;
+            }
+            // Requests that time out together count once.
+            let estimate =
+                estimate.max(deadline - request_time).min(MAX_DELAY_COUNT * env.limits.delay);
+            self.outstanding_counts.entry(peer).and_modify(|count| *count -= 1);
+            self.response_times.insert(peer, estimate);
+        }
+        let idle_holders = due_holders.iter().filter(|&&(_, load, ..)| load < MAX_LOAD);
+        let selected_peer = idle_holders.min().map(|&(.., peer)| peer);
+        missing.request = selected_peer.map(|peer| (peer, now));
+        if let Some(peer) = selected_peer {
+            *self.outstanding_counts.entry(peer).or_default() += 1;
+            *missing.request_counts.entry(peer).or_default() += 1;
+            missing.holders.remove(&peer);
+            self.last_requests.insert(position, (peer, now));
+            poll_time = Some(max_poll_time);
+        } else {
+            for (.., peer) in due_holders {
+                self.waiting_positions.entry(peer).or_default().insert(position);
+            }
+        }
+        self.set_timer(position, poll_time);
+        selected_peer
+    }
+
+    fn set_timer(&mut self, position: Position, poll_time: Option<Duration>) {
+        let Some(missing) = self.missing_batches.get_mut(&position) else { return };
+        if let Some(old_time) = std::mem::replace(&mut missing.poll_time, poll_time) {
+            self.timers.remove(&(old_time, position));
+        }
+        self.timers.extend(poll_time.map(|time| (time, position)));
+    }
+
+    /// Forgets the batch at `position`, and returns its outstanding request.
+    fn remove_batch(&mut self, position: Position) -> Option<(ValidatorId, Duration)> {
+        self.set_timer(position, None);
+        let request @ (peer, _) = self.missing_batches.remove(&position)?.request?;
+        self.outstanding_counts.entry(peer).and_modify(|count| *count -= 1);
+        Some(request)
     }
 
     /// Forgets the positions that fail `is_pending`, and the peers that are not connected.
     pub fn retain_positions(&mut self, env: &Environment, is_pending: impl Fn(&Position) -> bool) {
-        self.missing_batches.retain(|position, _| is_pending(position));
+        let final_positions = self.missing_batches.keys().filter(|position| !is_pending(position));
+        for position in Vec::from_iter(final_positions.copied()) {
+            self.remove_batch(position);
+        }
+        self.outstanding_counts.retain(|_, count| *count > 0);
+        self.waiting_positions.retain(|_, positions| {
+            positions.retain(&is_pending);
+            !positions.is_empty()
+        });
         self.last_requests.retain(|position, _| is_pending(position));
         let max_age = LATE_PUSH_DELAY_COUNT * env.limits.delay;
         self.late_push_times.retain(|_, time| env.get_time() - *time < max_age);
         self.response_times.retain(|&peer, _| env.is_neighbour(peer) || env.is_reachable(peer));
     }
+}
+
+fn compute_load(outstanding_counts: &BTreeMap<ValidatorId, usize>, peer: ValidatorId) -> usize {
+    outstanding_counts.get(&peer).unwrap_or(&0) / LOAD_STEP_COUNT
 }
 
 fn estimate_response_time(
