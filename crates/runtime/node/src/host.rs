@@ -12,8 +12,8 @@ use dervanta_node_core::{
 };
 use dervanta_types::ValidatorId;
 use parking_lot::Mutex;
-use rayon::ThreadPool;
 
+use crate::job_pool::JobPool;
 use crate::key_setup_inbox::KeySetupInbox;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::peers::Peers;
@@ -21,10 +21,10 @@ use crate::peers::Peers;
 /// Separate pools, so that no group signature waits for a backlog of batches.
 pub(crate) struct JobPools {
     /// Runs only work that a vote may wait for.
-    pub consensus: ThreadPool,
-    pub verification: ThreadPool,
+    pub consensus: JobPool,
+    pub verification: JobPool,
     /// One thread of low priority, because senders can keep it busy without paying.
-    pub candidates: ThreadPool,
+    pub candidates: JobPool,
 }
 
 pub(crate) struct ThreadHost {
@@ -114,7 +114,7 @@ impl ThreadHost {
         };
         let (chain, mailbox, lanes) =
             (self.chain.clone(), self.mailbox.clone(), self.lanes.clone());
-        pool.spawn_fifo(move || match job.run_job(&chain.verifier) {
+        pool.spawn_job(move || match job.run_job(&chain.verifier) {
             JobResult::Replica(input) => mailbox.post_input(ConsensusInput::Replica(input)),
             JobResult::Lanes(input) => lanes.post_input(input),
         });

@@ -8,6 +8,7 @@ mod event_loops;
 mod history_threads;
 mod host;
 mod index;
+mod job_pool;
 pub mod json_file;
 mod key_setup_inbox;
 pub mod keys;

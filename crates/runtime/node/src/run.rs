@@ -33,6 +33,7 @@ use crate::allocator::{release_free_pages_periodically, set_allocator_thresholds
 use crate::history_threads::{start_downloader, start_publisher};
 use crate::host::{JobPools, ThreadHost};
 use crate::index::{has_index_history, start_index};
+use crate::job_pool::JobPool;
 use crate::key_setup_inbox::KeySetupInbox;
 use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
@@ -150,9 +151,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         publisher,
         is_checkpoint_requested: false.into(),
         pools: JobPools {
-            consensus: build_pool("consensus", pool_sizes.consensus, 0)?,
-            verification: build_pool("verification", pool_sizes.consensus, 0)?,
-            candidates: build_pool("candidates", 1, CLIENT_NICE_INCREMENT)?,
+            consensus: JobPool::start_threads("consensus", pool_sizes.consensus, 0)?,
+            verification: JobPool::start_threads("verification", pool_sizes.consensus, 0)?,
+            candidates: JobPool::start_threads("candidates", 1, CLIENT_NICE_INCREMENT)?,
         },
     });
     let config = CoreConfig {
