@@ -135,7 +135,7 @@ impl Network {
         let mut persistent_peers = self.persistent_peers.lock();
         let peers = HashSet::from_iter(peers);
         self.shared.probe_factor.store(compute_probe_factor(peers.len()), Relaxed);
-        for &peer in persistent_peers.union(&peers) {
+        for &peer in persistent_peers.symmetric_difference(&peers) {
             self.shared.update_link(peer, |inbox| inbox.is_persistent = peers.contains(&peer));
         }
         *persistent_peers = peers;
@@ -144,7 +144,11 @@ impl Network {
     /// Dials each of `peers` that has no connection, and restarts the idle timer of the others.
     pub fn prepare_links(&self, peers: &[PeerId]) {
         for &peer in peers {
-            self.shared.update_link(peer, |inbox| inbox.is_requested = true);
+            // A persistent connection has no idle timer, so its task need not wake.
+            let is_kept = |inbox: &Inbox| inbox.is_persistent && inbox.round_trip.is_some();
+            if self.shared.read_link(peer, is_kept) != Some(true) {
+                self.shared.update_link(peer, |inbox| inbox.is_requested = true);
+            }
         }
     }
 
