@@ -1,8 +1,8 @@
 //! Ed25519 signatures under the ZIP-215 rules, so that batch and single verification agree.
 //!
 //! The signed bytes are `varint(namespace length) || namespace || payload`. `ed25519-zebra` is the
-//! reference implementation. Batches use `commonware-cryptography-curve25519` on CPUs with
-//! AVX-512 IFMA, where it is about three times as fast.
+//! reference implementation. Verification uses `commonware-cryptography-curve25519` on CPUs with
+//! AVX-512 IFMA, where its batches are about three times as fast.
 
 use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -66,7 +66,30 @@ pub struct SignedMessage<'a> {
 
 impl SignedMessage<'_> {
     fn verify_single(&self) -> bool {
-        verify_signature(self.public_key, self.namespace, self.payload, self.signature)
+        if is_commonware_selected() {
+            self.verify_with_commonware()
+        } else {
+            self.verify_with_zebra()
+        }
+    }
+
+    fn verify_with_zebra(&self) -> bool {
+        let signature = zebra::Signature::from_bytes(&self.signature.0);
+        zebra::VerificationKey::try_from(self.public_key.0)
+            .and_then(|key| key.verify(&signature, &frame_message(self.namespace, self.payload)))
+            .is_ok()
+    }
+
+    fn verify_with_commonware(&self) -> bool {
+        let (public_key, signature) = self.decode_for_commonware();
+        public_key.verify(self.namespace, self.payload, &signature)
+    }
+
+    /// Decoding only copies the bytes; points are validated during verification.
+    fn decode_for_commonware(&self) -> (commonware::VerifyingKey, commonware::Signature) {
+        let public_key = commonware::VerifyingKey::decode(Copying(&self.public_key.0));
+        let signature = commonware::Signature::decode(Copying(&self.signature.0));
+        (public_key.expect("a key has 32 bytes"), signature.expect("a signature has 64 bytes"))
     }
 }
 
@@ -78,10 +101,7 @@ pub fn verify_signature(
     payload: &[u8],
     signature: &Ed25519Signature,
 ) -> bool {
-    let signature = zebra::Signature::from_bytes(&signature.0);
-    zebra::VerificationKey::try_from(public_key.0)
-        .and_then(|key| key.verify(&signature, &frame_message(namespace, payload)))
-        .is_ok()
+    SignedMessage { public_key, namespace, payload, signature }.verify_single()
 }
 
 /// Returns whether every signature is valid. An empty batch is valid.
@@ -92,14 +112,12 @@ pub fn verify_batch(messages: &[SignedMessage<'_>]) -> bool {
     match messages {
         [] => true,
         [message] => message.verify_single(),
-        _ if has_avx512_ifma() && !IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed) => {
-            verify_batch_with_commonware(messages)
-        }
+        _ if is_commonware_selected() => verify_batch_with_commonware(messages),
         _ => verify_batch_with_zebra(messages),
     }
 }
 
-/// Makes this process verify batches with the reference implementation, whatever its CPU.
+/// Makes this process verify signatures with the reference implementation, whatever its CPU.
 pub fn select_reference_verifier() {
     IS_REFERENCE_VERIFIER_SELECTED.store(true, Ordering::Relaxed);
 }
@@ -150,6 +168,10 @@ fn frame_message(namespace: &[u8], payload: &[u8]) -> Vec<u8> {
     message
 }
 
+fn is_commonware_selected() -> bool {
+    has_avx512_ifma() && !IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed)
+}
+
 fn has_avx512_ifma() -> bool {
     cfg_select! {
         target_arch = "x86_64" => { is_x86_feature_detected!("avx512ifma") }
@@ -170,14 +192,7 @@ fn verify_batch_with_zebra(messages: &[SignedMessage<'_>]) -> bool {
 }
 
 fn verify_batch_with_commonware(messages: &[SignedMessage<'_>]) -> bool {
-    // Decoding only copies the bytes; points are validated during verification.
-    let entries: Vec<_> = (messages.iter())
-        .map(|message| {
-            let public_key = commonware::VerifyingKey::decode(Copying(&message.public_key.0));
-            let signature = commonware::Signature::decode(Copying(&message.signature.0));
-            (public_key.expect("a key has 32 bytes"), signature.expect("a signature has 64 bytes"))
-        })
-        .collect();
+    let entries = Vec::from_iter(messages.iter().map(SignedMessage::decode_for_commonware));
     commonware::VerifyingKey::verify_batch(
         &mut rand::rng(),
         &entries,

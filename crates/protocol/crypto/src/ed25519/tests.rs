@@ -1,4 +1,4 @@
-//! Differential tests of both batch verifiers against single verification.
+//! Differential tests of the single and batch verification of both libraries.
 //!
 //! `commonware` runs its portable backend on a CPU without AVX-512 IFMA, so an upgrade must be
 //! tested on a CPU that has it.
@@ -31,7 +31,8 @@ fn build_signature(nonce_point: [u8; 32], response: [u8; 32]) -> Ed25519Signatur
 
 /// Checks every verifier on `entry`, alone and among enough valid entries to fill vector lanes.
 fn assert_verifiers_agree(entry: Entry, expected: bool) {
-    assert_eq!(build_message(&entry).verify_single(), expected, "{entry:?}");
+    assert_eq!(build_message(&entry).verify_with_zebra(), expected, "{entry:?}");
+    assert_eq!(build_message(&entry).verify_with_commonware(), expected, "{entry:?}");
     for valid_count in [0, 17] {
         let mut entries: Vec<_> = (0..valid_count).map(create_entry).collect();
         entries.insert(entries.len() / 2, entry);
