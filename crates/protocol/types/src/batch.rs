@@ -3,12 +3,13 @@
 use std::fmt;
 use std::sync::OnceLock;
 
-use dervanta_crypto::hash_parts;
+use dervanta_crypto::{Ed25519Signature, hash_parts};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::channel_order::ChannelEntry;
 use crate::encoding::{DecodeError, encode, get_encoded_size};
+use crate::transaction::{FORMAT_2_ID_DOMAIN, FORMAT_2_INDEX};
 use crate::{BatchId, BatchReference, ChainId, Entry, Operation, TransactionId};
 
 /// The unit in which a body is published, fetched and verified: the encoding of a list of entries.
@@ -19,6 +20,8 @@ pub struct Batch {
     bytes: Box<[u8]>,
     /// The offset of each entry in `bytes`.
     offsets: Box<[u32]>,
+    /// The end of each entry's body in `bytes`, where its signatures start.
+    body_ends: Box<[u32]>,
     /// The offsets of the entries that [`Self::iter_membership_entries`] returns.
     membership_offsets: Box<[u32]>,
     channel_entries: Box<[ChannelEntry]>,
@@ -37,7 +40,9 @@ impl Batch {
     /// is the hash of the bytes that a block holds.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (entry_count, mut remainder) = postcard::take_from_bytes::<usize>(bytes)?;
-        let (mut offsets, mut membership_offsets, mut transaction_count) = (vec![], vec![], 0);
+        let capacity = entry_count.min(bytes.len() / size_of::<Ed25519Signature>());
+        let [mut offsets, mut body_ends] = [capacity; 2].map(Vec::with_capacity);
+        let (mut membership_offsets, mut transaction_count) = (Vec::new(), 0);
         let mut canonical_bytes = get_encoded_size(&entry_count);
         let (mut surcharge, mut channel_entries) = (0, Vec::new());
         for _ in 0..entry_count {
@@ -48,6 +53,8 @@ impl Batch {
             surcharge += entry.get_surcharge();
             channel_entries.extend(ChannelEntry::from_entry(&entry, offsets.len()));
             offsets.push(offset);
+            let signature_bytes = entry.count_signatures() * size_of::<Ed25519Signature>();
+            body_ends.push((bytes.len() - remainder.len() - signature_bytes) as u32);
             membership_offsets.extend(concerns_membership(&entry).then_some(offset));
             transaction_count += usize::from(matches!(entry, Entry::Account(_)));
         }
@@ -60,6 +67,7 @@ impl Batch {
         Ok(Self {
             bytes: bytes.into(),
             offsets: offsets.into(),
+            body_ends: body_ends.into(),
             membership_offsets: membership_offsets.into(),
             channel_entries: channel_entries.into(),
             transaction_count,
@@ -114,7 +122,15 @@ impl Batch {
     /// Panics if an earlier call had another `chain_id`.
     pub fn get_entry_ids(&self, chain_id: &ChainId) -> &[TransactionId] {
         let (cached_chain_id, ids) = self.entry_ids.get_or_init(|| {
-            (*chain_id, self.iter_entries().map(|entry| entry.compute_id(chain_id)).collect())
+            let ids = self.offsets.iter().zip(&self.body_ends).map(|(&offset, &end)| {
+                match &self.bytes[offset as usize..end as usize] {
+                    [FORMAT_2_INDEX, body @ ..] => {
+                        TransactionId(hash_parts(FORMAT_2_ID_DOMAIN, &[&chain_id.0, body]).0)
+                    }
+                    _ => self.decode_entry(offset).compute_id(chain_id),
+                }
+            });
+            (*chain_id, ids.collect())
         });
         assert_eq!(cached_chain_id, chain_id, "a batch belongs to one chain");
         ids
@@ -183,10 +199,26 @@ impl<'de> Deserialize<'de> for Batch {
 
 #[cfg(test)]
 mod tests {
-    use dervanta_crypto::Ed25519Signature;
-
     use super::*;
-    use crate::{AccountId, Amount, Height, Transaction, TransactionBody};
+    use crate::*;
+
+    #[test]
+    fn ids_from_the_encoding_equal_those_of_the_decoded_entries() {
+        let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(3) };
+        let body = TransactionBody::new(AccountId(1), Height(9), 0, Amount(1), operation);
+        let cosigners = [2, 3].map(|id| Cosigner::Account(AccountId(id))).into();
+        let group = AtomicGroup { cosigners, payer_index: 1, operations: Vec::new() };
+        let extensions = vec![TransactionExtension::Group(group.into())];
+        let entries = [
+            TransactionBody { max_fee: None, ..body.clone() },
+            TransactionBody { extensions, ..body.clone() },
+            body,
+        ]
+        .map(|body| Entry::Account(Transaction::new(body, Ed25519Signature([7; 64]))));
+        let chain_id = ChainId([5; 32]);
+        let expected_ids = entries.each_ref().map(|entry| entry.compute_id(&chain_id));
+        assert_eq!(Batch::from_entries(&entries).get_entry_ids(&chain_id), expected_ids);
+    }
 
     #[test]
     fn refuses_an_integer_that_is_longer_than_necessary() {

@@ -26,6 +26,13 @@ impl Entry {
         get_encoded_size(self) + self.get_surcharge()
     }
 
+    pub(crate) fn count_signatures(&self) -> usize {
+        match self {
+            Self::Account(transaction) => 1 + transaction.cosignatures.len(),
+            Self::Validator(_) => 1,
+        }
+    }
+
     pub(crate) fn get_surcharge(&self) -> usize {
         match self {
             Self::Account(transaction) => transaction.body.get_surcharge(),

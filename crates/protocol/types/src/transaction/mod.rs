@@ -34,6 +34,9 @@ use crate::{
 pub const SALT_BIT_COUNT: u32 = 53;
 /// Ed25519 namespace of transactions. The payload is a [`SignerPayload`].
 pub const TRANSACTION_NAMESPACE: &[u8] = b"dervanta/transaction";
+/// The first byte of a transaction or an entry of format 2.
+pub(crate) const FORMAT_2_INDEX: u8 = 2;
+pub(crate) const FORMAT_2_ID_DOMAIN: &str = "dervanta/transaction-id/2";
 
 /// Returns whether `expiry` is from 0 to [`MAX_EXPIRY_DISTANCE`] above `height`.
 pub fn is_within_validity_window(expiry: Height, height: Height) -> bool {
@@ -74,7 +77,7 @@ impl TransactionBody {
     pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
         let domain = match self.max_fee {
             None => "dervanta/transaction-id",
-            Some(_) => "dervanta/transaction-id/2",
+            Some(_) => FORMAT_2_ID_DOMAIN,
         };
         TransactionId(hash_value(domain, &(chain_id, self)).0)
     }

@@ -6,9 +6,7 @@ use super::{
     FormError, MarketOperation, Operation, PlayRequest, TransactionBody, TransactionExtension,
 };
 use crate::encoding::hash_value;
-use crate::{
-    AccountId, Amount, AssetId, BudgetKind, Listing, Permission, ScopedKey,
-};
+use crate::{AccountId, Amount, AssetId, BudgetKind, Listing, Permission, ScopedKey};
 
 impl TransactionBody {
     /// Returns the key that signs for the sender, unless that is the account's own.

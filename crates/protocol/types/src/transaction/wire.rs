@@ -10,7 +10,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Operation, Transaction, TransactionBody, TransactionExtension};
+use super::{FORMAT_2_INDEX, Operation, Transaction, TransactionBody, TransactionExtension};
 use crate::encoding::{DecodeError, decode, deserialize_bounded_list};
 use crate::{AccountId, Amount, Entry, Height, ValidatorTransaction};
 
@@ -45,7 +45,7 @@ impl SignedBody<'_> {
     ) -> Result<S::Ok, S::Error> {
         let (index, variant) = match self.0.body.max_fee {
             None => (format_1_index, "Format1"),
-            Some(_) => (2, "Format2"),
+            Some(_) => (FORMAT_2_INDEX.into(), "Format2"),
         };
         serializer.serialize_newtype_variant("Transaction", index, variant, self)
     }
