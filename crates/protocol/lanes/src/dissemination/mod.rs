@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_overlay::{BanCause, Retry, is_guest};
+use dervanta_overlay::{BanCause, is_guest};
 use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
@@ -38,6 +38,8 @@ use crate::{Content, Message, TermTip};
 const MAX_LOOKAHEAD_COUNT: u32 = 16;
 /// Time between statuses, each to one neighbour.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// A due status waits this long for a poll with another cause, which saves a wakeup.
+const STATUS_TIMER_SLACK: Duration = Duration::from_millis(40);
 /// Number of neighbours that learn at once of a pulled batch, which their push has missed too.
 const PULL_STATUS_COUNT: usize = 4;
 /// The same for a push from outside the tree, which a faulty producer may give to few nodes.
@@ -74,7 +76,8 @@ pub(crate) struct Dissemination {
     budget: UploadBudget,
     deferred_responses: DeferredResponses,
     pub verifier: Verifier,
-    status_timer: Retry,
+    /// When the next periodic status is due.
+    status_time: Duration,
     /// Number of neighbours that get a status at the next poll.
     due_status_count: usize,
     reports: Vec<Report>,
@@ -93,7 +96,7 @@ impl Dissemination {
             budget: UploadBudget::new(env),
             deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
-            status_timer: Retry::default(),
+            status_time: Duration::ZERO,
             due_status_count: 0,
             reports: Vec::new(),
         }
@@ -400,12 +403,18 @@ impl Dissemination {
         // Early in a long round, a slower repair delays no block.
         let is_early = env.get_time_to_round_end() > (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
         let interval = if is_early { env.limits.delay } else { STATUS_INTERVAL };
-        let is_due = self.status_timer.poll_attempt(&mut env.clock, interval).is_some();
+        let is_due = self.status_time <= env.get_time();
+        if is_due {
+            self.status_time = (self.status_time + interval).max(env.get_time() + interval / 2);
+        }
+        env.clock.has_reached(self.status_time + STATUS_TIMER_SLACK);
         let count = std::mem::take(&mut self.due_status_count).max(usize::from(is_due));
         if count > 0 {
             let recipients = env.sample_peers(&env.list_neighbours(), count);
-            let content =
-                if env.mesh_peers.is_empty() { Content::StatusRequest } else { Content::Status };
+            // Only a peer's tip leads from a branch that has ended to the proof.
+            let needs_tips = env.mesh_peers.is_empty()
+                || self.logs.values().any(|log| log.has_equivocated && !log.has_evidence);
+            let content = if needs_tips { Content::StatusRequest } else { Content::Status };
             self.send_message(env, &recipients, content);
         }
     }

@@ -187,7 +187,12 @@ impl Puller {
             let estimate = estimate_response_time(&self.response_times, env, peer);
             if has_reached(start_time + limit_delay(estimate)) {
                 let load = compute_load(&self.outstanding_counts, peer);
-                due_holders.push((missing.request_counts.get(&peer).copied(), load, estimate, peer));
+                due_holders.push((
+                    missing.request_counts.get(&peer).copied(),
+                    load,
+                    estimate,
+                    peer,
+                ));
             }
         }
         if let Some((peer, request_time)) = missing.request {

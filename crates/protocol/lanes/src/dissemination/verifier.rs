@@ -41,8 +41,8 @@ pub(crate) struct Verifier {
     phase: RoundPhase,
     /// Whether the node is known to have no public rank in the current view.
     is_unranked: bool,
-    /// Whether a view has started since the start of the last verification.
-    has_view_started: bool,
+    /// Whether the tip has advanced since the last poll that could start a verification.
+    has_height_started: bool,
     /// The value of the newest [`LaneEvent::VerificationDeferred`].
     is_deferring: bool,
     /// Whether the mempool awaits each due batch, as far as it has been asked.
@@ -67,7 +67,7 @@ impl Verifier {
         let lists = logs.values().map(|log| log.list_due_batches(env));
         let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
         if due_batches.is_empty() {
-            (self.due_time, self.busy_time, self.has_view_started) = (None, None, false);
+            (self.due_time, self.busy_time, self.has_height_started) = (None, None, false);
             self.awaited_batches.clear();
             return self.report_deferral(env, false);
         }
@@ -82,17 +82,17 @@ impl Verifier {
             RoundPhase::Waiting => {
                 let deadline = compute_deadline(env, due_time).min(due_time + delay);
                 // Late in a round, an unranked node needs a batch only when a proposal names it.
-                let may_wait = self.is_unranked && !self.has_view_started && !awaits_entries;
+                let may_wait = self.is_unranked && !self.has_height_started && !awaits_entries;
                 if may_wait { deadline.max(due_time + delay / 4) } else { deadline }
             }
             RoundPhase::Assembling => now,
-            RoundPhase::Voting => due_time + delay / 4,
+            RoundPhase::Voting => due_time + delay / if awaits_entries { 4 } else { 2 },
         };
         if entry_counts.sum::<usize>() < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
-            self.has_view_started = false;
+            self.has_height_started = false;
             return self.report_deferral(env, true);
         }
-        self.has_view_started = false;
+        self.has_height_started = false;
         self.awaited_batches.clear();
         // Terms take turns, so that one term's backlog delays no other.
         due_batches.sort_by_key(|&(index, _)| index);
@@ -113,8 +113,11 @@ impl Verifier {
         env.actions.push(Action::VerifyBatches(batches));
     }
 
+    /// If the round is nearly over, the node verifies what it holds while it waits for the beacon,
+    /// which leaves little for the proposal.
     pub(super) fn follow_tip(&mut self) {
         (self.phase, self.has_tip_advanced) = (RoundPhase::Waiting, true);
+        self.has_height_started = true;
     }
 
     fn report_deferral(&mut self, env: &mut Environment, is_deferring: bool) {
@@ -123,13 +126,11 @@ impl Verifier {
         }
     }
 
-    /// If the proposal is due, the node verifies what it holds now, which leaves little for the
-    /// proposal's arrival.
     pub fn start_view(&mut self, has_public_rank: bool) {
         if self.phase == RoundPhase::Voting {
             self.phase = RoundPhase::Waiting;
         }
-        (self.is_unranked, self.has_view_started) = (!has_public_rank, true);
+        self.is_unranked = !has_public_rank;
     }
 
     pub fn start_assembly(&mut self) {

@@ -86,8 +86,11 @@ pub fn check_entry(entry: &Entry) -> EntryVerdict {
     let needs_verification = index >= FIRST_COSTLY_SENDER;
     let priority = if class > 0 { index.into() } else { 0 };
     let is_large = class == Payer::PLAIN_CLASS && entry.get_weight() as u64 > SPACE_UNIT_BYTES;
-    let payer =
-        Payer { class: if is_large { Payer::LARGE_CLASS } else { class }, index: index.into(), group_id: None };
+    let payer = Payer {
+        class: if is_large { Payer::LARGE_CLASS } else { class },
+        index: index.into(),
+        group_id: None,
+    };
     EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority, needs_verification })
 }
 
