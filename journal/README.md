@@ -60,6 +60,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [sector-collectors](sector-collectors.md): One collector in each sector.
 - [invalid-signature-search](invalid-signature-search.md): Stored share keys, suspects and bisection.
 - [roles-at-ten-thousand](roles-at-ten-thousand.md): Each consensus role's CPU time at 10,000 validators.
+- [size-or-density](size-or-density.md): Why 42 validators on a host double the wait.
 - [verification-on-demand](verification-on-demand.md): Larger signature batches, and where a validator's CPU time goes.
 - [restart-time](restart-time.md): Where a restart's time goes.
 

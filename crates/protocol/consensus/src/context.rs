@@ -52,6 +52,10 @@ pub trait GroupKeys: Send + Sync {
     /// Verifies a signature of the group.
     fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool;
 
+    /// States that the local validator collects the group's shares, so that the host can prepare
+    /// [`Self::find_invalid_shares`] in the background.
+    fn request_share_keys(&self) {}
+
     /// Returns the member indices of the invalid ones among `shares`, or `None` if the host does
     /// not have the public polynomial yet.
     fn find_invalid_shares(

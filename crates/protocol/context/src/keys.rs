@@ -95,6 +95,12 @@ impl GroupKeys for BlsGroupKeys {
         self.group_key.verify(&message.0, signature)
     }
 
+    fn request_share_keys(&self) {
+        if let Some(keys) = &self.member_keys {
+            keys.request_share_keys();
+        }
+    }
+
     fn find_invalid_shares(
         &self,
         message: &Hash,

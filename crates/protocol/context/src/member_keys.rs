@@ -22,6 +22,8 @@ pub struct MemberKeys {
     /// Set once the member's report is final, or it has checked the share against the polynomial.
     is_share_valid: AtomicBool,
     polynomial: OnceLock<Vec<BlsPublicKey>>,
+    /// Set once the member is a primary collector of the group.
+    are_share_keys_requested: AtomicBool,
     share_keys: OnceLock<Vec<VerifyingKey>>,
 }
 
@@ -46,6 +48,11 @@ impl MemberKeys {
             self.set_share_keys(polynomial.list_share_keys(self.group.members.len()));
         }
         self.share_keys.get().map(Vec::as_slice)
+    }
+
+    /// Asks the key-setup thread to load the share keys before a height needs them.
+    pub fn request_share_keys(&self) {
+        self.are_share_keys_requested.store(true, Ordering::Relaxed);
     }
 
     /// Restores a result of [`Self::load_share_keys`].
@@ -97,16 +104,18 @@ impl MemberKeyCache {
             secret_share: OnceLock::new(),
             is_share_valid: entry.is_some_and(|entry| entry.has_reported(member_index)).into(),
             polynomial: OnceLock::new(),
+            are_share_keys_requested: AtomicBool::new(false),
             share_keys: OnceLock::new(),
         };
         Some(self.groups.lock().entry(group.id).or_insert_with(|| Arc::new(keys)).clone())
     }
 
-    /// Returns the keys of the groups whose share keys are not in memory.
+    /// Returns the keys of the groups whose share keys are requested and not in memory.
     pub fn list_without_share_keys(&self) -> Vec<Arc<MemberKeys>> {
         self.groups
             .lock()
             .values()
+            .filter(|keys| keys.are_share_keys_requested.load(Ordering::Relaxed))
             .filter(|keys| keys.share_keys.get().is_none())
             .cloned()
             .collect()

@@ -26,11 +26,15 @@ impl Replica {
         let HeightContext { validators, active_groups, role_candidates: candidates, .. } =
             &round.context;
         let own_groups = active_groups.iter().filter(|group| group.members.contains(&env.local_id));
-        let mut peers: BTreeSet<_> = own_groups
-            .flat_map(|group| {
-                select_share_collectors(group, &env.parameters, validators, candidates)
-            })
-            .collect();
+        let mut peers = BTreeSet::new();
+        for group in own_groups {
+            let collectors =
+                select_share_collectors(group, &env.parameters, validators, candidates);
+            if collectors.contains(&env.local_id) {
+                group.keys.request_share_keys();
+            }
+            peers.extend(collectors);
+        }
         let population = Population { ids: validators.get_ids(), candidates };
         peers.extend(epoch.list_collector_links(env.local_id, population));
         if remaining_height_count <= LOOKAHEAD_MS.div_ceil(env.parameters.round_interval_ms) {

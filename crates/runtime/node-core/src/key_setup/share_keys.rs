@@ -1,4 +1,4 @@
-//! Keeps the share keys of the local validator's groups ready, so that no collector derives them
+//! Keeps the share keys of a group ready at its primary collectors, so that they do not derive them
 //! while a height waits.
 
 use std::time::Duration;
@@ -7,8 +7,8 @@ use dervanta_context::MemberKeyCache;
 
 use super::store::ShareKeyStore;
 
-/// A derivation takes half a second for 400 members. A node that has no stored keys thus spends 5%
-/// of a core on them, and nothing in its first seconds.
+/// A derivation takes half a second for 400 members. A collector without stored keys thus spends
+/// 5% of a core on them, and nothing in its first seconds.
 const DERIVATION_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct ShareKeyLoader {
@@ -68,6 +68,8 @@ mod tests {
                 .iter()
                 .for_each(|group| load_keys(group).set_polynomial(vec![group.public_key], true));
             let mut loader = ShareKeyLoader::new(ShareKeyStore::new(directory.path()));
+            assert!(cache.list_without_share_keys().is_empty(), "only a collector needs the keys");
+            groups.iter().for_each(|group| load_keys(group).request_share_keys());
             let missing_counts = [0, 10, 19, 20].map(|seconds| {
                 loader.load_missing_keys(Duration::from_secs(seconds), &cache);
                 cache.list_without_share_keys().len()
