@@ -40,6 +40,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [failed-writes](failed-writes.md): A header update that fails after a prefix.
 - [market-records](market-records.md): Holdings as a sorted list, and metered fees.
 - [prize-tables](prize-tables.md): A shuffle that proves one play alone, and a settlement that cannot fail.
+- [market-clients](market-clients.md): Three sources for a play's proof, offers by proceeds, and effects as lower bounds.
 - [scoped-keys](scoped-keys.md): Budgets from signed amounts, revocation, and a queue for each grant.
 
 ## Overload, chosen victims and latency

@@ -129,7 +129,18 @@ pub fn read_roots_of_trust(options: &GlobalOptions) -> Result<(ChainId, Option<C
     Ok((chain_id, options.read_checkpoint()?.or_else(load_stored)))
 }
 
-/// Links the proof at `input_path` to the given checkpoint, or else to a current one.
+/// Returns the given checkpoint, or else a current one.
+pub async fn select_anchor_checkpoint(
+    options: &GlobalOptions,
+    client: &Client,
+) -> Result<Checkpoint> {
+    match options.read_checkpoint()? {
+        Some(checkpoint) => Ok(checkpoint),
+        None => Ok(client.export_checkpoint().await?),
+    }
+}
+
+/// Links the proof at `input_path` to [`select_anchor_checkpoint`].
 pub async fn anchor_proof_file(
     options: &GlobalOptions,
     input_path: &Path,
@@ -137,10 +148,7 @@ pub async fn anchor_proof_file(
 ) -> Result<()> {
     let subject: ProofSubject = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
     let client = options.connect_client().await?;
-    let checkpoint = match options.read_checkpoint()? {
-        Some(checkpoint) => checkpoint,
-        None => client.export_checkpoint().await?,
-    };
+    let checkpoint = select_anchor_checkpoint(options, &client).await?;
     let text = if subject.account.is_some() {
         let proof = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
         format_json(&client.anchor_player_proof(&proof, &checkpoint).await?)

@@ -101,9 +101,14 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
             Some(VerificationError::Trust(TrustError::Expired(_))) => (11, "checkpoint_required"),
             _ => (5, "verification_failed"),
         },
-        (_, Some(ClientError::CheckpointUrl(_) | ClientError::CheckpointPrecedesDraw(_))) => {
-            (11, "checkpoint_required")
-        }
+        (
+            _,
+            Some(
+                ClientError::CheckpointUrl(_)
+                | ClientError::CheckpointPrecedesDraw(_)
+                | ClientError::CheckpointPrecedesBlock(_),
+            ),
+        ) => (11, "checkpoint_required"),
         (Some(Failure::Refused(_)), _)
         | (
             _,

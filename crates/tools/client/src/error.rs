@@ -225,6 +225,8 @@ pub enum ClientError {
     CheckpointUrl(NodeError),
     #[error("the checkpoint's history does not include draw {0}; supply a newer checkpoint")]
     CheckpointPrecedesDraw(DrawId),
+    #[error("the checkpoint's history does not include block {0}; supply a newer checkpoint")]
+    CheckpointPrecedesBlock(Height),
     #[error(transparent)]
     InvalidOperation(#[from] FormError),
     #[error(transparent)]

@@ -1,4 +1,4 @@
-//! The `prize-table verify` and `prize-table export` commands.
+//! The `prize-table verify`, `export` and `anchor` commands.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use dervanta_types::{ChainId, Height};
 use serde_json::{Value, json};
 
 use crate::amounts::add_display_amounts;
-use crate::draw_proof::{read_roots_of_trust, verify_with_nodes};
+use crate::draw_proof::{read_roots_of_trust, select_anchor_checkpoint, verify_with_nodes};
 use crate::options::GlobalOptions;
 use crate::output::{format_json, merge_objects, print_line};
 use crate::output_file::write_output_file;
@@ -46,6 +46,15 @@ pub struct ExportArguments {
     /// Write the proof to this file instead of stdout
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct AnchorArguments {
+    /// A proof of any age, as `prize-table export` wrote it
+    file: PathBuf,
+    /// Write the linked proof to this file
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
 }
 
 /// What a proof file is about.
@@ -91,15 +100,35 @@ impl ExportArguments {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let Self { height, play_index: index, output } = self;
         let client = options.connect_client().await?;
-        let text = format_json(&client.export_play(PlayId { height, index }).await?);
-        let Some(path) = output else { return print_line(text) };
-        write_output_file::<ProofSubject>(&path, &format!("{text}\n"), MAX_FILE_BYTES)?;
-        options.print_result(&json!({
-            "height": height,
-            "play_index": index,
-            "chain_id": client.get_chain_id(),
-            "file": path.to_string_lossy(),
-            "size_bytes": text.len() + 1,
-        }))
+        let proof = client.export_play(PlayId { height, index }).await?;
+        match output {
+            Some(path) => options.print_result(&write_proof(&path, &proof)?),
+            None => print_line(format_json(&proof)),
+        }
     }
+}
+
+impl AnchorArguments {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let proof = read_json_file_within(&self.file, MAX_FILE_BYTES)?;
+        let client = options.connect_client().await?;
+        let checkpoint = select_anchor_checkpoint(options, &client).await?;
+        let mut description =
+            write_proof(&self.output, &client.anchor_play_file(&proof, &checkpoint).await?)?;
+        description["checkpoint"] = checkpoint.to_string().into();
+        options.print_result(&description)
+    }
+}
+
+/// Writes `proof` to `path`, and describes the file.
+fn write_proof(path: &Path, proof: &PlayProofFile) -> Result<Value> {
+    let text = format_json(proof) + "\n";
+    write_output_file::<ProofSubject>(path, &text, MAX_FILE_BYTES)?;
+    Ok(json!({
+        "height": proof.play_id.height,
+        "play_index": proof.play_id.index,
+        "chain_id": proof.chain_id,
+        "file": path.to_string_lossy(),
+        "size_bytes": text.len(),
+    }))
 }

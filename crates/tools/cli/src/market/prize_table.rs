@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde_json::json;
 
 use super::play::PlayArguments;
-use super::play_proof::{ExportArguments, VerifyArguments};
+use super::play_proof::{AnchorArguments, ExportArguments, VerifyArguments};
 use crate::address::AccountArgument;
 use crate::amounts::DecimalAmount;
 use crate::lists::{PageArguments, RangeArguments, build_name_parser};
@@ -59,6 +59,8 @@ pub enum PrizeTableCommand {
     Verify(VerifyArguments),
     /// Write a proof of a purchase of plays, which `prize-table verify --file` checks offline
     Export(ExportArguments),
+    /// Link a proof to a checkpoint, which then verifies it offline at any later time
+    Anchor(AnchorArguments),
 }
 
 #[derive(clap::Args)]
@@ -113,6 +115,7 @@ impl PrizeTableCommand {
                     .await
             }
             Self::Verify(arguments) => arguments.run_command(options).await,
+            Self::Anchor(arguments) => arguments.run_command(options).await,
             Self::Export(arguments) => arguments.run_command(options).await,
         }
     }

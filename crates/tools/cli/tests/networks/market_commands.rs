@@ -161,6 +161,11 @@ async fn plays_with_a_scoped_key_and_proves_the_result_after_a_restart() {
             [expected; 2]
         );
     }
+    let anchor = market.run_as(1, "prize-table anchor proof.json -o anchored.json");
+    let anchored = format!("prize-table verify --file anchored.json {chain}");
+    market.workspace.assert_failure(&anchored, "not_anchored");
+    let anchored = format!("{anchored} --checkpoint {}", anchor["checkpoint"].as_str().unwrap());
+    assert_eq!(market.workspace.run_command(&anchored)["results"], stored_results);
     let path = market.workspace.get_path("proof.json");
     let text = fs::read_to_string(&path).unwrap();
     fs::write(&path, text.replace("\"recipient\":1", "\"recipient\":2")).unwrap();

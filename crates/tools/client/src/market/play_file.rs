@@ -106,6 +106,27 @@ impl Client {
         read.await
     }
 
+    /// Verifies `proof`, and returns one that `checkpoint` verifies offline at any later time.
+    pub async fn anchor_play_file(
+        &self,
+        proof: &PlayProofFile,
+        checkpoint: &Checkpoint,
+    ) -> Result<PlayProofFile, ClientError> {
+        proof.verify_contents(self.get_chain_id())?;
+        let height = proof.ancestor.header.height;
+        if checkpoint.history_hash.is_none() || checkpoint.height < height {
+            return Err(ClientError::CheckpointPrecedesBlock(height));
+        }
+        let read = self.endpoints.read_with_failover(|node| async move {
+            let root = self.fetch_checkpoint_root(node, checkpoint).await?;
+            self.fetch_history_entry(node, height, Some(root)).await
+        });
+        let mut file = PlayProofFile { certification: None, ..proof.clone() };
+        (file.history_root, file.ancestor.history) = read.await?;
+        file.verify_contents(file.chain_id)?;
+        Ok(file)
+    }
+
     /// Verifies a `proof` of any age against the current state. An old one needs an archive.
     pub async fn verify_play_file(
         &self,
