@@ -15,6 +15,8 @@ class Batch:
     entries: bytes
     check_height: int
     is_in_lane: bool
+    leaves_backlog: bool = False
+    """Whether it is the last batch of its segment, and has the backlog flag."""
 
 
 def read_integer(stream: BytesIO) -> int:
@@ -59,7 +61,8 @@ def read_segment(stream: BytesIO, segment: Json) -> list[Batch]:
         )
         stream.read(64)  # No block ID covers the signature.
         entries = read_entries(stream, sizes % 2**32, entries_hash)
-        batches.append(Batch(batch_id, entries, check_height, is_in_lane=True))
+        leaves_backlog = offset + 1 == segment["batch_count"] and sizes >= 2**63
+        batches.append(Batch(batch_id, entries, check_height, True, leaves_backlog))
     if batches[-1].id.hex() != segment["tip_id"]:
         raise ProofError(f"segment {segment} ends with batch {batches[-1].id.hex()}")
     return batches

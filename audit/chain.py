@@ -176,7 +176,9 @@ class Chain:
 
     def _verify_time(self, header: Json) -> BlockTime:
         rules, parent = self.ledger.time_rules, self.blocks[-1].time
-        time = rules.compute_block_time(parent, header)
+        body = bytes.fromhex(self._reference["bodies"][header["height"] - 1])
+        has_backlog = any(batch.leaves_backlog for batch in parse_body(header, body))
+        time = rules.compute_block_time(parent, header, has_backlog)
         description = f"block {header['height']} has {time} after {parent}"
         require_true(
             rules.is_timestamp_valid(parent, time.timestamp_ms),

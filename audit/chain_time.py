@@ -37,7 +37,7 @@ class TimeRules:
         is_above_minimum = timestamp_ms >= parent.confirmed_time_ms + self.interval_ms
         return is_above_minimum and not 0 < shortfall_ms <= self._threshold_ms
 
-    def compute_block_time(self, parent: BlockTime, header: Json) -> BlockTime:
+    def compute_block_time(self, parent: BlockTime, header: Json, has_backlog: bool) -> BlockTime:
         height, timestamp_ms, version = header["height"], header["timestamp_ms"], header["version"]
         if version < 4:
             return BlockTime(timestamp_ms, timestamp_ms, version)
@@ -53,7 +53,7 @@ class TimeRules:
             held_ms = min(unconfirmed_ms, self._max_key_age_ms // 2)
             jumps = [(height, held_ms)] if height > 1 and held_ms > self._threshold_ms else []
         is_gap = not -self._threshold_ms <= excess_ms <= self.close_tolerance_ms
-        is_congested = any(
+        is_congested = has_backlog or any(
             segment["term"]["lane"] >= 8 or 32 * segment["size_bytes"] > 3 * self._max_block_bytes
             for segment in header["lanes"]
         )

@@ -82,7 +82,11 @@ impl State {
             version,
             header.height,
             header.timestamp_ms,
-            &header.lanes,
+            dervanta_types::is_block_congested(
+                self.get_parameters(),
+                &header.lanes,
+                &block.lane_batches,
+            ),
         );
         let context = BlockContext {
             chain_id: self.chain_id,

@@ -104,7 +104,7 @@ impl LaneBatchHeader {
         self.payload.surcharge & !BACKLOG_FLAG
     }
 
-    /// Returns whether the producer states that entries wait for its lane. Only routing uses that.
+    /// Returns whether the producer states that entries wait for its lane.
     pub fn has_backlog(&self) -> bool {
         self.payload.surcharge & BACKLOG_FLAG != 0
     }

@@ -63,14 +63,14 @@ impl Runner {
         let mut time = ChainTime::default();
         // The first block counts as height 1, which confirms its timestamp.
         for (height, position) in (first_height.max(1)..=height.0).map(Height).zip(1..) {
-            let block = self.cluster.get_client(0).get_block(height).await?;
-            let header = block.header.context("the height is 0")?;
+            let Block { header, lane_batches, .. } =
+                self.cluster.get_client(0).get_block_body(height).await?.block;
             time = time.compute_next_time(
                 parameters,
                 ProtocolVersion::LATEST,
                 Height(position),
                 header.timestamp_ms,
-                &header.lanes,
+                is_block_congested(parameters, &header.lanes, &lane_batches),
             );
         }
         Ok(time.get_closing_time_ms())

@@ -19,6 +19,8 @@ pub struct TestChain {
     pub version: u32,
     /// Lane segments of the next blocks.
     pub segments: Vec<LaneSegment>,
+    /// The batches of `segments`, whose entries are not executed.
+    pub lane_batches: Vec<std::sync::Arc<LaneBatch>>,
     pub model: Model,
     /// Height `h` has index `h - 1`.
     pub receipt_roots: Vec<MerkleRoot>,
@@ -74,6 +76,7 @@ impl TestChain {
             ledger,
             version: PROTOCOL_VERSION,
             segments: Vec::new(),
+            lane_batches: Vec::new(),
             receipt_roots: Vec::new(),
         }
     }
@@ -93,7 +96,7 @@ impl TestChain {
             version,
             height,
             timestamp_ms,
-            &self.segments,
+            is_block_congested(&self.header.parameters, &self.segments, &self.lane_batches),
         );
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
@@ -124,6 +127,7 @@ impl TestChain {
                 randomness,
                 fee_recipient,
                 segments: self.segments.clone(),
+                batch_headers: self.lane_batches.iter().map(|batch| batch.header).collect(),
             },
             bodies.iter().map(|body| (Height(height.0 - 1), body)),
             &mut EmptyRegistry,

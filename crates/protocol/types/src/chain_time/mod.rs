@@ -3,11 +3,13 @@
 //! A pause of the chain and a wrong step of its clocks look the same, so the ledger does not judge
 //! a jump of the timestamp. It delays the irreversible effects, and lets a later block undo the jump.
 
+use std::sync::Arc;
+
 use dervanta_crypto::merkle::MerkleRoot;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ExtensionParameter, Height, LANE_COUNT, LaneSegment, MAX_SALE_DELAY_MS, Parameters,
+    ExtensionParameter, Height, LANE_COUNT, LaneBatch, LaneSegment, MAX_SALE_DELAY_MS, Parameters,
     ProtocolVersion, RootKind, StateStatement, StateSummary, compute_list_root,
 };
 
@@ -89,12 +91,18 @@ impl TimeDeferrals {
     }
 }
 
-/// Returns whether a block's `segments` show that entries are late: scheduled lanes have failed
-/// them, or a lane is full.
-fn is_congested(parameters: &Parameters, segments: &[LaneSegment]) -> bool {
+/// Returns whether a block's `segments` and their `batches` show that entries are late: scheduled
+/// lanes have failed them, a lane is full, or a producer has not drained its backlog.
+pub fn is_block_congested(
+    parameters: &Parameters,
+    segments: &[LaneSegment],
+    batches: &[Arc<LaneBatch>],
+) -> bool {
     let max_weight = u64::from(parameters.max_block_bytes) * 3 / (4 * LANE_COUNT as u64);
     (segments.iter())
         .any(|segment| segment.term.is_standby() || u64::from(segment.weight) > max_weight)
+        || (batches.chunk_by(|left, right| left.header.term == right.header.term))
+            .any(|chain| chain.last().is_some_and(|batch| batch.header.has_backlog()))
 }
 
 /// The timestamp, the confirmed time and the closing time of one block.
@@ -148,8 +156,8 @@ impl ChainTime {
         self.select_next_timestamp_ms(parameters, timestamp_ms) == timestamp_ms
     }
 
-    /// Returns the time of the next block, which has `version`, `height`, `timestamp_ms` and
-    /// `segments`.
+    /// Returns the time of the next block, which has `version`, `height` and `timestamp_ms`.
+    /// `is_congested` is its result of [`is_block_congested`].
     #[must_use]
     pub fn compute_next_time(
         &self,
@@ -157,7 +165,7 @@ impl ChainTime {
         version: ProtocolVersion,
         height: Height,
         timestamp_ms: u64,
-        segments: &[LaneSegment],
+        is_congested: bool,
     ) -> Self {
         if !version.has_confirmed_time() {
             return Self::new(timestamp_ms);
@@ -188,7 +196,6 @@ impl ChainTime {
         let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > threshold_ms;
         let parent_period = deferrals.grace_period.take().unwrap_or_default();
         let max_end_ms = timestamp_ms.saturating_add(CLOSING_GRACE_MS);
-        let is_congested = is_congested(parameters, segments);
         // The backlog of a pause can take longer than one grace period to drain.
         let is_draining = is_congested && timestamp_ms < parent_period.gap_end_ms;
         let [gap_end_ms, congestion_end_ms] = [

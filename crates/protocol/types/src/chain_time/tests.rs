@@ -13,6 +13,7 @@ struct TestChain {
     time: ChainTime,
     /// Those of the next block.
     segments: Vec<LaneSegment>,
+    batches: Vec<Arc<LaneBatch>>,
 }
 
 impl TestChain {
@@ -22,13 +23,13 @@ impl TestChain {
             .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, HOLD_LENGTH);
         let parameters = Parameters { extension, ..Parameters::default() };
         let time = ChainTime::from_deferrals(START_MS, TimeDeferrals::default());
-        Self { parameters, height: Height(1), time, segments: Vec::new() }
+        Self { parameters, height: Height(1), time, segments: Vec::new(), batches: Vec::new() }
     }
 
     /// Appends a block at `clock_ms`, and returns its timestamp, confirmed time and closing time.
     /// All are relative to `START_MS`.
     fn append_block(&mut self, clock_ms: u64) -> [u64; 3] {
-        let Self { parameters, height, time, segments } = self;
+        let Self { parameters, height, time, segments, batches } = self;
         let timestamp_ms = time.select_next_timestamp_ms(parameters, START_MS + clock_ms);
         assert!(time.permits_next_timestamp(parameters, timestamp_ms));
         *height = height.get_next();
@@ -37,7 +38,7 @@ impl TestChain {
             ProtocolVersion::V4,
             *height,
             timestamp_ms,
-            &std::mem::take(segments),
+            is_block_congested(parameters, &std::mem::take(segments), &std::mem::take(batches)),
         );
         assert!(next.get_confirmed_time_ms() >= time.get_confirmed_time_ms() + ROUND_MS);
         assert!(next.get_closing_time_ms() >= time.get_closing_time_ms());
@@ -193,25 +194,35 @@ fn extends_the_grace_period_of_a_gap_while_its_backlog_drains() {
     assert_eq!(list_closing_times_s(30, &segments), [0, 0, 0, 0, 50, 55]);
 }
 
-/// A segment does not state the backlog flags of its batches.
-#[test]
-#[should_panic(expected = "known issue: a backlog in light segments delays no close")]
-fn known_issue_backlog_of_slow_producers_does_not_delay_a_close() {
-    let create_segment = |lane| {
-        let payload = crate::Batch::from_entries(&[]);
-        let mut header = crate::LaneBatchHeader {
-            term: crate::TermId { lane, start_height: Height(1) },
-            sequence: 0,
-            previous_id: crate::LaneBatchId::ZERO,
-            check_height: Height(1),
-            payload: payload.compute_reference(),
-        };
-        header.set_backlog_flag();
-        let signature = dervanta_crypto::Ed25519Signature([0; 64]);
-        LaneSegment::from_batches(&[crate::LaneBatch { header, signature, payload }.into()])
-    };
+/// Returns the closing time of a block in which each lane has a light batch for each of `flags`.
+fn compute_closing_time_ms(flags: &[bool]) -> u64 {
     let mut chain = TestChain::new();
-    chain.segments = (0..LANE_COUNT as u32).filter_map(create_segment).collect();
-    let closing_time_ms = chain.append_block(ROUND_MS)[2];
-    assert!(closing_time_ms < ROUND_MS, "known issue: a backlog in light segments delays no close");
+    for lane in 0..LANE_COUNT as u32 {
+        let mut previous_id = crate::LaneBatchId::ZERO;
+        let batches = Vec::from_iter(flags.iter().zip(0..).map(|(&has_backlog, sequence)| {
+            let payload = crate::Batch::from_entries(&[]);
+            let mut header = crate::LaneBatchHeader {
+                term: crate::TermId { lane, start_height: Height(1) },
+                sequence,
+                previous_id,
+                check_height: Height(1),
+                payload: payload.compute_reference(),
+            };
+            if has_backlog {
+                header.set_backlog_flag();
+            }
+            previous_id = header.compute_id();
+            let signature = dervanta_crypto::Ed25519Signature([0; 64]);
+            Arc::new(LaneBatch { header, signature, payload })
+        }));
+        chain.segments.push(LaneSegment::from_batches(&batches).unwrap());
+        chain.batches.extend(batches);
+    }
+    chain.append_block(ROUND_MS)[2]
+}
+
+#[test]
+fn backlog_of_slow_producers_delays_a_close_unless_it_drains_within_the_block() {
+    let flags: [&[bool]; 4] = [&[true], &[false, true], &[true, false], &[false]];
+    assert_eq!(flags.map(compute_closing_time_ms), [0, 0, ROUND_MS, ROUND_MS]);
 }

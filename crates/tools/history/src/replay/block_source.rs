@@ -110,6 +110,7 @@ impl BlockVerifier {
             version: header.version,
             timestamp_ms: header.timestamp_ms,
             segments: header.lanes.clone(),
+            batch_headers: block.lane_batches.iter().map(|batch| batch.header).collect(),
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
             fee_recipient: *owner.ok_or(BlockError::UnknownProposer(header.proposer))?,
         })

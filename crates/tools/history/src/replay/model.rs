@@ -26,6 +26,8 @@ pub struct BlockInput {
     pub fee_recipient: AccountId,
     /// The header's lane segments.
     pub segments: Vec<LaneSegment>,
+    /// The headers of their batches.
+    pub batch_headers: Vec<LaneBatchHeader>,
 }
 
 /// A transaction that the model cannot execute.
@@ -213,6 +215,7 @@ impl Model {
             input.version,
             input.timestamp_ms,
             &input.segments,
+            &input.batch_headers,
         );
         self.accounts.begin_block();
         self.items.begin_block();

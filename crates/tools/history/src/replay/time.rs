@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_types::{Height, LaneSegment, Parameters};
+use dervanta_types::{Height, LaneBatchHeader, LaneSegment, Parameters};
 
 #[derive(Clone, Copy)]
 pub(super) struct BlockTimes {
@@ -82,6 +82,7 @@ impl Timeline {
         version: u32,
         timestamp_ms: u64,
         segments: &[LaneSegment],
+        batch_headers: &[LaneBatchHeader],
     ) {
         let parent = self.blocks[self.blocks.len() - 1];
         self.jumps_ms = self.compute_jumps(parameters, version, timestamp_ms);
@@ -90,7 +91,9 @@ impl Timeline {
         let tolerance_ms = compute_tolerance_ms(parameters);
         let is_congested = version >= 4
             && segments.iter().any(|segment| {
+                let last_header = batch_headers.iter().rfind(|header| header.term == segment.term);
                 segment.term.lane >= 8
+                    || last_header.is_some_and(|header| header.payload.surcharge >> 31 == 1)
                     || 32 * u64::from(segment.weight) > 3 * u64::from(parameters.max_block_bytes)
             });
         if is_congested || self.congestion_end_ms > timestamp_ms + 10_000 {

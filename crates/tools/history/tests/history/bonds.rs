@@ -60,6 +60,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
         let mut execution = model_state.begin_block(&context);
         let input = BlockInput {
             segments: Vec::new(),
+            batch_headers: Vec::new(),
             version: PROTOCOL_VERSION,
             timestamp_ms: 0,
             randomness,

@@ -108,6 +108,23 @@ fn agrees_with_ledger_on_every_reachable_failure() {
                     + u32::from(height % 17 == 0),
                 tip_id: LaneBatchId::ZERO,
             }];
+            let create_batch = |(sequence, has_backlog)| {
+                let payload = Batch::default();
+                let mut header = LaneBatchHeader {
+                    term: chain.segments[0].term,
+                    sequence,
+                    previous_id: LaneBatchId::ZERO,
+                    check_height: Height(0),
+                    payload: payload.compute_reference(),
+                };
+                if has_backlog {
+                    header.set_backlog_flag();
+                }
+                let signature = dervanta_crypto::Ed25519Signature([0; 64]);
+                LaneBatch { header, signature, payload }.into()
+            };
+            chain.lane_batches =
+                [(0, height % 5 == 0), (1, height % 37 == 0)].map(create_batch).into();
             for (_, receipt) in chain.execute_block(now_ms, &bodies).executions {
                 if let Outcome::Failed(failure) = receipt.outcome {
                     failures.insert(failure);
