@@ -2,6 +2,7 @@
 //!
 //! A queue at the uplink does not show its rate, since any burst causes one. The delivered rate is
 //! the uplink's only while the demand is continuous, so both must hold for the estimate to fall.
+//! The sockets of clients are not sampled, so their demand counts as continuous if the queue stands.
 
 use std::{mem::take, time::Duration};
 
@@ -15,6 +16,10 @@ const MIN_SAMPLE_BYTES: u64 = 4 << 10;
 /// Fewer links cannot distinguish the uplink from the peers.
 const MIN_LINK_COUNT: usize = 3;
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// A queue is *standing* once most links have had it in this many consecutive windows.
+const STANDING_WINDOW_COUNT: u32 = 4;
+/// While it stands, the uplink is measured again after this many windows.
+const RECHECK_WINDOW_COUNT: u32 = 20;
 /// The estimate rises only while most links have a lower queue delay.
 const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// 2 Mbit/s.
@@ -96,6 +101,8 @@ pub(crate) struct UplinkEstimator {
     /// The delivered rates of the last windows, newest first.
     delivered_rates: [u64; 4],
     was_saturated: bool,
+    /// Number of consecutive windows in which most links had a queue, and clients most bytes.
+    queued_window_count: u32,
     /// The rates of the bursts since the last saturation or fast burst, oldest first.
     burst_rates: Vec<u64>,
     /// Number of bursts since the start or the last saturation.
@@ -120,6 +127,7 @@ impl UplinkEstimator {
             samples: Vec::new(),
             delivered_rates: [0; _],
             was_saturated: false,
+            queued_window_count: 0,
             burst_rates: Vec::new(),
             burst_count: 0,
             is_fast: false,
@@ -195,9 +203,19 @@ impl UplinkEstimator {
         }
         let used_rate =
             if rate < DEFAULT_UPLINK_BYTES_PER_SECOND { rate / 3 } else { rate * 2 / 3 };
+        let has_client_queue = total_bytes > 2 * sent_bytes
+            && holds_for_most(|link| link.queue_delay >= CONGESTED_QUEUE_DELAY);
+        self.queued_window_count = if has_client_queue { self.queued_window_count + 1 } else { 0 };
         if is_saturated && self.was_saturated {
             self.bytes_per_second = delivered_rate.midpoint(self.delivered_rates[1]);
-            (self.burst_rates, self.burst_count, self.is_fast) = (Vec::new(), 0, false);
+            self.restart_bursts();
+        } else if self.queued_window_count % RECHECK_WINDOW_COUNT == STANDING_WINDOW_COUNT {
+            // No burst is sent at such a load, and losses show that the queue overflows.
+            if delivered_rate > rate / 2 && holds_for_most(|link| link.has_retransmitted) {
+                self.bytes_per_second =
+                    rate.min(self.delivered_rates.into_iter().fold(0, u64::max));
+            }
+            self.restart_bursts();
         } else if !is_saturated
             && delivered_rate >= used_rate
             && holds_for_most(|link| link.queue_delay < IDLE_QUEUE_DELAY)
@@ -205,6 +223,10 @@ impl UplinkEstimator {
             self.bytes_per_second = rate + rate / 8;
         }
         self.was_saturated = is_saturated;
+    }
+
+    fn restart_bursts(&mut self) {
+        (self.burst_rates, self.burst_count, self.is_fast) = (Vec::new(), 0, false);
     }
 
     /// Returns the least time between two bursts, or `None` while none is useful.
@@ -334,30 +356,42 @@ mod tests {
         assert_eq!(rates, [34, 14, 4]);
     }
 
-    /// Every link has a queue, but its socket takes the little that peers are sent.
-    #[test]
-    #[should_panic(expected = "known issue: responses exceed a slowed uplink")]
-    fn known_issue_slowed_uplink_is_unnoticed_if_only_responses_fill_it() {
+    /// Returns the spare rate of a fast uplink after 30 s in which it has `capacity` and delivers
+    /// `client_rate` to clients. Every link has a queue, but its socket takes what peers are sent.
+    fn run_client_load(client_rate: u64, capacity: u64, has_retransmitted: bool) -> Option<u64> {
         let mut estimator = UplinkEstimator::new(Instant::now());
         estimator.add_burst(100 * MBIT);
         let sample = LinkSample {
             sent_bytes: 6 * MBIT / 24,
             is_backlogged: false,
-            has_retransmitted: true,
+            has_retransmitted,
             queue_delay: Duration::from_millis(90),
         };
         for _ in 0..60 {
-            estimator.client_bytes = 24 * MBIT / 2;
+            estimator.client_bytes = client_rate / 2;
             add_window(&mut estimator, [sample; 12]);
             if estimator.get_burst_interval(estimator.window_start).is_some() {
-                estimator.add_burst(30 * MBIT);
+                estimator.add_burst(capacity);
             }
         }
-        let spare_rate = estimator.compute_spare_rate(estimator.window_start, 0);
-        assert!(
-            spare_rate.is_some_and(|rate| rate <= 30 * MBIT),
-            "known issue: responses exceed a slowed uplink"
-        );
+        estimator.compute_spare_rate(estimator.window_start, 0)
+    }
+
+    #[test]
+    fn slowed_uplink_is_noticed_if_only_responses_fill_it() {
+        for capacity in [15, 30, 70].map(|rate| rate * MBIT) {
+            let spare_rate = run_client_load(capacity - 6 * MBIT, capacity, true);
+            assert!(
+                spare_rate.is_some_and(|rate| rate <= capacity),
+                "{spare_rate:?} of {capacity}"
+            );
+        }
+    }
+
+    #[test]
+    fn bursts_of_responses_do_not_lower_the_estimate() {
+        assert_eq!(run_client_load(24 * MBIT, 100 * MBIT, true), Some(86 * MBIT));
+        assert_eq!(run_client_load(54 * MBIT, 100 * MBIT, false), Some(86 * MBIT));
     }
 
     #[test]
