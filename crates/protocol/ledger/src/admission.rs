@@ -95,19 +95,25 @@ impl Ledger {
     ) -> Result<Charge, Refusal> {
         let body = &transaction.body;
         let time_ms = now_ms.saturating_sub(parameters.get_close_tolerance_ms() / 2);
+        if let Some((close_time_ms, draw)) = self.find_first_close(body)
+            && close_time_ms < time_ms
+        {
+            return Err(Refusal::DrawClosed { draw, close_time_ms });
+        }
+        let charge = self.check_transaction(parameters, id, transaction)?;
+        self.check_grant(body, now_ms).map(|()| charge)
+    }
+
+    /// Returns the earliest `close_time_ms` among the draws whose tickets `body` buys, with its draw.
+    pub fn find_first_close(&self, body: &TransactionBody) -> Option<(u64, DrawId)> {
         // A reference names a draw that does not exist yet.
         let entries = body.get_group_operations().iter().filter(|entry| entry.reference_mask == 0);
         let operations =
             std::iter::once(&body.operation).chain(entries.map(|entry| &entry.operation));
-        for (draw, _) in operations.filter_map(Operation::get_purchase) {
-            let Ok(stored_draw) = self.draws.get_draw(draw) else { continue };
-            let close_time_ms = stored_draw.record.terms.close_time_ms;
-            if close_time_ms < time_ms {
-                return Err(Refusal::DrawClosed { draw, close_time_ms });
-            }
-        }
-        let charge = self.check_transaction(parameters, id, transaction)?;
-        self.check_grant(body, now_ms).map(|()| charge)
+        let closes = operations.filter_map(Operation::get_purchase).filter_map(|(draw, _)| {
+            Some((self.draws.get_draw(draw).ok()?.record.terms.close_time_ms, draw))
+        });
+        closes.min()
     }
 
     /// Returns what `body` uses in the next block, which has `version`.

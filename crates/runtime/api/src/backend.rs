@@ -296,6 +296,10 @@ pub trait TransactionService: Send + Sync {
         transactions: &[EncodedTransaction],
         access: Access,
     ) -> ReadResult<SubmitResponse>;
+
+    /// Returns, for each of `transactions`, whether it buys tickets of a draw that is about to close.
+    /// It verifies nothing, and does not block.
+    fn flag_urgent_purchases(&self, transactions: &[EncodedTransaction]) -> Vec<bool>;
 }
 
 /// How a record is read.

@@ -6,6 +6,7 @@ use std::time::Instant;
 use axum::body::Bytes;
 use axum::extract::State;
 use dervanta_types::api::{ApiError, EncodedTransaction, ErrorCode, SubmitResponse};
+use parking_lot::Mutex;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::blocking_pools::BlockingPools;
@@ -13,7 +14,7 @@ use crate::error::{HttpError, HttpResult};
 use crate::event_source::EventSource;
 use crate::quota::{Connection, Permit, Pool, QuotaError, Resource};
 use crate::response_pacer::ResponsePacer;
-use crate::submission_rate::SubmissionRate;
+use crate::submission_filter::SubmissionFilter;
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
 /// A message can quote the request, with escapes that multiply its size.
@@ -37,7 +38,7 @@ pub(crate) struct Context {
     pub document: OnceLock<Bytes>,
     pub pacer: Option<Arc<ResponsePacer>>,
     pub pools: BlockingPools,
-    pub submission_rate: SubmissionRate,
+    pub submission_filter: Mutex<SubmissionFilter>,
 }
 
 impl Context {
@@ -51,7 +52,7 @@ impl Context {
             document: OnceLock::new(),
             pacer: limits.uplink.clone().map(ResponsePacer::new),
             pools: BlockingPools::new(limits.max_replay_read_count)?,
-            submission_rate: SubmissionRate::new(Instant::now()),
+            submission_filter: SubmissionFilter::new(Instant::now()).into(),
             backend: Arc::new(backend),
             index,
             limits,
@@ -176,7 +177,6 @@ impl Context {
         transactions: Arc<[EncodedTransaction]>,
     ) -> HttpResult<SubmitResponse> {
         let _permit = self.reserve_quota(Resource::QueuedTransactions, transactions.len())?;
-        self.submission_rate.record_transactions(transactions.len(), Instant::now());
         let submit = move |backend: &Backend, access| {
             backend.transactions.submit_transactions(&transactions, access)
         };

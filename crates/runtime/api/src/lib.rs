@@ -20,7 +20,7 @@ mod response_pacer;
 mod routes;
 mod server;
 mod shedding;
-mod submission_rate;
+mod submission_filter;
 mod thread_activity;
 mod wait;
 

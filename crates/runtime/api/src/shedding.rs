@@ -3,41 +3,85 @@
 //! Each admitted transaction causes more work than its submission: polls, and a receipt. A node that
 //! queued submissions would finish that work only for clients that have timed out and sent again.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::FromRequestParts;
-use axum::http::request::Parts;
-use dervanta_types::api::ErrorCode;
+use dervanta_types::api::{
+    EncodedTransaction, ErrorCode, SubmitResponse, SubmitResult, TransactionStatus,
+};
 
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::quota::Pool;
+use crate::submission_filter::{Pressure, Selection};
 
 /// The polls of a block end at once, so their reads and responses may wait this many times as long.
 const READ_DELAY_FACTOR: u32 = 2;
 const RESPONSE_DELAY_FACTOR: u32 = 5;
 
-/// Extracted before a submission's body, so that a refusal costs no parsing.
-pub(crate) struct SpareCapacity;
-
-impl FromRequestParts<Arc<Context>> for SpareCapacity {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(_: &mut Parts, context: &Arc<Context>) -> HttpResult<Self> {
-        let check_delay = |resource: &str, delay: Duration, factor: u32| {
-            if delay <= factor * context.limits.max_queue_delay {
-                return Ok(Self);
-            }
-            let message = format!("earlier requests wait {} ms for {resource}", delay.as_millis());
-            Err(context.create_error(ErrorCode::Overloaded, message))
+impl Context {
+    /// Submits those of `transactions` for which the node has capacity, and refuses the others.
+    pub async fn submit_within_capacity(
+        &self,
+        transactions: Vec<EncodedTransaction>,
+        is_retry: bool,
+    ) -> HttpResult<SubmitResponse> {
+        let [check_delay, read_delay] =
+            [Pool::Admission, Pool::MemoryRead].map(|pool| self.pools.get_queue_delay(pool));
+        let response_delay =
+            self.pacer.as_ref().map(|pacer| pacer.estimate_delay()).unwrap_or_default();
+        let compute_pressure =
+            |delay: Duration| delay.div_duration_f64(self.limits.max_queue_delay);
+        let pressure = Pressure {
+            cpu: compute_pressure(check_delay.max(read_delay / READ_DELAY_FACTOR)),
+            uplink: compute_pressure(response_delay / RESPONSE_DELAY_FACTOR),
         };
-        let (pools, pacer) = (&context.pools, context.pacer.as_ref());
-        if context.submission_rate.exceeds_minimum(Instant::now()) {
-            check_delay("their signature checks", pools.get_queue_delay(Pool::Admission), 1)?;
-            check_delay("their reads", pools.get_queue_delay(Pool::MemoryRead), READ_DELAY_FACTOR)?;
+        let (is_retry, selection) = {
+            let mut filter = self.submission_filter.lock();
+            let is_retry = filter.record_request(&transactions) || is_retry;
+            (
+                is_retry,
+                filter.select_transactions(transactions.len(), is_retry, pressure, Instant::now()),
+            )
+        };
+        if selection == Selection::All {
+            return self.submit_transactions(transactions.into()).await;
         }
-        let response_delay = pacer.map(|pacer| pacer.estimate_delay()).unwrap_or_default();
-        check_delay("the node's uplink", response_delay, RESPONSE_DELAY_FACTOR)
+        let message = if pressure.uplink > 1.0 {
+            format!("earlier requests wait {} ms for the uplink", response_delay.as_millis())
+        } else if is_retry {
+            "retries exceed the node's spare capacity".to_owned()
+        } else {
+            format!(
+                "earlier requests wait {} ms for a thread",
+                check_delay.max(read_delay).as_millis()
+            )
+        };
+        let error = self.create_error(ErrorCode::Overloaded, message);
+        if selection == Selection::Nothing {
+            return Err(error);
+        }
+        self.submit_urgent_purchases(transactions, error).await
+    }
+
+    /// Refuses the other `transactions` with `error`.
+    async fn submit_urgent_purchases(
+        &self,
+        transactions: Vec<EncodedTransaction>,
+        error: HttpError,
+    ) -> HttpResult<SubmitResponse> {
+        let flags = self.backend.transactions.flag_urgent_purchases(&transactions);
+        if !flags.contains(&true) {
+            return Err(error);
+        }
+        let purchases = transactions.into_iter().zip(&flags).filter(|(_, is_urgent)| **is_urgent);
+        let purchases = purchases.map(|(purchase, _)| purchase).collect();
+        let SubmitResponse { height, results } = self.submit_transactions(purchases).await?;
+        let refusal =
+            SubmitResult { id: None, status: TransactionStatus::Refused, error: Some(error.0) };
+        let mut results = results.into_iter();
+        let results = flags.iter().map(|is_urgent| {
+            is_urgent.then(|| results.next()).flatten().unwrap_or_else(|| refusal.clone())
+        });
+        Ok(SubmitResponse { height, results: results.collect() })
     }
 }

@@ -376,6 +376,10 @@ impl HistorySource for FaultyBackend {
 }
 
 impl TransactionService for FaultyBackend {
+    fn flag_urgent_purchases(&self, transactions: &[EncodedTransaction]) -> Vec<bool> {
+        self.backend.transactions.flag_urgent_purchases(transactions)
+    }
+
     fn read_receipts(
         &self,
         queries: &[ReceiptQuery],

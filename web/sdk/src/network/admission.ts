@@ -40,9 +40,11 @@ export async function submitBatch(
   transactions: Hex[],
   verifiedHeight: number,
   signal: AbortSignal,
+  isRetry = false,
 ): Promise<Admission[]> {
   try {
-    const request = { path: 'transactions', body: { transactions } };
+    const query = isRetry ? { retry: true } : {};
+    const request = { path: 'transactions', query, body: { transactions } };
     const { height, results } = await node.fetchJson(SUBMIT_RESPONSE, request, signal);
     checkEntryCount(transactions.length, results.length);
     if (height + MAX_LAG_BLOCK_COUNT < verifiedHeight) {

@@ -134,7 +134,8 @@ export class Attempt {
     const [{ view, endpoints }, { node, entries }] = [this.owner.context, this];
     this.#submitTimeMs = performance.now();
     const transactions = entries.map((entry) => entry.bytes);
-    const admissions = await submitBatch(node, transactions, view.highestHeight, signal);
+    const isRetry = entries.every((entry) => entry.isThrottled);
+    const admissions = await submitBatch(node, transactions, view.highestHeight, signal, isRetry);
     this.#isAnswered = true;
     const [refusedEntries, overloadedEntries]: [Entry[], Entry[]] = [[], []];
     let claimsOutcome = false;

@@ -15,7 +15,6 @@ use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
 use crate::response_pacer::HasEffect;
-use crate::shedding::SpareCapacity;
 
 pub(super) fn build_transaction_router() -> ApiRouter {
     ApiRouter::new()
@@ -49,6 +48,15 @@ impl ToSchema for SubmitBody {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SubmitOptions {
+    /// States that several nodes have refused the transactions as `overloaded`. A node that is short
+    /// of CPU or upload then prefers new transactions.
+    #[serde(default)]
+    retry: bool,
+}
+
 /// Submits signed transactions.
 ///
 /// Sending the same bytes again, to any node, is harmless. If every transaction is refused with the
@@ -57,12 +65,13 @@ impl ToSchema for SubmitBody {
     post,
     path = "/v1/transactions",
     tag = "transactions",
+    params(SubmitOptions),
     request_body = SubmitBody,
     responses((status = 200, body = SubmitResponse), SubmitErrors)
 )]
 async fn submit_transactions(
     State(context): ContextState,
-    _: SpareCapacity,
+    QueryValue(options): QueryValue<SubmitOptions>,
     JsonBody(body, _permit): JsonBody<SubmitBody>,
 ) -> HttpResult<(Extension<HasEffect>, Json<SubmitResponse>)> {
     let transactions = match (body.transaction, body.transactions) {
@@ -74,7 +83,7 @@ async fn submit_transactions(
         }
     };
     check_count(&context, "transaction count", transactions.len(), MAX_REQUEST_ENTRY_COUNT)?;
-    let response = context.submit_transactions(transactions.into()).await?;
+    let response = context.submit_within_capacity(transactions, options.retry).await?;
     let mut codes = response.results.iter().map(|result| Some(result.error.as_ref()?.code));
     match response.results.first().and_then(|result| result.error.as_ref()) {
         Some(error) if codes.all(|code| code == Some(error.code)) => Err(HttpError(error.clone())),

@@ -1,14 +1,32 @@
-//! The refusal of transactions for which the lanes have no capacity.
+//! The refusal of transactions for which the lanes have no capacity, and the exceptions to shedding.
 
 use std::sync::atomic::Ordering;
 
 use dervanta_lanes::AdmissionLimit;
-use dervanta_types::Transaction;
-use dervanta_types::api::{ApiError, ErrorCode};
+use dervanta_types::api::{ApiError, EncodedTransaction, ErrorCode};
+use dervanta_types::{MAX_TRANSACTION_BYTES, Transaction};
 
 use super::Mempool;
 
+/// A refused purchase is sent again after 1 to 2 s, so one with less time left may miss its draw.
+const URGENT_PERIOD_MS: u64 = 4000;
+
 impl Mempool {
+    /// Returns, for each of `transactions`, whether it buys tickets of a draw that is about to close.
+    pub(crate) fn flag_urgent_purchases(&self, transactions: &[EncodedTransaction]) -> Vec<bool> {
+        let (state, now_ms) = (self.head.read_state(), self.head.get_clock().get_unix_time_ms());
+        let start_ms = now_ms.saturating_sub(state.get_parameters().get_close_tolerance_ms() / 2);
+        let is_urgent = |encoded: &EncodedTransaction| {
+            let bytes = Some(&encoded.0).filter(|bytes| bytes.len() <= MAX_TRANSACTION_BYTES);
+            let transaction = bytes.and_then(|bytes| Transaction::from_bytes(bytes).ok());
+            let close = transaction.and_then(|held| state.ledger.find_first_close(&held.body));
+            close.is_some_and(|(time_ms, _)| {
+                (start_ms..=now_ms + URGENT_PERIOD_MS).contains(&time_ms)
+            })
+        };
+        transactions.iter().map(is_urgent).collect()
+    }
+
     /// Replaces what admission may accept. `None` means that there is no overload.
     pub fn set_admission_limit(&self, limit: Option<AdmissionLimit>) {
         *self.admission_limit.lock() = limit;

@@ -140,6 +140,10 @@ impl TransactionService for ProofService {
         })?;
         Ok(SubmitResponse { height, results })
     }
+
+    fn flag_urgent_purchases(&self, transactions: &[EncodedTransaction]) -> Vec<bool> {
+        self.mempool.flag_urgent_purchases(transactions)
+    }
 }
 
 impl ProofService {

@@ -134,8 +134,7 @@ async fn refuses_a_high_load_while_earlier_submissions_wait_for_a_thread() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: retries exclude a new transaction")]
-async fn known_issue_retries_of_a_backlog_exclude_new_transactions() {
+async fn retries_of_a_backlog_exclude_no_new_transaction() {
     let mut fixture = Fixture::new();
     fixture.limits.max_queued_transaction_count = 1_000_000;
     let node = fixture.start_node().await;
@@ -149,11 +148,7 @@ async fn known_issue_retries_of_a_backlog_exclude_new_transactions() {
         submissions.spawn(async move { api.submit_transactions(&[transaction]).await });
         tokio::time::sleep(Duration::from_millis(20)).await;
         let error = submissions.try_join_next().and_then(|result| result.unwrap().err());
-        assert_ne!(
-            error,
-            Some((429, Overloaded)),
-            "known issue: retries exclude a new transaction"
-        );
+        assert_ne!(error, Some((429, Overloaded)));
     }
 }
 

@@ -37,6 +37,7 @@ const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
 const MAX_OUTDATED_ERROR_COUNT: usize = 16;
 /// The only route that is not a read.
 const SUBMISSION_PATH: &str = "/v1/transactions";
+const RETRY_PATH: &str = "/v1/transactions?retry=true";
 
 /// One completed HTTP request.
 #[derive(Debug, Clone)]
@@ -243,7 +244,9 @@ impl NodeClient {
         let known_height = Height(self.highest_height.load(Relaxed));
         for _ in 0..MAX_OUTDATED_ERROR_COUNT {
             match send().await {
-                Err(error) if path != SUBMISSION_PATH && is_outdated(&error, known_height) => {}
+                Err(error)
+                    if ![SUBMISSION_PATH, RETRY_PATH].contains(&path)
+                        && is_outdated(&error, known_height) => {}
                 result => return result,
             }
         }

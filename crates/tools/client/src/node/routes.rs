@@ -223,6 +223,14 @@ impl NodeClient {
         self.post_json(SUBMISSION_PATH, request, Duration::ZERO).await
     }
 
+    /// `POST /v1/transactions?retry=true`
+    pub(crate) async fn retry_transactions(
+        &self,
+        request: &SubmitRequest,
+    ) -> Result<SubmitResponse, NodeError> {
+        self.post_json(super::RETRY_PATH, request, Duration::ZERO).await
+    }
+
     /// `GET /v1/receipts/{id}`
     pub(crate) async fn get_receipt(
         &self,

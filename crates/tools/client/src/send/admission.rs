@@ -86,11 +86,16 @@ pub(super) fn is_overload(error: &NodeError) -> bool {
 pub(super) async fn submit_batch(
     node: &NodeClient,
     transactions: Vec<EncodedTransaction>,
+    is_retry: bool,
     verified_height: Height,
 ) -> Submission {
     let transaction_count = transactions.len();
     let request = SubmitRequest { transactions };
-    let response = node.submit_transactions(&request).await.and_then(|response| {
+    let response = match is_retry {
+        true => node.retry_transactions(&request).await,
+        false => node.submit_transactions(&request).await,
+    };
+    let response = response.and_then(|response| {
         check_entry_count(transaction_count, response.results.len())?;
         match response.height {
             height if height.0.saturating_add(MAX_LAG_BLOCK_COUNT) < verified_height.0 => {

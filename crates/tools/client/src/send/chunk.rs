@@ -148,7 +148,10 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             entry_indices.iter().map(|&index| self.entries[index].transaction.into()).collect();
         let busy_indices: Vec<_> = self.attempts.iter().map(|value| value.endpoint_index).collect();
         let target = self.rotation.schedule_attempt(&busy_indices);
-        self.attempts.push(Attempt::new(self.client, target, entry_indices, transactions, permit));
+        let is_throttled = entry_indices.iter().all(|&index| self.entries[index].is_throttled());
+        let attempt =
+            Attempt::new(self.client, target, entry_indices, transactions, is_throttled, permit);
+        self.attempts.push(attempt);
         true
     }
 
