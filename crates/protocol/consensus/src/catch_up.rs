@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_transfer::{
-    BlockFetcher, BlockOutline, BlockPiece, FinalityVerdict, OutlineVerifier, SourcePeer,
+    BlockFetcher, BlockOutline, BlockPiece, FinalityVerdict, MAX_HEIGHT_COUNT, OutlineVerifier,
+    SourcePeer,
 };
 use dervanta_types::{ChainId, FinalBlock, Height, LaneBatch, LaneBatchHeader, ValidatorId};
 
 use crate::environment::Environment;
 use crate::lane_store::LaneStore;
-use crate::{HeightContext, Message, Status};
+use crate::{HeightContext, Message};
 
 /// A peer's unverified statement that it holds final blocks.
 struct Claim {
@@ -62,13 +63,15 @@ pub(crate) struct CatchUp {
     claims: BTreeMap<ValidatorId, Claim>,
     fetcher: BlockFetcher,
     proven_height: Height,
+    /// The height of the last block that was fetched.
+    fetched_height: Option<Height>,
 }
 
 impl CatchUp {
     pub fn new(env: &Environment, seed: Hash) -> Self {
         let seed = Sampler::new(seed).sample_below(u64::MAX);
         let fetcher = BlockFetcher::new(env.timing.network_delay, seed);
-        Self { claims: BTreeMap::new(), fetcher, proven_height: Height(0) }
+        Self { claims: BTreeMap::new(), fetcher, proven_height: Height(0), fetched_height: None }
     }
 
     /// Returns the highest height of an outline that was verified since the last call.
@@ -76,22 +79,39 @@ impl CatchUp {
         std::mem::take(&mut self.proven_height)
     }
 
-    /// Records that `peer` is above `local_height`.
+    /// Records that `peer` holds the blocks of `heights`, which end above `local_height`.
     pub fn record_claim(
         &mut self,
         env: &Environment,
         peer: ValidatorId,
-        status: &Status,
+        heights: Range<Height>,
         local_height: Height,
     ) {
-        // A peer that is one height ahead has usually just finished what this node is about to.
-        let is_near = status.height == local_height.get_next();
+        // A peer that is one height ahead has usually just finished what this node is about to,
+        // unless this node has fetched the parent, and so lacks the height's batches.
+        let is_near = heights.end == local_height.get_next()
+            && self.fetched_height.is_none_or(|height| height.get_next() < local_height);
         let delay = if is_near { 2 * env.timing.network_delay } else { Duration::ZERO };
         let earlier_time = self.claims.get(&peer).map_or(Duration::MAX, |claim| claim.request_time);
         let request_time = earlier_time.min(env.clock.get_time() + delay);
         let is_solicited = env.is_neighbour(peer) || env.sources.contains_peer(peer);
-        let heights = status.oldest_height..status.height;
         self.claims.insert(peer, Claim { is_solicited, heights, request_time });
+    }
+
+    /// Records a message that `peer` can send only at `peer_height`. No peer has pruned its newest blocks.
+    pub fn record_implied_claim(
+        &mut self,
+        env: &Environment,
+        peer: ValidatorId,
+        peer_height: Height,
+        local_height: Height,
+    ) {
+        let heights = match self.claims.get(&peer) {
+            Some(claim) if claim.heights.end >= peer_height => return,
+            Some(claim) => claim.heights.start..peer_height,
+            None => Height(peer_height.0.saturating_sub(MAX_HEIGHT_COUNT as u64))..peer_height,
+        };
+        self.record_claim(env, peer, heights, local_height);
     }
 
     pub fn has_claims(&self) -> bool {
@@ -127,7 +147,8 @@ impl CatchUp {
         for (peer, cause) in self.fetcher.verify_outlines(&mut verifier) {
             env.ban_peer(peer, cause);
         }
-        self.fetcher.take_block(context.get_height())
+        let height = context.get_height();
+        self.fetcher.take_block(height).inspect(|_| self.fetched_height = Some(height))
     }
 
     pub fn start_height(&mut self, height: Height) {

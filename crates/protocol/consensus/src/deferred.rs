@@ -1,9 +1,9 @@
-//! Messages that arrive just before the height, beacon or view that they belong to.
+//! Messages that arrive before the height, beacon or view that they belong to.
 
 use std::collections::BTreeMap;
 
-use dervanta_types::ValidatorId;
 use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::{Height, ValidatorId};
 
 use crate::Message;
 
@@ -19,11 +19,15 @@ pub(crate) struct DeferredMessages {
     messages: Vec<(ValidatorId, Message)>,
     peer_bytes: BTreeMap<ValidatorId, usize>,
     total_bytes: usize,
+    /// Each neighbour's messages of its two newest heights above the next. With them, a node that has
+    /// caught up joins the height in progress without a repair.
+    distant_messages: BTreeMap<(Height, ValidatorId), (Vec<Message>, usize)>,
+    newest_heights: BTreeMap<ValidatorId, Height>,
 }
 
 impl DeferredMessages {
     pub fn defer_message(&mut self, peer: ValidatorId, message: Message) {
-        let size_bytes = size_of::<Message>() + get_encoded_size(&message);
+        let size_bytes = get_size_bytes(&message);
         let peer_bytes = self.peer_bytes.entry(peer).or_default();
         let is_full = self.total_bytes + size_bytes > MAX_TOTAL_BYTES;
         let max_peer_bytes = if is_full { GUARANTEED_PEER_BYTES } else { MAX_PEER_BYTES };
@@ -34,19 +38,76 @@ impl DeferredMessages {
         }
     }
 
-    /// Removes and returns all messages, in order of arrival.
-    pub fn take_messages(&mut self) -> Vec<(ValidatorId, Message)> {
-        std::mem::take(self).messages
+    /// Keeps a `message` of `neighbour` for a `height` that is above the next.
+    pub fn defer_distant_message(
+        &mut self,
+        neighbour: ValidatorId,
+        height: Height,
+        message: Message,
+    ) {
+        let newest_height = self.newest_heights.entry(neighbour).or_insert(height);
+        let held_heights = [newest_height.0.saturating_sub(1), newest_height.0];
+        *newest_height = height.max(*newest_height);
+        let is_old = |height: &u64| newest_height.0 - height > 1;
+        for old_height in held_heights.into_iter().filter(is_old) {
+            self.distant_messages.remove(&(Height(old_height), neighbour));
+        }
+        if !is_old(&height.0) {
+            let (messages, total_bytes) =
+                self.distant_messages.entry((height, neighbour)).or_default();
+            *total_bytes += get_size_bytes(&message);
+            if *total_bytes <= MAX_PEER_BYTES / 2 {
+                messages.push(message);
+            }
+        }
     }
+
+    /// Makes the distant messages of `height` and of the next available to [`Self::take_messages`].
+    pub fn start_height(&mut self, height: Height, is_neighbour: impl Fn(ValidatorId) -> bool) {
+        let next_height = height.get_next();
+        self.newest_heights.retain(|&peer, newest| *newest > next_height && is_neighbour(peer));
+        let released = (self.distant_messages).extract_if(.., |&(held_height, peer), _| {
+            held_height <= next_height || !is_neighbour(peer)
+        });
+        for ((_, peer), (messages, _)) in released {
+            self.messages.extend(messages.into_iter().map(|message| (peer, message)));
+        }
+    }
+
+    /// Removes and returns all but the distant messages, in order of arrival.
+    pub fn take_messages(&mut self) -> Vec<(ValidatorId, Message)> {
+        (self.peer_bytes, self.total_bytes) = Default::default();
+        std::mem::take(&mut self.messages)
+    }
+}
+
+fn get_size_bytes(message: &Message) -> usize {
+    size_of::<Message>() + get_encoded_size(message)
 }
 
 #[cfg(test)]
 mod tests {
     use dervanta_crypto::BlsSignature;
-    use dervanta_types::Height;
 
     use super::*;
     use crate::Subject;
+
+    #[test]
+    fn keeps_a_bounded_part_of_the_two_newest_distant_heights() {
+        let create_share = |height| Message::Share(Subject::Beacon(height), BlsSignature([0; 48]));
+        let (mut deferred, peer) = (DeferredMessages::default(), ValidatorId(0));
+        for height in [5, 6, 9, 10, 7].map(Height) {
+            deferred.defer_distant_message(peer, height, create_share(height));
+        }
+        assert_eq!(deferred.take_messages(), []);
+        deferred.start_height(Height(8), |_| true);
+        assert_eq!(deferred.take_messages(), [(peer, create_share(Height(9)))]);
+        (0..1000).for_each(|_| {
+            deferred.defer_distant_message(peer, Height(10), create_share(Height(10)))
+        });
+        deferred.start_height(Height(9), |_| true);
+        assert!((2..500).contains(&deferred.take_messages().len()));
+    }
 
     #[test]
     fn keeps_a_share_after_other_peers_fill_the_buffer() {

@@ -58,7 +58,12 @@ pub(crate) fn check_ticket(
     } else {
         env.get_time() - env.tip_time
     };
-    let max_delay = height_duration.max(env.limits.round_interval) + env.limits.delay;
+    // A node that executes blocks faster than they are made has not seen how long their heights took.
+    let max_delay = if env.parent_duration < env.limits.round_interval / 2 {
+        Duration::MAX
+    } else {
+        height_duration.max(env.limits.round_interval) + env.limits.delay
+    };
     let held_ids = env.ticket_times.keys().filter(|held| held.start_height == id.start_height);
     if env.ticket_times.contains_key(&id)
         || id.start_height.0.abs_diff(env.tip.height.0) > max_distance as u64

@@ -17,6 +17,7 @@ use crate::survey::{Candidate, Survey};
 const SCHEDULER_CONFIG: SchedulerConfig = SchedulerConfig {
     initial_timeout: Duration::from_secs(15),
     min_timeout: Duration::from_secs(1),
+    min_early_timeout: Duration::MAX,
     max_timeout: Duration::from_secs(60),
     target_latency: Duration::from_secs(8),
     initial_window: 10,

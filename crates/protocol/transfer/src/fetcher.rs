@@ -70,6 +70,7 @@ impl BlockFetcher {
         let config = SchedulerConfig {
             initial_timeout: 2 * round_trip,
             min_timeout: round_trip,
+            min_early_timeout: round_trip / 3,
             max_timeout: 6 * round_trip,
             target_latency: round_trip,
             initial_window: 8,

@@ -14,6 +14,8 @@ const LATENCY_SAMPLE_COUNT: usize = 15;
 const TIMEOUT_FACTOR: u32 = 3;
 /// With two requests, one peer that stalls does not look like a dead link.
 const MIN_WINDOW: usize = 2;
+/// This many unanswered requests do not fill a downlink.
+const MAX_IDLE_REQUEST_COUNT: usize = 3;
 /// Open requests at a peer whose last request succeeded, and at any other.
 const PROVEN_PEER_WINDOW: u32 = 4;
 const UNPROVEN_PEER_WINDOW: u32 = 2;
@@ -28,6 +30,9 @@ pub struct SchedulerConfig {
     pub initial_timeout: Duration,
     /// The least timeout.
     pub min_timeout: Duration,
+    /// The least timeout of a request for which the downlink cannot explain a delay: a later one has
+    /// been answered, or few are open. It has no effect above the other requests' timeout.
+    pub min_early_timeout: Duration,
     /// The greatest timeout.
     pub max_timeout: Duration,
     /// A faster response allows one more open request, and a slower one up to one fewer.
@@ -79,6 +84,8 @@ pub struct Scheduler<Key> {
     latencies: VecDeque<Duration>,
     median_latency: Duration,
     timeout: Duration,
+    /// The send time of the newest request that has been answered.
+    answered_send_time: Option<Duration>,
     window: usize,
     /// Time of the last response or backoff.
     feedback_time: Duration,
@@ -95,6 +102,7 @@ impl<Key: Ord + Copy> Scheduler<Key> {
             latencies: VecDeque::new(),
             median_latency: config.initial_timeout / TIMEOUT_FACTOR,
             timeout: config.initial_timeout,
+            answered_send_time: None,
             window: config.initial_window,
             feedback_time: Duration::ZERO,
         }
@@ -145,6 +153,7 @@ impl<Key: Ord + Copy> Scheduler<Key> {
     pub fn record_delivery(&mut self, now: Duration, peer: ValidatorId, key: Key) {
         let request = self.requests.remove(&key).and_then(|mut requests| requests.remove(&peer));
         let Some(Request { send_time, window, .. }) = request else { return };
+        self.answered_send_time = self.answered_send_time.max(Some(send_time));
         let (latency, config) = (now.saturating_sub(send_time), self.config);
         self.peers.insert(peer, PeerRecord { latency, window: PROVEN_PEER_WINDOW });
         self.latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
@@ -198,14 +207,31 @@ impl<Key: Ord + Copy> Scheduler<Key> {
 
     /// Returns the peer and the deadline of each request that is not overdue.
     fn iter_pending(&self) -> impl Iterator<Item = (ValidatorId, Duration)> {
-        let requests = self.requests.values().flatten();
-        requests.filter_map(|(&peer, request)| Some((peer, request.get_deadline(self.timeout)?)))
+        let (requests, timeouts) = (self.requests.values().flatten(), self.compute_timeouts());
+        requests.filter_map(move |(&peer, request)| Some((peer, timeouts.get_deadline(request)?)))
+    }
+
+    fn compute_timeouts(&self) -> Timeouts {
+        let latency_count = if self.latencies.is_empty() { 1 } else { TIMEOUT_FACTOR };
+        let early_timeout =
+            (latency_count * self.median_latency).max(self.config.min_early_timeout);
+        let is_link_idle = self.requests.values().flatten().nth(MAX_IDLE_REQUEST_COUNT).is_none();
+        Timeouts {
+            timeout: self.timeout,
+            early_timeout: early_timeout.min(self.timeout),
+            max_early_send_time: if is_link_idle {
+                Some(Duration::MAX)
+            } else {
+                self.answered_send_time
+            },
+        }
     }
 
     fn mark_overdue_requests(&mut self, now: Duration) {
         let (mut late_peers, mut is_link_silent) = (Vec::new(), false);
+        let timeouts = self.compute_timeouts();
         for (&peer, request) in self.requests.values_mut().flatten() {
-            if request.get_deadline(self.timeout).is_some_and(|deadline| deadline <= now)
+            if timeouts.get_deadline(request).is_some_and(|deadline| deadline <= now)
                 && std::mem::replace(&mut request.stage, Stage::Overdue) == Stage::Open
             {
                 late_peers.push(peer);
@@ -244,10 +270,20 @@ impl<Key: Ord + Copy> Scheduler<Key> {
     }
 }
 
-impl Request {
-    fn get_deadline(&self, timeout: Duration) -> Option<Duration> {
-        match self.stage {
-            Stage::Open => Some(self.send_time + timeout),
+#[derive(Clone, Copy)]
+struct Timeouts {
+    timeout: Duration,
+    /// Applies to the requests that were sent by `max_early_send_time`.
+    early_timeout: Duration,
+    max_early_send_time: Option<Duration>,
+}
+
+impl Timeouts {
+    fn get_deadline(&self, request: &Request) -> Option<Duration> {
+        let is_early = Some(request.send_time) <= self.max_early_send_time;
+        match request.stage {
+            Stage::Open if is_early => Some(request.send_time + self.early_timeout),
+            Stage::Open => Some(request.send_time + self.timeout),
             Stage::Refused(retry_time) => Some(retry_time),
             Stage::Overdue => None,
         }

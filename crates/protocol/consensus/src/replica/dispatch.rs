@@ -94,10 +94,24 @@ impl Replica {
         match height.cmp(&self.round.height) {
             Ordering::Equal if view <= current_view => self.dispatch_message(peer, message),
             Ordering::Equal => self.deferred.defer_message(peer, message),
-            Ordering::Greater if height == self.round.height.get_next() => {
-                self.deferred.defer_message(peer, message);
-            }
-            Ordering::Greater | Ordering::Less => {}
+            Ordering::Greater => self.handle_early_message(peer, height, message),
+            Ordering::Less => {}
+        }
+    }
+
+    /// Defers a `message` of a later `height`. From a neighbour, it also replaces a status.
+    fn handle_early_message(&mut self, peer: ValidatorId, height: Height, message: Message) {
+        let is_neighbour = self.env.is_neighbour(peer);
+        // A beacon precedes the execution of its parent.
+        let peer_height =
+            Height(height.0 - u64::from(get_stage(&message) == Stage::Beacon(height)));
+        if is_neighbour && peer_height > self.round.height {
+            self.catch_up.record_implied_claim(&self.env, peer, peer_height, self.round.height);
+        }
+        if height == self.round.height.get_next() {
+            self.deferred.defer_message(peer, message);
+        } else if is_neighbour {
+            self.deferred.defer_distant_message(peer, height, message);
         }
     }
 

@@ -241,6 +241,7 @@ impl Replica {
         self.round.share_collector.retain_subjects(|&subject| subject == Subject::Beacon(height));
         self.round.is_fence_final = self.fence.is_final();
         self.catch_up.start_height(height);
+        self.deferred.start_height(height, |peer| self.env.is_neighbour(peer));
         self.apply_context();
         if let Some(beacon) = previous_round.next_beacon
             && previous_round.height.get_next() == height

@@ -75,7 +75,12 @@ impl Replica {
             // Anybody can connect as a guest, so a guest's claim has no effect until it is proven.
             if !is_guest(peer) {
                 self.fence.record_claim(height, self.env.clock.get_time());
-                self.catch_up.record_claim(&self.env, peer, status, height);
+                self.catch_up.record_claim(
+                    &self.env,
+                    peer,
+                    status.oldest_height..status.height,
+                    height,
+                );
             }
             return self.request_height_proof(peer, status.height);
         }

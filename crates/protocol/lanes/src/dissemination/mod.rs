@@ -73,6 +73,7 @@ pub(crate) struct Dissemination {
     puller: Puller,
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
+    early_tickets: tickets::EarlyTickets,
     budget: UploadBudget,
     deferred_responses: DeferredResponses,
     pub verifier: Verifier,
@@ -93,6 +94,7 @@ impl Dissemination {
             puller: Puller::default(),
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
+            early_tickets: BTreeMap::new(),
             budget: UploadBudget::new(env),
             deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
@@ -103,7 +105,7 @@ impl Dissemination {
     }
 
     /// Applies the schedule of a new tip.
-    pub fn follow_tip(&mut self, env: &Environment) {
+    pub fn follow_tip(&mut self, env: &mut Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
         self.verifier.follow_tip();
@@ -121,6 +123,7 @@ impl Dissemination {
         };
         self.puller.retain_positions(env, is_pending);
         self.stripes.retain_positions(is_pending);
+        self.poll_early_tickets(env);
     }
 
     pub fn remove_peer(&mut self, peer: ValidatorId) {

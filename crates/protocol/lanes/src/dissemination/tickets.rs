@@ -1,5 +1,8 @@
 //! Spreads the tickets of standby terms, ahead of their batches.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
 use dervanta_crypto::BlsSignature;
 use dervanta_types::{TermId, ValidatorId};
 
@@ -12,6 +15,13 @@ use crate::{ChainTip, Content};
 /// Number of random neighbours that get a ticket, besides the subscribers of its tree.
 const TICKET_FANOUT: usize = 8;
 
+/// A further ticket replaces the neighbour's oldest in [`EarlyTickets`].
+const MAX_EARLY_TICKET_COUNT: usize = 16;
+
+/// Each neighbour's unverified tickets of terms above the tip, with their arrival times. No ticket is
+/// sent twice, so without them a node that has caught up would propose incomplete blocks.
+pub(super) type EarlyTickets = BTreeMap<ValidatorId, VecDeque<(TermId, BlsSignature, Duration)>>;
+
 impl Dissemination {
     pub(super) fn handle_ticket(
         &mut self,
@@ -22,6 +32,31 @@ impl Dissemination {
     ) {
         if check_ticket(env, peer, id, &ticket) {
             self.spread_ticket(env, Some(peer), id, ticket);
+        } else if id.start_height > env.tip.height && !env.ticket_times.contains_key(&id) {
+            let tickets = self.early_tickets.entry(peer).or_default();
+            tickets.truncate(MAX_EARLY_TICKET_COUNT - 1);
+            tickets.push_front((id, ticket, env.get_time()));
+        }
+    }
+
+    /// Opens the terms of the early tickets that the tip has reached.
+    pub(super) fn poll_early_tickets(&mut self, env: &mut Environment) {
+        let (height, mut due_tickets) = (env.tip.height, Vec::new());
+        self.early_tickets.retain(|&peer, tickets| {
+            due_tickets.extend(
+                tickets
+                    .iter()
+                    .filter(|held| held.0.start_height <= height)
+                    .map(|&held| (peer, held)),
+            );
+            tickets.retain(|held| held.0.start_height > height);
+            !tickets.is_empty() && env.is_neighbour(peer)
+        });
+        for (peer, (id, ticket, arrival_time)) in due_tickets {
+            if check_ticket(env, peer, id, &ticket) {
+                self.add_standby_term(env, id);
+                env.ticket_times.insert(id, arrival_time);
+            }
         }
     }
 

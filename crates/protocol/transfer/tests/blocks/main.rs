@@ -35,6 +35,14 @@ fn catches_up_a_minute_in_seconds_while_30_percent_of_peers_fail() {
     }
 }
 
+/// A round trip takes 0.2 s, and the timeout for a slow downlink at least 1 s.
+#[test]
+fn silent_source_delays_small_blocks_by_less_than_a_full_timeout() {
+    for seed in 0..8 {
+        assert!(Simulation::new(&[Silent, Correct, Correct], 4, 0).fetch_blocks(seed) < 1.0);
+    }
+}
+
 #[test]
 fn one_slow_source_costs_little() {
     let [healthy_seconds, slow_seconds] = [&[Correct; 3][..], &[Slow, Correct, Correct, Correct]]

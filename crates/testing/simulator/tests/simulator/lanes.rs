@@ -132,17 +132,13 @@ fn receipts_arrive_within_12_s_on_long_rounds_with_paused_producers_and_censors(
 
 /// The attacker replaces most victims at once, so the quorum needs the released ones to catch up.
 #[test]
-#[should_panic(expected = "known issue: replaced victims delay receipts")]
-fn known_issue_replacing_all_victims_at_once_exceeds_5_s() {
+fn receipts_arrive_within_5_s_while_all_victims_are_replaced_at_once() {
     for seed in [1, 0, 2, 3] {
         let round_interval = Duration::from_millis(500);
         let study = LatencyStudy { seed, round_interval, ..create_latency_study(25, 20) };
         let minority = Minority::Chosen(vec![Target::Producers, Target::Proposers]);
         let report = study.measure_latency(&minority).unwrap();
-        assert!(
-            report.receipt_time.p99 < Duration::from_secs(5),
-            "known issue: replaced victims delay receipts; seed {seed}: {report:?}"
-        );
+        assert!(report.receipt_time.p99 < Duration::from_secs(5), "seed {seed}: {report:?}");
     }
 }
 
