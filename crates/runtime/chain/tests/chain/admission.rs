@@ -133,13 +133,13 @@ async fn admits_no_purchase_while_the_clock_is_behind_the_tip() {
     assert_eq!(node.api.submit_transactions(&[transfer]).await, Ok(vec![Pending]));
 }
 
-fn sign_draw(fixture: &Fixture, close_time_ms: u64) -> Transaction {
+pub fn sign_draw(fixture: &Fixture, close_time_ms: u64) -> Transaction {
     let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
     let terms = DrawTerms { name, ticket_price: Amount(1), ticket_cap: 9, close_time_ms, prizes };
     fixture.sign_operation(0, 5, Operation::CreateDraw(terms.into()))
 }
 
-fn sign_purchase(fixture: &Fixture, draw: DrawId) -> Transaction {
+pub fn sign_purchase(fixture: &Fixture, draw: DrawId) -> Transaction {
     fixture.sign_operation(1, 5, Operation::BuyTickets { draw, ticket_count: 1 })
 }
 

@@ -153,6 +153,38 @@ async fn retries_of_a_backlog_exclude_no_new_transaction() {
 }
 
 #[tokio::test]
+async fn admits_only_closing_purchases_among_retries_beyond_their_rate() {
+    use crate::admission::{sign_draw, sign_purchase};
+    let mut fixture = Fixture::new();
+    fixture.limits.max_queued_transaction_count = 1_000_000;
+    let mut node = fixture.start_node().await;
+    let now_ms = dervanta_types::clock::get_unix_time_ms();
+    // One of the first 60 draws is about to close, however slowly the test runs.
+    let close_times_ms = (1..=60).map(|index| now_ms + 3000 * index).chain([now_ms + 3_600_000]);
+    node.commit_transactions(&Vec::from_iter(
+        close_times_ms.map(|time_ms| sign_draw(&fixture, time_ms)),
+    ));
+    let mut retries =
+        Vec::from_iter((0..=60).map(|draw| sign_purchase(&fixture, dervanta_types::DrawId(draw))));
+    retries.resize(1000, fixture.sign_transfer(0, 5, 1));
+
+    let release_sender = block_verification_pool(&fixture);
+    let mut submissions = JoinSet::new();
+    while submissions.try_join_next().is_none() {
+        let (api, retries) = (node.api.clone(), retries.clone());
+        submissions.spawn(async move { api.submit_transactions(&retries).await });
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    drop(release_sender);
+    let mut results = submissions.join_all().await.into_iter().flatten();
+    let is_refused = |status: &TransactionStatus| *status == TransactionStatus::Refused;
+    assert!(results.any(|statuses| {
+        statuses[60..].iter().all(is_refused)
+            && statuses[..60].contains(&TransactionStatus::Pending)
+    }));
+}
+
+#[tokio::test]
 async fn closes_incomplete_requests_and_frees_their_connections() {
     let mut fixture = Fixture::new();
     fixture.limits.header_timeout = Duration::from_millis(500);
