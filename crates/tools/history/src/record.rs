@@ -92,7 +92,7 @@ pub struct TransactionTags {
 /// The answers of the nodes that did not accept a transaction, before its outcome.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejections {
-    /// The code of the last one.
+    /// The code of the last one, except that `not_synced` does not replace `draw_closed`.
     pub last_code: Option<ErrorCode>,
     /// Whether any was `overloaded`.
     pub has_overload: bool,

@@ -53,7 +53,10 @@ impl RecordLog {
     /// Records that a node rejected the transaction at `index` with `code`.
     pub fn record_rejection(&self, index: usize, code: ErrorCode) {
         let rejections = &mut self.0.lock().records[index].rejections;
-        rejections.last_code = Some(code);
+        // A node that is not synced answers a late purchase with `not_synced`, which names no new cause.
+        if (rejections.last_code, code) != (Some(ErrorCode::DrawClosed), ErrorCode::NotSynced) {
+            rejections.last_code = Some(code);
+        }
         rejections.has_overload |= code == ErrorCode::Overloaded;
     }
 
