@@ -59,7 +59,9 @@ pub(crate) fn check_ticket(
         env.get_time() - env.tip_time
     };
     // A node that executes blocks faster than they are made has not seen how long their heights took.
-    let max_delay = if env.parent_duration < env.limits.round_interval / 2 {
+    let is_catching_up =
+        !env.parent_duration.is_zero() && env.parent_duration < env.limits.round_interval / 2;
+    let max_delay = if is_catching_up {
         Duration::MAX
     } else {
         height_duration.max(env.limits.round_interval) + env.limits.delay
