@@ -1,5 +1,6 @@
 //! The account table.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use dervanta_crypto::Ed25519PublicKey;
@@ -9,6 +10,7 @@ use dervanta_types::{
 };
 
 use crate::keys::{KeyRecord, KeyRecords};
+use crate::leaf_reader::{LeafReader, NONE_TAG};
 use crate::prefetch::prefetch_value;
 use crate::table::{Layout, Table};
 use crate::tree::FANOUT;
@@ -86,6 +88,45 @@ impl Layout for AccountLayout {
 
     fn unpack_leaf(leaf: &Balances) -> impl Iterator<Item = Amount> {
         leaf.iter().copied()
+    }
+
+    /// One search finds that no account of the leaf has changed a key, which is the usual case.
+    fn encode_records(&self, indices: Range<u64>, leaf: &Balances, buffer: &mut Vec<u8>) {
+        let ids = AccountId(indices.start as u32)..AccountId(indices.end as u32);
+        let next_record = self.key_records.get_records().get_next(&ids.start);
+        let has_key_change = next_record.is_some_and(|(id, _)| ids.contains(id));
+        for (index, balance) in indices.zip(leaf) {
+            if has_key_change {
+                self.encode_record(index, balance, buffer);
+            } else {
+                buffer.extend_from_slice(&self.get_initial_key(index as usize).0);
+                append_varint(balance.0, buffer);
+                buffer.push(NONE_TAG);
+            }
+        }
+    }
+
+    fn load_records(
+        &mut self,
+        indices: Range<u64>,
+        reader: &mut LeafReader,
+        leaves: &mut Self::Leaves,
+        child: usize,
+    ) -> Option<u64> {
+        let (start, state_bytes) =
+            (indices.start as usize, ACCOUNT_STATE_BYTES * (indices.end - indices.start));
+        self.reserve_keys(indices.end as usize);
+        let keys = Arc::make_mut(&mut self.key_chunks[start / KEYS_PER_CHUNK]);
+        for (index, balance) in indices.zip(&mut leaves[child]) {
+            let public_key = Ed25519PublicKey(reader.read_array()?);
+            keys[index as usize % KEYS_PER_CHUNK] = public_key;
+            *balance = Amount(reader.read_varint()?);
+            if reader.read_array()? != [NONE_TAG] {
+                let record = KeyRecord { public_key, change: reader.read_value()? };
+                self.key_records.set_record(AccountId(index as u32), record);
+            }
+        }
+        Some(state_bytes)
     }
 
     fn prefetch_encoding(&self, leaf_index: u64) {

@@ -6,7 +6,7 @@ use dervanta_types::*;
 
 use crate::Ledger;
 use crate::draws::StoredDraw;
-use crate::items::ItemRow;
+use crate::items::{ItemRow, PlainItem, PlainName, find_unstored_field};
 use crate::shared_table::SharedRecord;
 
 /// Reason that a genesis allocation or a snapshot is not a valid state.
@@ -62,8 +62,7 @@ impl CheckedRecord for Draw {}
 
 impl CheckedRecord for Item {
     fn check_fields(&self) -> Result<(), InvariantError> {
-        require_empty("name of an edition", self.edition.is_none() || self.name.is_empty())?;
-        require_empty("a burned item", self.owner != Owner::Burned || *self == Self::BURNED)
+        find_unstored_field(self).map_or(Ok(()), |field| Err(InvariantError::UnexpectedValue(field)))
     }
 }
 
@@ -82,7 +81,12 @@ impl Ledger {
 
         // Each prize consumes its entry, so that prizes and escrowed items correspond one to one.
         let (mut escrows, mut table_items) = (BTreeSet::new(), BTreeSet::new());
-        for (index, item) in self.items.iter_rows() {
+        let is_valid_named_item = |PlainItem { owner, issuer, name, .. }| {
+            matches!(name, PlainName::Interned(_))
+                && self.accounts.check_existence(owner.max(issuer)).is_ok()
+                && self.items.get_layout().get_name_bytes(name) <= MAX_NAME_BYTES
+        };
+        for (index, item) in self.items.iter_rows_except(is_valid_named_item) {
             self.check_item(ItemId(index), &item)?;
             if let Owner::Draw(draw) = item.owner {
                 escrows.insert((ItemId(index), draw));

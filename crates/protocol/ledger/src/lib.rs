@@ -21,6 +21,7 @@ mod item_operations;
 mod items;
 mod key_operations;
 mod keys;
+mod leaf_reader;
 mod ledger;
 mod market;
 mod market_rules;

@@ -10,6 +10,7 @@ use dervanta_types::{Failure, LeafProof, RecordProof};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use crate::leaf_reader::LeafReader;
 use crate::tree::{EMPTY_LEAF, LeafArray, MAX_LEAF_COUNT, Tree, TreePool};
 use crate::write_set::{Extent, WriteSet};
 
@@ -65,6 +66,19 @@ pub(crate) trait Layout: Clone + Default {
     fn encode_records(&self, indices: Range<u64>, leaf: &Leaf<Self>, buffer: &mut Vec<u8>) {
         let rows = Self::unpack_leaf(leaf).chain(std::iter::repeat_with(Self::Row::default));
         indices.zip(rows).for_each(|(index, row)| self.encode_record(index, &row, buffer));
+    }
+
+    /// Fills the empty leaf at `child` of `leaves` from the encodings of its records, in less time
+    /// than it takes to build them, and returns their size in the state. After `None`, the caller
+    /// decodes the leaf and writes each row.
+    fn load_records(
+        &mut self,
+        _indices: Range<u64>,
+        _reader: &mut LeafReader,
+        _leaves: &mut Self::Leaves,
+        _child: usize,
+    ) -> Option<u64> {
+        None
     }
 
     /// Prefetches the memory outside the leaf at `leaf_index` that its encoding needs.
@@ -234,6 +248,15 @@ impl<L: Layout> Table<L> {
             Vec::from_iter(leaves.by_ref().take(batch.len()).map(|&(leaf_index, hash, bytes)| {
                 let (leaves, child) = cursor.seek_leaf(leaf_index);
                 let indices = Self::get_row_indices(&self.extent, leaf_index);
+                let mut reader = LeafReader(bytes);
+                if reader.read_varint() == Some(indices.end - indices.start)
+                    && let Some(state_bytes) =
+                        self.layout.load_records(indices.clone(), &mut reader, leaves, child)
+                    && reader.0.is_empty()
+                {
+                    self.extent.state_bytes += state_bytes;
+                    return hash;
+                }
                 let records = decode_records(bytes, indices.clone().count());
                 let records = records.map_err(|error| first_error.get_or_insert(error));
                 for (offset, (index, record)) in

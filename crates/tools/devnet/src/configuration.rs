@@ -19,7 +19,8 @@ use crate::files::{check_version, read_json_file};
 const CONFIGURATION_VERSION: u32 = 1;
 /// With this many accounts and an owner account for each node, the coin supply fits in 64 bits.
 const MAX_ACCOUNT_COUNT: u32 = 32_000_000;
-const MAX_ITEM_COUNT: u32 = 100_000_000;
+/// With [`MAX_ACCOUNT_COUNT`] accounts, these fill three quarters of the default `max_state_bytes`.
+const MAX_ITEM_COUNT: u32 = 250_000_000;
 /// The default group count gives each validator this many memberships on average.
 const MEMBERSHIPS_PER_VALIDATOR: u32 = 8;
 /// Draws close late for this long after a devnet resumes. The default of a chain is an hour.
@@ -44,6 +45,9 @@ pub struct Configuration {
     pub account_count: u32,
     /// Number of genesis items.
     pub item_count: u32,
+    /// Number of genesis items that have another owner than their issuer, and a version.
+    #[serde(default)]
+    pub traded_item_count: u32,
     /// Determines the key of every genesis account.
     pub account_seed: Hash,
     /// Maximum number of dealers in a genesis group.
@@ -84,6 +88,7 @@ impl Configuration {
             base_port: flags.base_port.unwrap_or(7000),
             account_count: flags.accounts.unwrap_or(10_000),
             item_count: flags.items.unwrap_or(20_000),
+            traded_item_count: flags.traded_items.unwrap_or(0),
             account_seed: Hash(rand::random()),
             dealer_count: flags.genesis_dealers.unwrap_or(MAX_DEALER_COUNT),
             is_wan: flags.wan,
@@ -140,6 +145,7 @@ impl Configuration {
         for (flag, value, range) in [
             ("--accounts", self.account_count, 1..=MAX_ACCOUNT_COUNT),
             ("--items", self.item_count, 0..=MAX_ITEM_COUNT),
+            ("--traded-items", self.traded_item_count, 0..=self.item_count),
             ("--genesis-dealers", self.dealer_count.into(), 1..=MAX_DEALER_COUNT.into()),
         ] {
             let (minimum, maximum) = (range.start(), range.end());
@@ -161,6 +167,7 @@ impl Configuration {
         check_flag("--base-port", flags.base_port, self.base_port)?;
         check_flag("--accounts", flags.accounts, self.account_count)?;
         check_flag("--items", flags.items, self.item_count)?;
+        check_flag("--traded-items", flags.traded_items, self.traded_item_count)?;
         check_flag("--round-interval", flags.round_interval, round_interval)?;
         check_flag("--network-delay", flags.network_delay, network_delay)?;
         check_flag("--group-size", flags.group_size, parameters.group_size)?;

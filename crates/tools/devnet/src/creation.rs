@@ -13,7 +13,7 @@ use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
 use dervanta_membership::local_ceremony::{CeremonyProgress, run_local_ceremony};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Account, AccountId, Amount, Item, Region};
+use dervanta_types::{Account, AccountId, Amount, Item, Owner, RecordVersion, Region};
 use rayon::prelude::*;
 
 use super::account_keys::{derive_account_seed, derive_public_keys};
@@ -25,6 +25,8 @@ use crate::files::{ignore_missing, write_json_file};
 const ACCOUNT_BALANCE: Amount = Amount(500_000_000_000);
 /// Genesis items come from a catalogue of this many names, as a game's do.
 const ITEM_NAME_COUNT: u32 = 1000;
+/// The multiplier of Fibonacci hashing: 2^64 divided by the golden ratio.
+const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The first accounts, up to this number, get wallet files.
 const WALLET_COUNT: u32 = 4;
 /// A ceremony with fewer steps ends too soon for progress messages to be useful.
@@ -133,10 +135,19 @@ fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
         builder.add_account(Account::new(public_key, ACCOUNT_BALANCE));
     }
     let names: Vec<_> = (0..ITEM_NAME_COUNT).map(|index| format!("Item type {index}")).collect();
+    let count_traded_items = |end_index: u32| {
+        u64::from(end_index) * u64::from(configuration.traded_item_count) / u64::from(*item_count)
+    };
     for index in 0..*item_count {
         let issuer = AccountId(index % account_count);
         let name = names[(index % ITEM_NAME_COUNT) as usize].clone();
-        builder.add_item(Item::new(issuer, name));
+        let mut item = Item::new(issuer, name);
+        // The traded items are spread evenly, and their fields are pseudorandom.
+        if count_traded_items(index + 1) > count_traded_items(index) {
+            item.version = RecordVersion(u64::from(index + 1).wrapping_mul(HASH_MULTIPLIER));
+            item.owner = Owner::Account(AccountId((item.version.0 >> 32) as u32 % account_count));
+        }
+        builder.add_item(item);
     }
     Ok(builder.build(&configuration.parameters)?)
 }

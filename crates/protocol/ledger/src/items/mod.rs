@@ -1,19 +1,22 @@
-//! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts, and 8 more once it
-//! has been listed or has changed its owner.
+//! The item table. At millions of accounts, an unlisted item takes 6 to 9 bytes and an edition about
+//! 11. Either takes 8 more once it has been listed or has changed its owner.
 
 mod packing;
+mod plain_item;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use dervanta_types::encoding::{append_encoding, append_varint};
+use dervanta_types::encoding::append_encoding;
 use dervanta_types::{
     AccountId, Amount, Edition, EncodedPrice, Failure, ITEM_STATE_BYTES, Item, ItemId,
     LISTING_STATE_BYTES, Listing, Owner, Record, RecordVersion,
 };
 use serde::{Deserialize, Serialize};
 
-use self::packing::{BURNED_HEADER, PackedRow, PlainItem, iter_packed_rows, locate_row, pack_row};
+use self::packing::{BURNED_HEADER, PackedRow, iter_packed_rows, locate_row, pack_plain_item, pack_row};
+pub(crate) use self::plain_item::{PlainItem, PlainName};
+use crate::leaf_reader::LeafReader;
 use crate::names::NameDictionary;
 use crate::table::{Layout, Table};
 use crate::tree::{ByteStrings, LeafArray};
@@ -46,21 +49,6 @@ pub(crate) struct ItemRow {
 impl ItemRow {
     pub fn create_unlisted(owner: Owner, issuer: AccountId, name: Name) -> Self {
         Self { owner, issuer, price: None, version: RecordVersion(0), name, listing: None }
-    }
-
-    /// Returns the fields of the item, if [`PlainItem`] has all that are set.
-    pub fn get_plain_item(&self) -> Option<PlainItem> {
-        match *self {
-            Self {
-                owner: Owner::Account(owner),
-                issuer,
-                price: None,
-                version,
-                name: Name::Interned(name_index),
-                listing: None,
-            } => Some(PlainItem { owner, issuer, name_index, version }),
-            _ => None,
-        }
     }
 
     pub fn get_edition(&self) -> Option<Edition> {
@@ -103,6 +91,14 @@ impl ItemLayout {
             Name::Empty | Name::Edition(_) => read(""),
             Name::Inline(name) => read(name),
             &Name::Interned(index) => read(self.names.get_name(index)),
+        }
+    }
+
+    #[inline]
+    pub fn get_name_bytes(&self, name: PlainName) -> usize {
+        match name {
+            PlainName::Interned(index) => self.names.get_name(index).len(),
+            PlainName::Edition { .. } => 0,
         }
     }
 
@@ -163,38 +159,67 @@ impl Layout for ItemLayout {
         iter_packed_rows(leaf).all(PackedRow::is_burned)
     }
 
-    /// A change of one item hashes 15 others, nearly all plain, so those bypass serde.
     fn encode_records(&self, indices: Range<u64>, leaf: &[u8], buffer: &mut Vec<u8>) {
-        const ACCOUNT_VARIANT: u8 = 0;
-        const NONE: u8 = 0;
         let mut rows = iter_packed_rows(leaf);
         for index in indices {
             let row = rows.next();
-            let Some(item) = row.and_then(PackedRow::read_plain_item) else {
-                let row = row.map(PackedRow::unpack_row).unwrap_or_default();
-                self.encode_record(index, &row, buffer);
-                continue;
-            };
-            let name = self.names.get_name(item.name_index);
-            buffer.push(ACCOUNT_VARIANT);
-            append_varint(item.owner.0.into(), buffer);
-            append_varint(item.issuer.0.into(), buffer);
-            buffer.push(NONE);
-            append_varint(name.len() as u64, buffer);
-            buffer.extend_from_slice(name.as_bytes());
-            if item.version == RecordVersion(0) {
-                buffer.extend_from_slice(&[0, NONE]);
-            } else {
-                append_varint(item.version.0, buffer);
-                buffer.push(NONE);
+            match row.and_then(PackedRow::read_plain_item) {
+                Some(item) => item.encode_record(&self.names, buffer),
+                None => {
+                    let row = row.map(PackedRow::unpack_row).unwrap_or_default();
+                    self.encode_record(index, &row, buffer);
+                }
             }
         }
     }
+
+    fn load_records(
+        &mut self,
+        indices: Range<u64>,
+        reader: &mut LeafReader,
+        leaves: &mut ByteStrings,
+        child: usize,
+    ) -> Option<u64> {
+        let (mut leaf, mut state_bytes) = (Vec::with_capacity(32 * Self::RECORDS_PER_LEAF), 0);
+        for index in indices {
+            if let Some(item) = PlainItem::decode_record(reader, &mut self.names) {
+                state_bytes += ITEM_STATE_BYTES + self.get_name_bytes(item.name) as u64;
+                pack_plain_item(item, &mut leaf);
+            } else {
+                let item = reader.read_value().filter(|item| find_unstored_field(item).is_none())?;
+                let row = self.create_row(index, item);
+                state_bytes += self.measure_row(&row);
+                pack_row(&row, &mut leaf);
+            }
+        }
+        leaves.set_leaf(child, leaf);
+        Some(state_bytes)
+    }
+}
+
+/// Describes a field of `item` that is set, although its row cannot hold it.
+pub(crate) fn find_unstored_field(item: &Item) -> Option<&'static str> {
+    if item.edition.is_some() && !item.name.is_empty() {
+        return Some("name of an edition");
+    }
+    (item.owner == Owner::Burned && *item != Item::BURNED).then_some("a burned item")
 }
 
 pub(crate) type ItemTable = Table<ItemLayout>;
 
 impl ItemTable {
+    /// Performs [`Self::iter_rows`] without the plain items for which `is_omitted` holds.
+    pub fn iter_rows_except(
+        &self,
+        is_omitted: impl Fn(PlainItem) -> bool + Copy,
+    ) -> impl Iterator<Item = (u64, ItemRow)> {
+        self.get_tree().iter_leaves(0).flat_map(move |(leaf_index, leaf)| {
+            ((leaf_index * Item::RECORDS_PER_LEAF as u64..).zip(iter_packed_rows(leaf)))
+                .filter(move |(_, row)| !row.read_plain_item().is_some_and(is_omitted))
+                .map(|(index, row)| (index, row.unpack_row()))
+        })
+    }
+
     pub fn get_item(&self, item: ItemId) -> Option<Item> {
         let row = self.get_row(item.0)?;
         let name = self.get_layout().read_name(&row, str::to_owned);

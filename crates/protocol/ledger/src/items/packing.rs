@@ -1,32 +1,44 @@
 //! The stored form of items. A leaf is its concatenated rows, each of which starts with a header byte.
 //!
-//! An unlisted item that has an owning account and an interned name is *plain*. Its row has the
-//! issuer, the name's index and the owner, in the numbers of bytes that the header states, and then 8
-//! bytes of a version other than 0. The owner takes none if it is the issuer. Any other row has the
-//! encoding of its [`ItemRow`] as a byte string. So a plain row is skipped or read without decoding a
-//! varint.
+//! An unlisted item that has an owning account, and an interned name or an edition, is *plain*. Its row
+//! has the issuer, the name's index or the collection, the owner and any serial, in the numbers of bytes
+//! that the header states, and then 8 bytes of a version other than 0. A named item's owner takes none
+//! if it is the issuer. Any other row has the encoding of [`ItemRow`] as a byte string.
 
 use std::ops::Range;
 
 use dervanta_types::encoding::{append_encoding, decode, encode};
 use dervanta_types::{AccountId, Owner, RecordVersion};
 
-use super::{ItemRow, Name};
+use super::ItemRow;
+use super::plain_item::{PlainItem, PlainName};
 
 /// The header, and the whole row, of a burned item.
 pub(crate) const BURNED_HEADER: u8 = 0xff;
 /// The header of a row with an encoded [`ItemRow`].
 const ENCODED_HEADER: u8 = 0xfe;
 /// Set in the header of a plain row that ends with a version.
-const VERSION_FLAG: usize = 0x80;
+const VERSION_FLAG: u8 = 0x80;
+/// The sizes of the owner and of the serial, for each value of bits 4 to 6 of a header.
+const OWNER_AND_SERIAL_BYTES: [(u8, u8); 8] =
+    [(0, 0), (1, 0), (2, 0), (3, 0), (4, 0), (3, 3), (4, 3), (4, 4)];
 
-/// The fields of a plain item.
-pub(crate) struct PlainItem {
-    pub owner: AccountId,
-    pub issuer: AccountId,
-    pub name_index: u32,
-    pub version: RecordVersion,
-}
+/// For each header of a plain row, the end offsets of the issuer, the name's index or the
+/// collection, the owner, the serial and the version.
+static FIELD_ENDS: [[u8; 5]; ENCODED_HEADER as usize] = {
+    let (mut table, mut header) = ([[0; 5]; ENCODED_HEADER as usize], 0);
+    while header < ENCODED_HEADER {
+        let (owner_bytes, serial_bytes) = OWNER_AND_SERIAL_BYTES[header as usize / 16 % 8];
+        let issuer_end = 2 + header % 4;
+        let name_end = issuer_end + 1 + header / 4 % 4;
+        let serial_end = name_end + owner_bytes + serial_bytes;
+        let version_end = serial_end + header / VERSION_FLAG * 8;
+        table[header as usize] =
+            [issuer_end, name_end, name_end + owner_bytes, serial_end, version_end];
+        header += 1;
+    }
+    table
+};
 
 /// A row of a leaf, followed by the later ones.
 #[derive(Clone, Copy)]
@@ -36,23 +48,23 @@ impl<'a> PackedRow<'a> {
     /// Returns the fields of the item, if it is plain.
     #[inline(always)]
     pub fn read_plain_item(self) -> Option<PlainItem> {
-        let [issuer_bytes, name_bytes, owner_bytes, version_bytes] = self.get_field_sizes()?;
-        let issuer = AccountId(self.read_integer(1, issuer_bytes));
-        let name_index = self.read_integer(1 + issuer_bytes, name_bytes);
-        let owner = AccountId(self.read_integer(1 + issuer_bytes + name_bytes, owner_bytes));
-        let owner = if owner_bytes == 0 { issuer } else { owner };
-        let version =
-            self.0[1 + issuer_bytes + name_bytes + owner_bytes..][..version_bytes].try_into();
-        let version = RecordVersion(version.map_or(0, u64::from_le_bytes));
-        Some(PlainItem { owner, issuer, name_index, version })
+        let [issuer_end, name_end, owner_end, serial_end, version_end] = self.get_field_ends()?;
+        let issuer = AccountId(self.read_integer(1..issuer_end));
+        let index = self.read_integer(issuer_end..name_end);
+        let owner = AccountId(self.read_integer(name_end..owner_end));
+        let owner = if name_end == owner_end { issuer } else { owner };
+        let name = if owner_end == serial_end {
+            PlainName::Interned(index)
+        } else {
+            PlainName::Edition { collection: index, serial: self.read_integer(owner_end..serial_end) }
+        };
+        let version = self.0[serial_end..version_end].try_into().map_or(0, u64::from_le_bytes);
+        Some(PlainItem { owner, issuer, name, version: RecordVersion(version) })
     }
 
     pub fn unpack_row(self) -> ItemRow {
         match self.read_plain_item() {
-            Some(PlainItem { owner, issuer, name_index, version }) => {
-                let (owner, name) = (Owner::Account(owner), Name::Interned(name_index));
-                ItemRow { owner, issuer, price: None, version, name, listing: None }
-            }
+            Some(item) => item.into(),
             None if self.is_burned() => ItemRow::default(),
             None => {
                 let (row, suffix) = postcard::take_from_bytes(self.split_encoding().0)
@@ -73,27 +85,24 @@ impl<'a> PackedRow<'a> {
         postcard::take_from_bytes(&self.0[1..]).expect("pack_row has written a byte string")
     }
 
-    /// Returns the sizes of the issuer, the name index, the owner and the version, if the item is plain.
+    /// Returns the row's entry of [`FIELD_ENDS`], if the item is plain.
     #[inline(always)]
-    fn get_field_sizes(self) -> Option<[usize; 4]> {
-        let header = usize::from(self.0[0]);
-        let sizes =
-            [1 + header % 4, 1 + header / 4 % 4, header / 16 % 8, header / VERSION_FLAG * 8];
-        (self.0[0] < ENCODED_HEADER).then_some(sizes)
+    fn get_field_ends(self) -> Option<[usize; 5]> {
+        FIELD_ENDS.get(usize::from(self.0[0])).map(|ends| ends.map(usize::from))
     }
 
     #[inline(always)]
     fn get_size(self) -> usize {
-        match self.get_field_sizes() {
-            Some(sizes) => 1 + sizes.iter().sum::<usize>(),
+        match self.get_field_ends() {
+            Some([.., version_end]) => version_end,
             None if self.is_burned() => 1,
             None => self.0.len() - self.split_encoding().1.len(),
         }
     }
 
     #[inline(always)]
-    fn read_integer(self, offset: usize, size_bytes: usize) -> u32 {
-        let bytes = &self.0[offset..];
+    fn read_integer(self, range: Range<usize>) -> u32 {
+        let (bytes, size_bytes) = (&self.0[range.start..], range.len());
         let word = match bytes.first_chunk() {
             Some(&word) => u32::from_le_bytes(word),
             None => bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte)),
@@ -119,18 +128,43 @@ pub(crate) fn locate_row(leaf: &[u8], offset: usize) -> (Range<usize>, usize) {
     (start..start + sizes.next().unwrap_or(0), offset - row_count)
 }
 
+/// Appends the stored form of `item` to `buffer`.
+#[inline(always)]
+pub(crate) fn pack_plain_item(item: PlainItem, buffer: &mut Vec<u8>) {
+    let PlainItem { owner, issuer, name, version } = item;
+    let count_bytes = |value: u32| (value | 1).ilog2() as u8 / 8 + 1;
+    let (index, serial, sizes_index) = match name {
+        PlainName::Interned(index) if owner == issuer => (index, 0, 0),
+        PlainName::Interned(index) => (index, 0, count_bytes(owner.0)),
+        PlainName::Edition { collection, serial } => {
+            let is_wide_enough = |&(owner_bytes, serial_bytes): &(u8, u8)| {
+                owner_bytes >= count_bytes(owner.0) && serial_bytes >= count_bytes(serial)
+            };
+            let sizes_index = OWNER_AND_SERIAL_BYTES.iter().position(is_wide_enough);
+            (collection, serial, sizes_index.expect("the last entry holds any values") as u8)
+        }
+    };
+    let flag = if version.0 == 0 { 0 } else { VERSION_FLAG };
+    let header = count_bytes(issuer.0) - 1 + (count_bytes(index) - 1) * 4 + sizes_index * 16 + flag;
+    let [issuer_end, name_end, owner_end, serial_end, version_end] =
+        FIELD_ENDS[usize::from(header)].map(usize::from);
+    // Each write has a fixed size, and the next one replaces its excess bytes.
+    let start = buffer.len();
+    buffer.extend_from_slice(&[header; 32]);
+    let row = &mut buffer[start..];
+    for (offset, value) in
+        [(1, issuer.0), (issuer_end, index), (name_end, owner.0), (owner_end, serial)]
+    {
+        row[offset..][..4].copy_from_slice(&value.to_le_bytes());
+    }
+    row[serial_end..][..8].copy_from_slice(&version.0.to_le_bytes());
+    buffer.truncate(start + version_end);
+}
+
 /// Appends the stored form of `row` to `buffer`.
 pub(crate) fn pack_row(row: &ItemRow, buffer: &mut Vec<u8>) {
-    if let Some(PlainItem { owner, issuer, name_index, version }) = row.get_plain_item() {
-        let count_bytes = |value: u32| (value | 1).ilog2() as usize / 8 + 1;
-        let (issuer_bytes, name_bytes) = (count_bytes(issuer.0), count_bytes(name_index));
-        let owner_bytes = if owner == issuer { 0 } else { count_bytes(owner.0) };
-        let (flag, version_bytes) = if version.0 == 0 { (0, 0) } else { (VERSION_FLAG, 8) };
-        buffer.push((issuer_bytes - 1 + (name_bytes - 1) * 4 + owner_bytes * 16 + flag) as u8);
-        buffer.extend_from_slice(&issuer.0.to_le_bytes()[..issuer_bytes]);
-        buffer.extend_from_slice(&name_index.to_le_bytes()[..name_bytes]);
-        buffer.extend_from_slice(&owner.0.to_le_bytes()[..owner_bytes]);
-        buffer.extend_from_slice(&version.0.to_le_bytes()[..version_bytes]);
+    if let Some(item) = PlainItem::from_row(row) {
+        pack_plain_item(item, buffer);
     } else if row.owner == Owner::Burned {
         buffer.push(BURNED_HEADER);
     } else {
@@ -143,9 +177,22 @@ pub(crate) fn pack_row(row: &ItemRow, buffer: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use dervanta_types::{Amount, DrawId, MAX_NAME_BYTES};
+    use dervanta_types::{Amount, CollectionId, DrawId, Edition, MAX_NAME_BYTES};
 
     use super::*;
+    use crate::items::Name;
+
+    fn create_edition(collection: u64, serial: u64) -> Name {
+        Name::Edition(Edition { collection: CollectionId(collection), serial })
+    }
+
+    #[test]
+    fn packs_an_edition_among_millions_of_accounts_in_11_bytes() {
+        let (owner, name) = (Owner::Account(AccountId(16_000_000)), create_edition(999, 200_000));
+        let mut bytes = Vec::new();
+        pack_row(&ItemRow::create_unlisted(owner, AccountId(60_000), name), &mut bytes);
+        assert_eq!(bytes.len(), 11);
+    }
 
     #[test]
     fn restores_and_locates_rows_of_every_form_and_size() {
@@ -159,7 +206,9 @@ mod tests {
         for owner in values.map(AccountId).map(Owner::Account) {
             for issuer in values.map(AccountId) {
                 for version in [0, 1, u64::MAX].map(RecordVersion) {
-                    let names = values.map(Name::Interned);
+                    let ids = [0, (1 << 24) - 1, 1 << 24, u32::MAX.into(), 1 << 32];
+                    let editions = ids.map(|id| ids.map(|serial| create_edition(id, serial)));
+                    let names = editions.into_iter().flatten().chain(values.map(Name::Interned));
                     rows.extend(names.map(|name| ItemRow {
                         owner,
                         issuer,
@@ -171,6 +220,10 @@ mod tests {
                 }
             }
         }
+        rows.chunks(100).for_each(assert_round_trip);
+    }
+
+    fn assert_round_trip(rows: &[ItemRow]) {
         let mut leaf = Vec::new();
         for (offset, row) in rows.iter().enumerate() {
             let start = leaf.len();
