@@ -62,7 +62,8 @@ impl CheckedRecord for Draw {}
 
 impl CheckedRecord for Item {
     fn check_fields(&self) -> Result<(), InvariantError> {
-        find_unstored_field(self).map_or(Ok(()), |field| Err(InvariantError::UnexpectedValue(field)))
+        find_unstored_field(self)
+            .map_or(Ok(()), |field| Err(InvariantError::UnexpectedValue(field)))
     }
 }
 

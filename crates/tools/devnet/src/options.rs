@@ -131,6 +131,10 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub items: Option<u32>,
 
+    /// Number of the genesis items that have already been traded [default: 0]
+    #[arg(long, value_name = "N")]
+    pub traded_items: Option<u32>,
+
     /// Minimum time between blocks [default: 5s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub round_interval: Option<Duration>,

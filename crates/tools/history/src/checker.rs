@@ -372,7 +372,7 @@ impl Checker {
         }
     }
 
-    fn compare_root<R: Record + Clone + Sync>(
+    fn compare_root<R: Record + Clone + Send + Sync>(
         &mut self,
         sample: &Sample,
         table_name: &str,

@@ -13,14 +13,13 @@ use dervanta_types::*;
 use futures::FutureExt;
 use futures::future::try_join;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
-use rayon::prelude::*;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::{BlockStatistics, Checker, Observation, Sample, Source, ViolationKind};
 use crate::replay::{
-    BlockInput, BlockSource, BlockVerifier, Model, ReplayedBlock, UnsupportedTransaction,
-    check_support,
+    BlockInput, BlockSource, BlockVerifier, Model, RecordList, ReplayedBlock,
+    UnsupportedTransaction, check_support,
 };
 
 /// State that the replay, the monitor and the load share. The order of locks is membership, model,
@@ -61,17 +60,15 @@ impl History {
             !ledger.list_roots().iter().any(|root| market_kinds.contains(&root.kind)),
             "the checker cannot replay a relaunched chain whose genesis has records of the market"
         );
-        let accounts = (0..Account::get_record_count(&summary) as u32)
-            .into_par_iter()
-            .map(|index| ledger.get_account(AccountId(index)).expect("genesis removes no account"))
-            .collect();
-        let items = (0..Item::get_record_count(&summary) as usize)
-            .into_par_iter()
-            .map(|index| ledger.get_item(ItemId(index as u64)))
-            .collect::<Option<_>>()
-            .context(
-                "the checker cannot replay a relaunched chain whose genesis has a burned item",
-            )?;
+        let (account_ledger, item_ledger) = (ledger.clone(), ledger.clone());
+        let accounts = RecordList::new(summary.account_count as usize, move |index| {
+            account_ledger
+                .get_account(AccountId(index as u32))
+                .expect("index is below account_count")
+        });
+        let items = RecordList::new(summary.item_count as usize, move |index| {
+            item_ledger.get_item(ItemId(index as u64)).expect("index is below item_count")
+        });
         let model = Model::new(&genesis.header, accounts, items);
 
         let verifier = BlockVerifier::from_membership(genesis.chain_id, &membership)?;

@@ -14,7 +14,9 @@ use dervanta_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::packing::{BURNED_HEADER, PackedRow, iter_packed_rows, locate_row, pack_plain_item, pack_row};
+use self::packing::{
+    BURNED_HEADER, PackedRow, iter_packed_rows, locate_row, pack_plain_item, pack_row,
+};
 pub(crate) use self::plain_item::{PlainItem, PlainName};
 use crate::leaf_reader::LeafReader;
 use crate::names::NameDictionary;
@@ -186,7 +188,8 @@ impl Layout for ItemLayout {
                 state_bytes += ITEM_STATE_BYTES + self.get_name_bytes(item.name) as u64;
                 pack_plain_item(item, &mut leaf);
             } else {
-                let item = reader.read_value().filter(|item| find_unstored_field(item).is_none())?;
+                let item =
+                    reader.read_value().filter(|item| find_unstored_field(item).is_none())?;
                 let row = self.create_row(index, item);
                 state_bytes += self.measure_row(&row);
                 pack_row(&row, &mut leaf);

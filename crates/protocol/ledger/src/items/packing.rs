@@ -56,7 +56,10 @@ impl<'a> PackedRow<'a> {
         let name = if owner_end == serial_end {
             PlainName::Interned(index)
         } else {
-            PlainName::Edition { collection: index, serial: self.read_integer(owner_end..serial_end) }
+            PlainName::Edition {
+                collection: index,
+                serial: self.read_integer(owner_end..serial_end),
+            }
         };
         let version = self.0[serial_end..version_end].try_into().map_or(0, u64::from_le_bytes);
         Some(PlainItem { owner, issuer, name, version: RecordVersion(version) })

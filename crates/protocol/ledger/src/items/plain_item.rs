@@ -6,7 +6,7 @@ use dervanta_types::encoding::append_varint;
 use dervanta_types::{AccountId, CollectionId, Edition, Owner, RecordVersion};
 
 use super::{ItemRow, Name};
-use crate::leaf_reader::{NONE_TAG, LeafReader, SOME_TAG};
+use crate::leaf_reader::{LeafReader, NONE_TAG, SOME_TAG};
 use crate::names::NameDictionary;
 
 /// The tag of [`Owner::Account`].
@@ -45,7 +45,9 @@ impl PlainItem {
         };
         let name = match row.name {
             Name::Interned(index) => PlainName::Interned(index),
-            Name::Edition(edition) => PlainName::from_edition(edition.collection.0, edition.serial)?,
+            Name::Edition(edition) => {
+                PlainName::from_edition(edition.collection.0, edition.serial)?
+            }
             Name::Empty | Name::Inline(_) => return None,
         };
         Some(Self { owner, issuer: row.issuer, name, version: row.version })
@@ -88,7 +90,9 @@ impl PlainItem {
         let version = RecordVersion(fields.read_varint()?);
         let name = match (fields.read_array()?, name) {
             ([NONE_TAG], _) => PlainName::Interned(names.intern_name(str::from_utf8(name).ok()?)?),
-            ([SOME_TAG], []) => PlainName::from_edition(fields.read_varint()?, fields.read_varint()?)?,
+            ([SOME_TAG], []) => {
+                PlainName::from_edition(fields.read_varint()?, fields.read_varint()?)?
+            }
             _ => return None,
         };
         *reader = fields;

@@ -5,12 +5,16 @@ use dervanta_storage::{Result, SafetyLog};
 use dervanta_types::Height;
 use dervanta_types::encoding::encode_versioned;
 
+/// Bounds what the log gains between two rewrites, all of which a start reads into memory.
+const MAX_GROWTH_BYTES: u64 = 64 << 20;
+
 /// When the log is rewritten.
 #[derive(Debug, Clone, Copy)]
 pub struct CompactionPolicy {
     /// A log is oversized once it exceeds both this size and the one of `growth_factor`.
     pub min_bytes: u64,
-    /// The log may grow to this many times its size after the last rewrite.
+    /// The log may grow to this many times its size after the last rewrite. A rewrite copies the
+    /// prepared body, so it adds about one copy for this many bodies.
     pub growth_factor: u64,
     /// The log is rewritten after this many heights, whatever its size. A backup that is written
     /// over the log is recognized only if a rewrite has followed it.
@@ -19,7 +23,7 @@ pub struct CompactionPolicy {
 
 impl Default for CompactionPolicy {
     fn default() -> Self {
-        Self { min_bytes: 128 * 1024, growth_factor: 5, max_height_count: 32 }
+        Self { min_bytes: 128 * 1024, growth_factor: 32, max_height_count: 32 }
     }
 }
 
@@ -90,8 +94,10 @@ impl SafetyLogWriter {
         {
             self.log.rewrite(&Vec::from_iter(records.iter().map(encode_versioned)))?;
             self.compacted_height = height;
-            self.max_size_bytes =
-                self.policy.min_bytes.max(self.policy.growth_factor * self.log.get_size_bytes());
+            let size_bytes = self.log.get_size_bytes();
+            let max_bytes =
+                (self.policy.growth_factor * size_bytes).min(size_bytes + MAX_GROWTH_BYTES);
+            self.max_size_bytes = self.policy.min_bytes.max(max_bytes);
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod keys;
 mod model;
 mod operations;
 mod preconditions;
+mod record_list;
 mod royalties;
 mod sizes;
 mod table;
@@ -19,5 +20,6 @@ mod winners;
 
 pub use block_source::{BlockError, BlockSource, BlockVerifier};
 pub use model::{BlockInput, Model, ReplayedBlock, UnsupportedTransaction, check_support};
+pub use record_list::RecordList;
 pub use table::{MAX_UNDO_DEPTH, Table};
 pub use winners::compute_winners;

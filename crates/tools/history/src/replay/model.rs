@@ -6,6 +6,7 @@ use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::*;
 
+use super::record_list::RecordList;
 use super::sizes::{
     count_prizes, measure_draw, measure_item, measure_purchase, measure_reservation,
 };
@@ -116,14 +117,19 @@ pub(super) struct BlockTotals {
 
 impl Model {
     /// Returns the state at height 0 of the chain of `header`, with the given allocation.
-    pub fn new(header: &GenesisHeader, accounts: Vec<Account>, items: Vec<Item>) -> Self {
-        let item_bytes = items.iter().map(|item| measure_item(&item.name));
+    pub fn new(
+        header: &GenesisHeader,
+        accounts: impl Into<RecordList<Account>>,
+        items: impl Into<RecordList<Item>>,
+    ) -> Self {
+        let (accounts, items) = (accounts.into(), items.into());
+        let item_bytes = items.sum_values(|item| measure_item(&item.name)) as u64;
         let mut model = Self {
-            state_bytes: ACCOUNT_STATE_BYTES * accounts.len() as u64 + item_bytes.sum::<u64>(),
+            state_bytes: ACCOUNT_STATE_BYTES * accounts.len() as u64 + item_bytes,
             accounts: Table::new(accounts),
             items: Table::new(items),
-            collections: Table::new(Vec::new()),
-            draws: Table::new(Vec::new()),
+            collections: Table::new(Vec::new().into()),
+            draws: Table::new(Vec::new().into()),
             bonds: header.state.get_summary().expect("genesis has version 2").ledger.bonds,
             ticket_lists: BTreeMap::new(),
             finished_draws: BTreeSet::new(),
@@ -178,8 +184,7 @@ impl Model {
     /// Returns the sum of all balances, escrowed prizes, unsettled revenue and deposits, bonds and
     /// burned and pooled fees.
     pub fn compute_total_coins(&self) -> u128 {
-        let mut total: u128 =
-            self.accounts.get_records().iter().map(|account| u128::from(account.balance.0)).sum();
+        let mut total = self.accounts.get_records().sum_values(|account| account.balance.0);
         for id in self.ticket_lists.keys() {
             let draw = &self.draws.get_records()[id.to_index()];
             total += u128::from(draw.ticket_count) * u128::from(draw.terms.ticket_price.0);

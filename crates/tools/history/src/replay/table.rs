@@ -1,10 +1,13 @@
 //! A list of records that can also be read as of a recent height.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_types::{Height, Record, hash_leaf_value};
 use rayon::prelude::*;
+
+use super::record_list::RecordList;
 
 /// Number of blocks that a [`Table`] can look back.
 pub const MAX_UNDO_DEPTH: usize = 256;
@@ -17,7 +20,7 @@ struct UndoEntry<R> {
 
 /// A dense table with an undo log.
 pub struct Table<R> {
-    records: Vec<R>,
+    records: RecordList<R>,
     height: Height,
     /// One entry for each recent block, the newest last.
     undo_log: VecDeque<UndoEntry<R>>,
@@ -29,7 +32,7 @@ pub struct Table<R> {
 }
 
 impl<R: Record + Clone> Table<R> {
-    pub(super) fn new(records: Vec<R>) -> Self {
+    pub(super) fn new(records: RecordList<R>) -> Self {
         let (undo_log, changed_indices, removal_heights) = Default::default();
         Self {
             records,
@@ -42,13 +45,13 @@ impl<R: Record + Clone> Table<R> {
     }
 
     /// Returns the current records.
-    pub fn get_records(&self) -> &[R] {
+    pub fn get_records(&self) -> &RecordList<R> {
         &self.records
     }
 
     /// Returns the current record at `index`.
     pub fn get_record(&self, index: usize) -> Option<&R> {
-        self.records.get(index)
+        (index < self.records.len()).then(|| &self.records[index])
     }
 
     /// Returns the indices of all records that any block created or wrote.
@@ -68,21 +71,32 @@ impl<R: Record + Clone> Table<R> {
         }
         (self.iter_entries_after(height))
             .find_map(|entry| entry.previous_records.get(&index))
-            .or(self.records.get(index))
+            .or(self.get_record(index))
     }
 
     /// Returns the Merkle root of the table after block `height`, which must be retained.
     pub fn compute_root_at(&self, height: Height) -> MerkleRoot
     where
-        R: Sync,
+        R: Send + Sync,
     {
         let length = self.get_length_at(height);
         let is_removed = |index| self.removal_heights.get(&index).is_some_and(|at| *at <= height);
+        let mut previous_records = BTreeMap::new();
+        for (&index, record) in
+            self.iter_entries_after(height).flat_map(|entry| &entry.previous_records)
+        {
+            previous_records.entry(index).or_insert(record);
+        }
         let hash_records = |start: usize| {
             let indices = start..length.min(start + R::RECORDS_PER_LEAF);
             let is_empty = indices.clone().all(is_removed);
-            let records =
-                indices.filter(|_| !is_empty).filter_map(|index| self.get_record_at(index, height));
+            let mut changes = previous_records.range(indices.clone()).peekable();
+            let records = indices.filter(|_| !is_empty).map(|index| {
+                match changes.next_if(|change| *change.0 == index) {
+                    Some((_, &record)) => Cow::Borrowed(record),
+                    None => self.records.read_record(index),
+                }
+            });
             hash_leaf_value(&records.collect::<Vec<_>>()[..])
         };
         let starts = (0..length).into_par_iter().step_by(R::RECORDS_PER_LEAF);
@@ -120,7 +134,7 @@ impl<R: Record + Clone> Table<R> {
             self.removal_heights.remove(&index);
         }
         let length = savepoint.previous_length;
-        self.records.truncate(length);
+        self.records.truncate_records(length);
         self.changed_indices.split_off(&length);
         let entry = self.undo_log.back_mut().expect("begin_block precedes every group");
         entry.previous_records.split_off(&length);
@@ -128,7 +142,7 @@ impl<R: Record + Clone> Table<R> {
 
     /// Appends `record` and returns its index.
     pub(super) fn push_record(&mut self, record: R) -> u64 {
-        self.records.push(record);
+        self.records.push_record(record);
         let index = self.records.len() - 1;
         self.edit_record(index);
         index as u64

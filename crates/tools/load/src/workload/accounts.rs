@@ -67,7 +67,7 @@ impl AccountPool {
         if !self.shard.contains_index(id.0) {
             return;
         }
-        let balance = model.accounts.get_records()[index].balance.0;
+        let balance = model.accounts.get_records().read_record(index).balance.0;
         if id.0 < keyring.get_genesis_account_count() {
             self.genesis_balances[self.shard.get_rank(id.0)] = balance;
         } else if let Some(seed) = keyring.find_seed(model, id)

@@ -46,10 +46,13 @@ impl ItemPools {
     pub fn new(keyring: &Keyring, model: &Model) -> Self {
         let mut pools = Self::default();
         let items = model.items.get_records();
-        let is_owned = |index: &usize| matches!(items[*index].owner, Owner::Account(owner) if keyring.has_account(model, owner));
-        let owned_indices = (0..items.len()).filter(is_owned);
-        let stride = owned_indices.clone().count().div_ceil(MAX_INITIAL_ITEM_COUNT).max(1);
-        for index in owned_indices.step_by(stride) {
+        let is_owned = |&index: &usize| {
+            let owner = items.read_record(index).owner.get_account();
+            owner.is_some_and(|owner| keyring.has_account(model, owner))
+        };
+        let stride = items.len().div_ceil(MAX_INITIAL_ITEM_COUNT).max(1);
+        let find_owned_index = |start| (start..items.len().min(start + stride)).find(is_owned);
+        for index in (0..items.len()).step_by(stride).filter_map(find_owned_index) {
             pools.add_item(keyring, model, index);
         }
         pools
