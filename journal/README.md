@@ -63,7 +63,8 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [roles-at-ten-thousand](roles-at-ten-thousand.md): Each consensus role's CPU time at 10,000 validators.
 - [size-or-density](size-or-density.md): Why 42 validators on a host double the wait.
 - [verification-on-demand](verification-on-demand.md): Larger signature batches, and where a validator's CPU time goes.
-- [restart-time](restart-time.md): Where a restart's time goes.
+- [restart-time](restart-time.md): Where a restart's time goes, and a replay that defers state roots.
+- [large-state](large-state.md): Memory, start-up and disk writes with 200 million items.
 
 ## Consensus
 

@@ -16,6 +16,21 @@ One of four loopback nodes was killed after 150 s at 3,000 tx/s, with 2 million 
 
 The first guess was the restart fence, and it was wrong: the fence costs 2 s of the 54. The second was that hashing dominates the replay, so that Merkle roots could be computed only at its end. SHA-256 has 11% of the samples, and no other function has over 6%. Decoding items, interning their names and allocating take most of the identified rest.
 
-## Conclusion
+## Changes
 
-Nothing was changed. Thirteen nodes restarted on each busy host of 8 cores, which explains the first row. A snapshot that stores packed rows would remove the decoding, and the state of 200 million items needs that format anyway. The 29 s between the first two p99s are block downloads, which four loopback nodes cannot reproduce; their cause is open.
+One validator started from a genesis of the reference state and replayed 353 blocks with 450,000 transactions. The three builds alternated on a shared machine with a load average of 50 to 70 on 32 cores, without LTO. Each row adds to the one above.
+
+| Build | CPU time until the node has started, three runs (s) |
+| --- | --- |
+| `9d59d59c` | 5.22, 4.65, 5.28 |
+| Leaves become packed rows without serde | 4.05, 3.89, 4.06 |
+| The replay hashes accounts and items once in 500,000 transactions | 2.70, 2.90, 2.88 |
+
+The ledger's example loaded its snapshot in 0.94 s instead of 2.53 s, in one simultaneous run. The second guess above was dismissed too early: a commit also copies nodes and encodes leaves, which the profile lists under other names.
+
+The replay still checks each block's parent ID and receipt root. It computes a state root wherever something reads one: the key log, a migration, a certified state, the tip, or results that are about to be replaced. The cost is that a wrong state root is reported at a later height than the first wrong one.
+
+## What is left
+
+- A node replays up to 10 minutes of blocks, over three times as many as here. Only more frequent snapshots bound that, and those must be [incremental](large-state.md#incremental-snapshots).
+- Thirteen nodes restarted on each busy host of 8 cores, which explains the first table's first row. The 29 s between its first two p99s are block downloads, which these changes do not touch.

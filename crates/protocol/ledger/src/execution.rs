@@ -258,9 +258,28 @@ impl Ledger {
         }
     }
 
+    /// Stops hashing accounts and items after each block. Until [`Self::update_roots`], their roots,
+    /// proofs and iterators are stale, so the ledger may only execute blocks.
+    pub fn defer_roots(&mut self) {
+        self.has_deferred_roots = true;
+    }
+
+    /// Returns whether [`Self::defer_roots`] is in effect.
+    pub fn has_deferred_roots(&self) -> bool {
+        self.has_deferred_roots
+    }
+
+    /// Ends [`Self::defer_roots`], and hashes each leaf that has changed since then once.
+    pub fn update_roots(&mut self) {
+        self.has_deferred_roots = false;
+        self.commit_changes();
+    }
+
     pub(crate) fn commit_changes(&mut self) {
-        self.accounts.commit_changes();
-        self.items.commit_changes();
+        if !self.has_deferred_roots {
+            self.accounts.commit_changes();
+            self.items.commit_changes();
+        }
         self.collections.commit_changes();
         self.draws.commit_changes();
         self.key_histories.commit_changes();

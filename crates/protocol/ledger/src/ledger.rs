@@ -59,6 +59,8 @@ pub struct Ledger {
     pub(crate) has_reservations: bool,
     /// `None` unless the newest block has record versions.
     pub(crate) version_seed: Option<VersionSeed>,
+    /// Whether accounts and items stay in their write sets after a block.
+    pub(crate) has_deferred_roots: bool,
     /// `None` unless a trace is being recorded.
     pub(crate) trace: Option<Vec<TraceEvent>>,
 }
@@ -83,6 +85,7 @@ impl Ledger {
             prices,
             has_reservations: false,
             version_seed: None,
+            has_deferred_roots: false,
             trace,
         }
     }

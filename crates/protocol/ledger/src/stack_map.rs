@@ -87,7 +87,7 @@ impl<K: Hash + Eq, V> StackMap<K, V> {
 
     /// Prepares for `entry_count` further entries.
     pub fn reserve_entries(&mut self, entry_count: usize) {
-        self.entries.reserve_exact(entry_count);
+        self.entries.reserve(entry_count);
         let slot_count = (2 * (self.entries.len() + entry_count)).next_power_of_two();
         if slot_count > self.slots.len() {
             self.slots = vec![Slot::default(); slot_count];

@@ -5,6 +5,7 @@
 //! certificate and body the caller has verified. [`Rules`] lists the protocol versions that a program
 //! can execute, and [`migration`] continues a chain that started with version 1.
 
+mod deferred_roots;
 mod history;
 mod lazy_ledger;
 pub mod migration;

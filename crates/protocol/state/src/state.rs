@@ -146,7 +146,8 @@ impl State {
     pub fn attach_signature(&self, signature: BlsSignature) -> Option<CertifiedState> {
         let (statement, group_id) = (self.get_statement(), self.tip.group.id);
         let certificate = StateCertificate { statement, group_id, signature };
-        Some(CertifiedState { certificate, summary: self.summary? })
+        let summary = self.summary.filter(|_| !self.has_deferred_roots())?;
+        Some(CertifiedState { certificate, summary })
     }
 
     /// Returns this state as a root of trust.

@@ -21,6 +21,9 @@ use super::store::{BlockArchive, Store, write_marker};
 use super::{AppliedBlock, ChainError, ChainState};
 use crate::genesis::Genesis;
 
+/// A replay computes a state root after this many transactions, which bounds its write sets.
+const MAX_UNHASHED_TRANSACTION_COUNT: usize = 500_000;
+
 pub(super) fn recover_state(
     genesis: &Genesis,
     rules: &Rules,
@@ -37,8 +40,8 @@ pub(super) fn recover_state(
         };
     let base_height = state.tip.height;
     index_recent_results(store, &mut state);
-    replay_blocks(rules, store, &mut state, Some(certificates), |block| {
-        if !store.has_results(block) {
+    replay_blocks(rules, store, &mut state, Some(certificates), |block, is_stored| {
+        if !is_stored {
             return store.append_results(block);
         }
         block.history_records.iter().try_for_each(|record| store.insert_leaf(record))?;
@@ -74,7 +77,7 @@ pub(super) fn read_final_state(
     store: &Store,
 ) -> Result<ChainState, ChainError> {
     let mut state = ChainState::from(load_base_state(genesis, store)?.0);
-    replay_blocks(rules, store, &mut state, None, |_| Ok(()))?;
+    replay_blocks(rules, store, &mut state, None, |_, _| Ok(()))?;
     let last_heights =
         [&store.logs.blocks, &store.logs.results].map(|log| Some(*log.get_range()?.end()));
     let heights = last_heights.into_iter().flatten().chain(store.snapshots.list_heights());
@@ -172,33 +175,66 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
     }
 }
 
-/// Executes the log above the tip up to its first damaged block, and passes on each block's results.
+/// Executes the log above the tip up to its first damaged block. It passes on each block's results,
+/// and whether the store has them.
+///
+/// It checks every receipt root, and only those state roots that it needs. Each of these confirms
+/// the blocks before it.
 fn replay_blocks(
     rules: &Rules,
     store: &Store,
     state: &mut ChainState,
     mut certificates: Option<&mut CertificateRecovery>,
-    handle_results: impl Fn(&AppliedBlock) -> Result<(), ChainError>,
+    handle_results: impl Fn(&AppliedBlock, bool) -> Result<(), ChainError>,
 ) -> Result<(), ChainError> {
     let last_height = Height(store.logs.blocks.get_range().map_or(0, |range| *range.end()));
-    let mut next_block = read_next_block(store, state)?;
+    let certified_height = find_certified_height(store, &[state.tip.height.0, last_height.0]);
+    let stored_height = certificates.as_deref().and_then(CertificateRecovery::get_stored_height);
+    let is_root_unused = |height| Some(height) < certified_height && Some(height) != stored_height;
+    let (mut next_block, mut unhashed_count) = (read_next_block(store, state)?, 0);
     while let Some(block) = next_block {
         rules.check_next_block(state)?;
         if let Some(certificates) = &mut certificates {
             certificates.inspect_parent(state, &block.block.header, last_height);
         }
+        let height = block.get_height();
+        if is_root_unused(height) && !state.needs_roots(&block.block.header) {
+            state.replicated.defer_roots();
+        }
         let applied_block = state.execute_block(rules, &block.block);
         state.replicated.tip.certificate = Some(block.certificate);
+        unhashed_count += applied_block.results.receipts.len();
+
         // The next header confirms the execution before its results can replace the stored ones.
-        next_block = read_next_block(store, state)?;
-        handle_results(&applied_block)?;
+        let is_stored = store.has_results(&applied_block);
+        next_block = read_stored_block(store, height.get_next())?;
+        if !is_stored
+            || !is_root_unused(height)
+            || unhashed_count >= MAX_UNHASHED_TRANSACTION_COUNT
+            || next_block.as_ref().is_none_or(|next| state.needs_roots(&next.block.header))
+        {
+            state.replicated.update_roots();
+            unhashed_count = 0;
+        }
+        next_block.iter().try_for_each(|block| check_next_block(state, block))?;
+        handle_results(&applied_block, is_stored)?;
     }
     Ok(())
 }
 
 /// Returns the stored block that extends `state`, or `None` if it is absent or damaged.
 fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBlock>, ChainError> {
-    let height = state.tip.height.get_next();
+    let block = read_stored_block(store, state.tip.height.get_next())?;
+    block.iter().try_for_each(|block| check_next_block(state, block)).map(|()| block)
+}
+
+fn check_next_block(state: &ChainState, block: &FinalBlock) -> Result<(), ChainError> {
+    (state.check_stored_header(&block.block.header))
+        .map_err(|error| reject_block(state.tip.height.get_next(), error))
+}
+
+/// Returns the stored block of `height`, or `None` if it is absent or damaged.
+fn read_stored_block(store: &Store, height: Height) -> Result<Option<FinalBlock>, ChainError> {
     let record = match store.logs.blocks.read(height.0) {
         Err(error) if error.is_corruption() || error.is_unreadable() => {
             tracing::warn!(height = height.0, %error, "stopping the replay at a damaged block");
@@ -206,9 +242,10 @@ fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBloc
         }
         result => result?,
     };
-    let Some(record) = record else { return Ok(None) };
-    let reject = |cause| ChainError::UnusableRecord { record_name: "block", height, cause };
-    let block: FinalBlock = decode_versioned(&record).map_err(|error| reject(error.to_string()))?;
-    state.check_header(&block.block.header).map_err(|error| reject(error.to_string()))?;
-    Ok(Some(block))
+    let block = record.map(|record| decode_versioned(&record)).transpose();
+    block.map_err(|error| reject_block(height, error))
+}
+
+fn reject_block(height: Height, cause: impl ToString) -> ChainError {
+    ChainError::UnusableRecord { record_name: "block", height, cause: cause.to_string() }
 }

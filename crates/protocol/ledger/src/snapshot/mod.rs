@@ -152,6 +152,7 @@ impl Ledger {
             prices,
             has_reservations: false,
             version_seed: None,
+            has_deferred_roots: false,
             trace: None,
         };
         ledger.has_reservations =

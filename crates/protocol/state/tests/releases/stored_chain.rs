@@ -75,7 +75,26 @@ impl StoredChain {
     }
 
     /// Each header holds the roots that the release computed for its parent.
-    pub fn replay_blocks(&self, mut state: State) -> State {
+    /// A replay with deferred roots must reach the same state.
+    pub fn replay_blocks(&self, state: State) -> State {
+        let mut deferring_state = state.clone();
+        for height in (state.tip.height.0 + 1..=self.get_tip_height()).map(Height) {
+            let block: FinalBlock = decode_versioned(&self.read_record("blocks", height)).unwrap();
+            if deferring_state.needs_roots(&block.block.header) {
+                deferring_state.update_roots();
+            } else {
+                deferring_state.defer_roots();
+            }
+            deferring_state.check_stored_header(&block.block.header).unwrap();
+            deferring_state.execute_block(&block);
+        }
+        deferring_state.update_roots();
+        let state = self.replay_with_every_root(state);
+        assert_eq!(deferring_state.get_statement(), state.get_statement());
+        state
+    }
+
+    fn replay_with_every_root(&self, mut state: State) -> State {
         for height in (state.tip.height.0 + 1..=self.get_tip_height()).map(Height) {
             let block: FinalBlock = decode_versioned(&self.read_record("blocks", height)).unwrap();
             assert!(block.block.is_body_consistent(), "height {height}");
