@@ -30,7 +30,7 @@ These are single runs of one node with named items, without LTO, on a shared mac
 
 The one node of the large run was also an archive with an index, and was offered 30,000 tx/s for 60 s. It applied 35% of them without a wrong answer, and peaked at 9.8 GiB. That excess was not attributed.
 
-In the large restart, SHA-256 has 16% of the samples, looking up and validating names 19%, converting rows 10%, copying 13% and checking invariants about 9%. Hashing and reading alone would take about 8 s. One thread does all of it.
+A second large restart took 43 s of CPU time. In the first, SHA-256 has 16% of the samples, looking up and validating names 19%, converting rows 10%, copying 13% and checking invariants about 9%. Hashing and reading alone would take about 8 s. One thread does all of it.
 
 ## Incremental snapshots
 
@@ -46,3 +46,5 @@ None was built. The assessments are arithmetic.
 ## Copies of a body
 
 A body is written to the safety log and to the block log, and its results add 0.8 of its size, mostly as two copies of each ID. A rewrite of the safety log copied the prepared body again once the log had grown fivefold, which added a quarter of a copy or less. The factor is now 32, with at most 64 MiB of growth.
+
+The gain is not established. Two devnets of four nodes ran at once at 8,000 tx/s, which overloaded the shared machine. A validator wrote 3.21 bytes for each byte of its block log before the change, and 3.09 after it. Over the last 40 s the figures were 3.42 and 3.98: throughput had fallen, while the earlier IDs were retiring.
