@@ -45,6 +45,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 
 ## Overload, chosen victims and latency
 
+- [admission-priorities](admission-priorities.md): New transactions and closing purchases before the retries of a backlog.
 - [overload-feedback](overload-feedback.md): Where the uplink and the CPU went in an overload, and what each change gained.
 - [private-roles](private-roles.md): Roles that an attacker cannot predict, and the search for its best strategy.
 - [standby-lanes](standby-lanes.md): Privately selected producers carry the load while the scheduled ones fail.
@@ -65,6 +66,8 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [verification-on-demand](verification-on-demand.md): Larger signature batches, and where a validator's CPU time goes.
 - [restart-time](restart-time.md): Where a restart's time goes, and a replay that defers state roots.
 - [large-state](large-state.md): Memory, start-up and disk writes with 200 million items.
+- [catch-up-after-a-pause](catch-up-after-a-pause.md): Five reasons why a resumed node voted late.
+- [restart-time](restart-time.md): Where a restart's time goes.
 
 ## Consensus
 

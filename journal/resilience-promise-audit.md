@@ -29,7 +29,7 @@ No schedule reported a violation in its clients' history. Each passed audit run 
 ## Findings
 
 - **Nodes shed a low load on a busy machine.** In 14 schedules, 1 to 646 transactions expired with the last rejection `overloaded`. Build C always admits 250 transactions a second (`d1ab8335`).
-- **Open: expiries with the last rejection `not_synced`,** 1 in `kill-minority` and 32 in `lost-archives`. A lagging node gives that answer in place of `draw_closed`, so these may be purchases of closed draws. The histories were not kept, so that is unconfirmed. No change addressed it, and the passes on C do not close it.
+- **Open: expiries with the last rejection `not_synced`,** 1 in `kill-minority` and 32 in `lost-archives`. A lagging node gives that answer in place of `draw_closed`, so these may be purchases of closed draws. The histories were not kept, so that is unconfirmed. The generator now keeps `draw_closed` when `not_synced` follows it, since the cause depended on which node answered last. A transaction that only got `not_synced` still fails the check.
 - **Open: an incomplete audit run.** It had no violation, but ended with 66 open draws and no refund. The probable cause is the [grace period](../docs/spec/time.md#closing-time), which congested blocks now extend. The scenario does not wait for a refund.
 - **The audit lacked two documented fields,** `payment` and `won_assets`. All five scenarios failed on A, in the check of history pages only. The model now expects both to be empty.
 

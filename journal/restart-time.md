@@ -33,4 +33,13 @@ The replay still checks each block's parent ID and receipt root. It computes a s
 ## What is left
 
 - A node replays up to 10 minutes of blocks, over three times as many as here. Only more frequent snapshots bound that, and those must be [incremental](large-state.md#incremental-snapshots).
-- Thirteen nodes restarted on each busy host of 8 cores, which explains the first table's first row. The 29 s between its first two p99s are block downloads, which these changes do not touch.
+- Thirteen nodes restarted on each busy host of 8 cores, which explains the first table's first row.
+
+## The time until synced
+
+The 29 s between the first two p99s were blamed on block downloads. The evidence points to the hosts' CPU instead.
+
+- The median node needed about 14 blocks in 8 s, and the p99 about 20 in 29 s. Its time for a block was thus 2.4 times as long, and its recovery, which uses no network, 2.3 times. The 25 nodes that never synced equal the restarts of two hosts.
+- When 604 of 2,016 validators restarted (`9d59d59c`, 500 ms rounds, 42 on each host of 8 cores), 58 logs show 0.10 to 0.60 s for each block, with a median of 0.26 s. The 14 that were read show an even pace, without the stalls of timeouts. That time correlates with the end of the node's recovery (r = 0.71).
+
+The replica hands over one block at a time, so each waits for the scheduler at every change of thread, and for its own fsync. A lagging node also pulls lane batches that its peers have already dropped. Executing runs of fetched blocks is not built: the restart fence must inspect each block.

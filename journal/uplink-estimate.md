@@ -39,3 +39,9 @@ The p99 in seconds, on 32 emulated nodes at 3,000 tx/s with epochs of 10 s, on a
 | 5 s | `c97e9362` | Silent | 6.23 | 8.16 | 6.25 | 9.1% |
 
 In the second run the slow nodes last declared 15 to 33. Among 14 nodes with 100 Mbit/s at 15,000 tx/s, none lowered its capacity.
+
+Three runs at `9d59d59c` or just after did not repeat the two misses. The 30 s after the crash had 1.97 s with 500 ms rounds and resets. With 5 s rounds and silent crashes they had 6.82 s at 1% late packets, and 7.24 s at 71%; the 10 s before that crash had 8.91 s. The cause of the misses was not isolated.
+
+## A slowed uplink that only responses fill
+
+Clients' sockets are not sampled, so no backlog showed. A queue that stands for 2 s while clients get most bytes now restarts the bursts. Lowering the estimate directly would mistake each block's receipts for a slow link, so that happens only above half the estimate, where no burst is sent, and with losses on most links. Only unit tests cover this.

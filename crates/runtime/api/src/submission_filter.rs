@@ -149,6 +149,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: retries displace new transactions")]
+    fn known_issue_minimum_rate_of_retries_can_exceed_the_spare_capacity() {
+        let [_, new_rate] = TestNode::new().run_load([5000, 900], 60);
+        assert!(new_rate >= 891, "known issue: retries displace new transactions");
+    }
+
+    #[test]
     fn pressure_selects_urgent_purchases_and_then_nothing_beyond_the_minimum_rate() {
         let TestNode { mut filter, now, .. } = TestNode::new();
         let mut select = |count, cpu, uplink| {

@@ -94,3 +94,28 @@ impl RecordLog {
         std::mem::take(&mut *self.0.lock()).records
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn not_synced_replaces_every_cause_except_draw_closed() {
+        use ErrorCode::{DrawClosed, NotSynced, Overloaded};
+        let log = RecordLog::default();
+        log.append_records(vec![TransactionRecord {
+            id: dervanta_types::TransactionId([0; 32]),
+            scheduled_ms: 0,
+            send_lag: Duration::ZERO,
+            outcome: SendOutcome::Unknown,
+            latency: None,
+            tags: Default::default(),
+            rejections: Default::default(),
+        }]);
+        let causes = [Overloaded, NotSynced, DrawClosed, NotSynced, Overloaded].map(|code| {
+            log.record_rejection(0, code);
+            log.read_records(|records| records[0].rejections.last_code.unwrap())
+        });
+        assert_eq!(causes, [Overloaded, NotSynced, DrawClosed, DrawClosed, Overloaded]);
+    }
+}
