@@ -1,134 +1,58 @@
-//! The vote collector: adds the largest aggregate of each row into a certificate.
+//! The vote collector: adds one aggregate of each row into a certificate.
+//!
+//! The replica itself verifies only the total of the primaries' aggregates, until one such total has
+//! failed at the height. Every other check is part of a [`SearchJob`].
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use dervanta_crypto::BlsSignature;
 use dervanta_overlay::BanCause;
-use dervanta_types::{Bitmap, Certificate, ValidatorId, Vote};
+use dervanta_types::{Bitmap, Certificate, Height, ValidatorId, Vote};
 
+use crate::aggregate_search::{SearchJob, SearchResult};
 use crate::environment::Environment;
+use crate::roles::SenderClass;
+use crate::row_tally::{RowAggregate, Tally, Total, verify_total};
 use crate::{Grid, ValidatorSet};
 
 /// A correct aggregator reports a few votes in each of the two views that a collector follows.
 const MAX_VOTES_PER_AGGREGATOR: usize = 8;
 
-struct RowAggregate {
-    /// Ascending positions of the signers.
-    positions: Vec<usize>,
-    signature: BlsSignature,
-    is_verified: bool,
-}
-
+/// The collection of one vote.
 #[derive(Default)]
-struct Tally {
-    rows: BTreeMap<usize, BTreeMap<ValidatorId, RowAggregate>>,
-    /// An upper bound on the signers of the largest aggregate of each row, so that a poll below the
-    /// quorum visits no row.
-    max_signer_count: usize,
+struct Session {
+    tally: Tally,
+    /// Whether an aggregate has arrived since the primaries' total was last tried.
     has_changed: bool,
-    /// Whether the largest aggregate of each row has been verified.
-    is_count_verified: bool,
+    /// Whether `tally` may hold an aggregate that no job has checked.
+    needs_search: bool,
+    job_count: usize,
+    /// The result of a job.
+    certificate: Option<Certificate>,
 }
 
-impl Tally {
-    fn iter_largest(&mut self) -> impl Iterator<Item = (&ValidatorId, &mut RowAggregate)> {
-        self.rows.values_mut().filter_map(|row| {
-            row.iter_mut().max_by_key(|(_, held)| (held.positions.len(), held.is_verified))
-        })
-    }
-
-    /// Verifies the whole sum once. Single aggregates are checked only if that fails.
-    fn build_certificate(
-        &mut self,
-        env: &mut Environment,
-        validators: &ValidatorSet,
-        vote: Vote,
-    ) -> Option<Certificate> {
-        let keys = validators.get_keys();
-        while self.max_signer_count >= validators.get_quorum() {
-            self.remove_banned_aggregates(env);
-            self.max_signer_count = self.iter_largest().map(|(_, held)| held.positions.len()).sum();
-            if self.max_signer_count < validators.get_quorum() {
-                break;
-            }
-            let largest: Vec<_> = self.iter_largest().map(|(_, aggregate)| &*aggregate).collect();
-            let signers = largest.iter().flat_map(|held| held.positions.iter().copied()).collect();
-            let signatures: Vec<_> = largest.iter().map(|held| held.signature).collect();
-            if let Some(signature) = keys.aggregate_votes(&signatures) {
-                let certificate = Certificate { vote, signers, signature };
-                if validators.verify_certificate(&env.chain_id, &certificate) {
-                    return Some(certificate);
-                }
-            }
-            // Valid aggregates have an invalid sum only if the keys of a whole quorum cancel.
-            if !self.ban_invalid_senders(env, validators, vote) {
-                break;
-            }
-        }
-        None
-    }
-
-    /// Bisects the largest aggregates, and returns whether that has banned a sender. None counts as
-    /// verified afterwards, because the errors of two can cancel until one is replaced.
-    fn ban_invalid_senders(
-        &mut self,
-        env: &mut Environment,
-        validators: &ValidatorSet,
-        vote: Vote,
-    ) -> bool {
-        let unverified = self.iter_largest().filter(|(_, held)| !held.is_verified);
-        let (senders, sums): (Vec<ValidatorId>, Vec<_>) = unverified
-            .map(|(&sender, held)| (sender, (held.positions.clone(), held.signature)))
-            .unzip();
-        let mut has_banned = false;
-        for index in validators.find_invalid_sums(&vote.compute_message(&env.chain_id), &sums) {
-            env.ban_peer(senders[index], BanCause::InvalidRowAggregate(vote));
-            has_banned |= env.is_banned(senders[index]);
-        }
-        has_banned
-    }
-
-    /// A ban covers the sender's aggregates of every vote, so it costs one pairing in all.
-    fn remove_banned_aggregates(&mut self, env: &Environment) {
-        for row in self.rows.values_mut() {
-            row.retain(|&sender, held| held.is_verified || !env.is_banned(sender));
-        }
-    }
-
-    /// Verifies the largest aggregate of each row, and returns whether that has banned a sender.
-    fn verify_largest_aggregates(
-        &mut self,
-        env: &mut Environment,
-        validators: &ValidatorSet,
-        vote: Vote,
-    ) -> bool {
-        let keys = validators.get_keys();
-        let message = vote.compute_message(&env.chain_id);
-        let mut has_banned = false;
-        for (&sender, held) in self.iter_largest().filter(|(_, held)| !held.is_verified) {
-            held.is_verified = keys.verify_votes(&held.positions, &message, &held.signature);
-            if !held.is_verified {
-                env.ban_peer(sender, BanCause::InvalidRowAggregate(vote));
-                has_banned |= env.is_banned(sender);
-            }
-        }
-        has_banned
-    }
+struct Sender {
+    order_key: u64,
+    votes: Vec<Vote>,
 }
 
 /// The row aggregates that a collector holds for one height.
 #[derive(Default)]
 pub(crate) struct Collector {
-    tallies: BTreeMap<Vote, Tally>,
-    reported_votes: BTreeMap<ValidatorId, Vec<Vote>>,
+    sessions: BTreeMap<Vote, Session>,
+    senders: BTreeMap<ValidatorId, Sender>,
+    has_total_failed: bool,
+    is_searching: bool,
 }
 
 impl Collector {
     /// Holds the aggregate of `sender`'s row, replacing its earlier, smaller one.
     pub fn add_aggregate(
         &mut self,
+        env: &mut Environment,
         validators: &ValidatorSet,
-        sender: ValidatorId,
+        (sender, class): (ValidatorId, SenderClass),
         vote: Vote,
         columns: &Bitmap,
         signature: BlsSignature,
@@ -139,62 +63,117 @@ impl Collector {
         if !columns.is_bounded_by(grid.iter_row(row).len()) || columns.count_positions() == 0 {
             return;
         }
-        let reported_votes = self.reported_votes.entry(sender).or_default();
-        if !reported_votes.contains(&vote) {
-            if reported_votes.len() == MAX_VOTES_PER_AGGREGATOR {
+        let create_sender =
+            || Sender { order_key: env.sampler.sample_below(u64::MAX), votes: Vec::new() };
+        let Sender { order_key, votes } = self.senders.entry(sender).or_insert_with(create_sender);
+        if !votes.contains(&vote) {
+            if votes.len() == MAX_VOTES_PER_AGGREGATOR {
                 return;
             }
-            reported_votes.push(vote);
+            votes.push(vote);
         }
-        let positions: Vec<_> =
-            columns.iter_positions().filter_map(|column| grid.get_position(row, column)).collect();
-        let tally = self.tallies.entry(vote).or_default();
-        let aggregates = tally.rows.entry(row).or_default();
-        if aggregates.get(&sender).is_none_or(|held| held.positions.len() < positions.len()) {
-            let largest_count = aggregates.values().map(|held| held.positions.len()).max();
-            tally.max_signer_count += positions.len().saturating_sub(largest_count.unwrap_or(0));
-            aggregates.insert(sender, RowAggregate { positions, signature, is_verified: false });
-            (tally.has_changed, tally.is_count_verified) = (true, false);
-        }
-    }
-
-    /// Drops the tallies whose vote fails `is_needed`.
-    pub fn retain_votes(&mut self, is_needed: impl Fn(&Vote) -> bool) {
-        self.tallies.retain(|vote, _| is_needed(vote));
-        self.reported_votes.values_mut().for_each(|votes| votes.retain(&is_needed));
-    }
-
-    /// Verifies the aggregates that [`Self::find_most_signers`] counts, also below the quorum.
-    pub fn verify_counted_aggregates(&mut self, env: &mut Environment, validators: &ValidatorSet) {
-        for (&vote, tally) in &mut self.tallies {
-            while !tally.is_count_verified {
-                tally.remove_banned_aggregates(env);
-                tally.is_count_verified = !tally.verify_largest_aggregates(env, validators, vote);
-            }
-        }
-    }
-
-    /// Returns the positions of the matching vote that has the most, by the largest sum of each row.
-    pub fn find_most_signers(&self, is_match: impl Fn(&Vote) -> bool) -> Bitmap {
-        let list_signers = |tally: &Tally| -> Bitmap {
-            let rows = tally.rows.values().map(|row| row.values().map(|held| &held.positions));
-            rows.filter_map(|row| row.max_by_key(|held| held.len())).flatten().copied().collect()
+        let aggregate = RowAggregate {
+            sender,
+            class: if env.was_banned(sender) { SenderClass::Offender } else { class },
+            order_key: *order_key,
+            row,
+            positions: (columns.iter_positions())
+                .filter_map(|column| grid.get_position(row, column))
+                .collect(),
+            signature,
         };
-        let tallies = self.tallies.iter().filter(|(vote, _)| is_match(vote));
-        let signers = tallies.map(|(_, tally)| list_signers(tally));
+        let session = self.sessions.entry(vote).or_default();
+        if session.tally.add_claim(aggregate) {
+            (session.has_changed, session.needs_search) = (true, true);
+        }
+    }
+
+    /// Drops the sessions whose vote fails `is_needed`.
+    pub fn retain_votes(&mut self, is_needed: impl Fn(&Vote) -> bool) {
+        self.sessions.retain(|vote, _| is_needed(vote));
+        self.senders.values_mut().for_each(|sender| sender.votes.retain(&is_needed));
+    }
+
+    /// Returns the positions of the matching vote that has the most, by the largest aggregate of each
+    /// row. With `needs_check`, only the aggregates that a job has checked count.
+    pub fn find_most_signers(&self, needs_check: bool, is_match: impl Fn(&Vote) -> bool) -> Bitmap {
+        let list_signers = |tally: &Tally| -> Bitmap {
+            let aggregates = tally.iter_rows().filter_map(|row| match needs_check {
+                true => row.checked.as_ref(),
+                false => row.find_largest(SenderClass::Offender),
+            });
+            aggregates.flat_map(|held| held.positions.iter().copied()).collect()
+        };
+        let sessions = self.sessions.iter().filter(|(vote, _)| is_match(vote));
+        let signers = sessions.map(|(_, session)| list_signers(&session.tally));
         signers.max_by_key(Bitmap::count_positions).unwrap_or_default()
     }
 
     /// Returns a verified certificate, if a vote that satisfies `is_due` has reached the quorum.
     pub fn poll_certificate(
         &mut self,
-        env: &mut Environment,
+        env: &Environment,
         validators: &ValidatorSet,
         is_due: impl Fn(&Vote) -> bool,
     ) -> Option<Certificate> {
-        self.tallies.iter_mut().filter(|(vote, _)| is_due(vote)).find_map(|(&vote, tally)| {
-            let has_changed = std::mem::take(&mut tally.has_changed);
-            has_changed.then(|| tally.build_certificate(env, validators, vote)).flatten()
+        self.sessions.iter_mut().filter(|(vote, _)| is_due(vote)).find_map(|(&vote, session)| {
+            if std::mem::take(&mut session.has_changed)
+                && session.tally.count_claimed_signers() >= validators.get_quorum()
+                && !self.has_total_failed
+            {
+                let rows = session.tally.iter_rows();
+                let aggregates = rows.filter_map(|row| row.find_largest(SenderClass::Primary));
+                match verify_total(&env.chain_id, validators, vote, aggregates) {
+                    Total::BelowQuorum => {}
+                    Total::Invalid => self.has_total_failed = true,
+                    Total::Valid(certificate) => return Some(certificate),
+                }
+            }
+            session.certificate.take()
         })
+    }
+
+    /// Returns a job for a vote whose aggregates claim `get_min_signer_count` of it, unless a job is
+    /// running. The votes that satisfy `is_plausible` take turns, and precede all others.
+    pub fn start_search(
+        &mut self,
+        env: &Environment,
+        validators: &Arc<ValidatorSet>,
+        get_min_signer_count: impl Fn(&Vote) -> usize,
+        is_plausible: impl Fn(&Vote) -> bool,
+    ) -> Option<SearchJob> {
+        let sessions = self.sessions.iter_mut().filter(|(vote, session)| {
+            !self.is_searching
+                && session.needs_search
+                && session.certificate.is_none()
+                && session.tally.count_claimed_signers() >= get_min_signer_count(vote)
+        });
+        let (&vote, session) =
+            sessions.min_by_key(|(vote, session)| (!is_plausible(vote), session.job_count))?;
+        (self.is_searching, session.needs_search) = (true, false);
+        session.job_count += 1;
+        // A ban covers the sender's aggregates of every vote, so it costs one check in all.
+        session.tally.remove_senders(|sender| env.is_banned(sender));
+        Some(SearchJob {
+            chain_id: env.chain_id,
+            validators: validators.clone(),
+            vote,
+            tally: session.tally.clone(),
+            min_signer_count: get_min_signer_count(&vote),
+        })
+    }
+
+    /// Applies `result`. Only its bans count if it is of an earlier height than `height`.
+    pub fn finish_search(&mut self, env: &mut Environment, height: Height, result: SearchResult) {
+        let SearchResult { vote, certificate, invalid_senders, checked_aggregates, .. } = result;
+        invalid_senders
+            .iter()
+            .for_each(|&id| env.ban_peer(id, BanCause::InvalidRowAggregate(vote)));
+        self.is_searching &= vote.height != height;
+        let Some(session) = self.sessions.get_mut(&vote) else { return };
+        checked_aggregates.into_iter().for_each(|held| session.tally.record_passed_check(held));
+        session.tally.remove_senders(|sender| invalid_senders.contains(&sender));
+        session.needs_search |= result.is_truncated;
+        session.certificate = certificate;
     }
 }

@@ -18,6 +18,8 @@ use crate::{Action, Artifact, Message, ReplicaConfig, Route, ValidatorSigner};
 
 /// With 30% faulty, a broadcast through this many relays misses 0.5% of the columns.
 const RELAY_COUNT: usize = 6;
+/// Invalid artifacts that a node verifies in one network delay, from all but its neighbours.
+const INVALID_ARTIFACT_RATE: u32 = 32;
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
@@ -49,6 +51,7 @@ pub(crate) struct Environment {
     request_budget: RequestBudget,
     /// Limits the checks of height proofs from all registered peers, and from all guests.
     proof_buckets: [TokenBucket; 2],
+    forgery_bucket: TokenBucket,
     response_budget: ResponseBudget,
 }
 
@@ -78,6 +81,7 @@ impl Environment {
             batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
             proof_buckets: Default::default(),
+            forgery_bucket: TokenBucket::default(),
             response_budget: ResponseBudget::default(),
         }
     }
@@ -272,6 +276,28 @@ impl Environment {
 
     pub fn is_banned(&self, peer: ValidatorId) -> bool {
         self.ban_expiries.get(&peer).is_some_and(|&expiry| self.clock.get_time() < expiry)
+    }
+
+    /// Returns whether `peer` has been banned since the process started.
+    pub fn was_banned(&self, peer: ValidatorId) -> bool {
+        self.ban_expiries.contains_key(&peer)
+    }
+
+    /// Returns whether an artifact from `peer` is verified now. Any validator can dial this node,
+    /// so those that are neither neighbours nor sources share a budget of invalid artifacts.
+    pub fn may_verify_artifact(&self, peer: ValidatorId) -> bool {
+        self.forgery_bucket.has_tokens(self.timing.network_delay, self.clock.get_time())
+            || self.is_neighbour(peer)
+            || self.sources.contains_peer(peer)
+    }
+
+    /// Bans `peer` for an invalid artifact, and charges the budget of [`Self::may_verify_artifact`].
+    pub fn reject_artifact(&mut self, peer: ValidatorId, cause: BanCause) {
+        if !self.is_neighbour(peer) {
+            let cost = self.timing.network_delay / INVALID_ARTIFACT_RATE;
+            self.forgery_bucket.charge_cost(cost, self.clock.get_time());
+        }
+        self.ban_peer(peer, cause);
     }
 
     /// Charges `peer` for a request of which it may make `rate` in each network delay, and returns

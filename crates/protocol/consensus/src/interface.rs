@@ -12,7 +12,8 @@ use dervanta_types::{
 };
 
 use crate::{
-    CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, ValidatorSigner,
+    CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, SearchJob,
+    SearchResult, ValidatorSigner,
 };
 
 /// What stays constant while a replica runs.
@@ -57,6 +58,8 @@ pub enum Input {
     },
     /// Answers [`Action::CombineShares`].
     SharesCombined(CombineResult),
+    /// Answers [`Action::SearchAggregates`].
+    AggregatesSearched(Box<SearchResult>),
     /// The host's durable state has advanced, through [`Action::Execute`] or from a snapshot.
     /// It holds the context of the next height.
     Executed(Box<HeightContext>),
@@ -110,6 +113,8 @@ pub enum Action {
     Lane(LaneRequest),
     /// Runs [`CombineJob::combine_shares`], which takes milliseconds to a second.
     CombineShares(CombineJob),
+    /// Runs [`SearchJob::search_aggregates`], which takes up to a pairing for each row.
+    SearchAggregates(SearchJob),
     /// Executes the likely block on a private copy of the state, so that [`Action::Execute`] only
     /// has to store it. The host may ignore it, and must reveal nothing of the result.
     PrepareExecution(Block),

@@ -8,6 +8,7 @@
 //! survives a restart, and `fence` when a restarted node may vote. Everything else decides which
 //! block is chosen and how fast messages travel.
 
+mod aggregate_search;
 mod aggregator;
 mod catch_up;
 mod certifier;
@@ -27,6 +28,7 @@ mod ranks;
 mod replica;
 mod response_budget;
 mod roles;
+mod row_tally;
 mod safety;
 mod sample_votes;
 mod shares;
@@ -39,6 +41,7 @@ mod volunteers;
 
 pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest};
 
+pub use aggregate_search::{SearchJob, SearchResult};
 pub use context::{
     GroupKeys, HeightContext, ParentBlock, SigningGroup, ValidatorKeys, ValidatorSet,
     ValidatorSigner,

@@ -1,7 +1,7 @@
 //! The roles that combine signatures: share collectors, vote aggregators and vote collectors.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use dervanta_crypto::{Hash, Sampler};
@@ -312,6 +312,17 @@ impl GroupRoles {
     }
 }
 
+/// The priority of a sender's aggregates, the highest first. No sender can choose its class.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SenderClass {
+    Primary,
+    Backup,
+    /// Any other validator, which may be a volunteer.
+    Unselected,
+    /// A validator whose ban has expired.
+    Offender,
+}
+
 /// The path of the local validator's votes.
 pub struct VoteRoles {
     /// Aggregators in the local row; none for a node outside the validator set.
@@ -320,8 +331,21 @@ pub struct VoteRoles {
     pub collectors: Recipients,
     /// The pool from which the beacon has selected the primary `collectors`.
     pub candidate_ids: Vec<ValidatorId>,
-    /// Aggregators of every row, if the local validator is a collector.
-    reporters: BTreeSet<ValidatorId>,
+    epoch: EpochSeed,
+    randomness: Hash,
+    /// The aggregators of each row from which an aggregate has arrived.
+    row_aggregators: BTreeMap<usize, Recipients>,
+}
+
+fn select_row_aggregators(
+    epoch: EpochSeed,
+    randomness: &Hash,
+    ids: &[ValidatorId],
+    position: Option<usize>,
+) -> Recipients {
+    let row_ids = list_row_ids(ids, position);
+    let seed = hash_value("dervanta/vote-aggregators", &(randomness, row_ids.first()));
+    Recipients::new(epoch.select_aggregators(&row_ids), seed, &row_ids)
 }
 
 impl VoteRoles {
@@ -335,33 +359,38 @@ impl VoteRoles {
         let HeightContext { validators, role_candidates: candidates, .. } = context;
         let epoch = EpochSeed::new(chain_id, context);
         let ids = validators.get_ids();
-        let select_aggregators = |position: Option<usize>| {
-            let row_ids = list_row_ids(ids, position);
-            let seed = hash_value("dervanta/vote-aggregators", &(randomness, row_ids.first()));
-            Recipients::new(epoch.select_aggregators(&row_ids), seed, &row_ids)
-        };
         let collector_seed = hash_value("dervanta/vote-collectors", randomness);
         let population = Population { ids, candidates };
         let pool = epoch.select_collector_pool(population);
         let candidate_ids = list_ids(pool.clone());
         let primary_ids = list_ids(population.select_by_sector(collector_seed, pool, 1));
         let collectors = Recipients::new(primary_ids, collector_seed, ids);
-        // The first column has one cell in each row.
-        let positions =
-            Grid::new(ids.len()).iter_column(0).filter(|_| collectors.contains(local_id));
-        let reporters =
-            positions.flat_map(|position| select_aggregators(Some(position)).ids).collect();
+        let position = validators.get_position(local_id);
         Self {
-            aggregators: select_aggregators(validators.get_position(local_id)),
+            aggregators: select_row_aggregators(epoch, randomness, ids, position),
             collectors,
             candidate_ids,
-            reporters,
+            epoch,
+            randomness: *randomness,
+            row_aggregators: BTreeMap::new(),
         }
     }
 
-    /// Returns whether the local validator is a primary or backup collector, and `sender` is such an
-    /// aggregator of its row.
-    pub fn accepts_aggregate(&self, sender: ValidatorId) -> bool {
-        self.reporters.contains(&sender)
+    /// Returns the role of `sender` in its row, or `None` if it is not in `validators`.
+    pub(crate) fn classify_sender(
+        &mut self,
+        validators: &ValidatorSet,
+        sender: ValidatorId,
+    ) -> Option<SenderClass> {
+        let (ids, position) = (validators.get_ids(), validators.get_position(sender)?);
+        let aggregators = (self.row_aggregators.entry(Grid::new(ids.len()).get_row(position)))
+            .or_insert_with(|| {
+                select_row_aggregators(self.epoch, &self.randomness, ids, Some(position))
+            });
+        Some(match (aggregators.is_primary(sender), aggregators.contains(sender)) {
+            (true, _) => SenderClass::Primary,
+            (false, true) => SenderClass::Backup,
+            (false, false) => SenderClass::Unselected,
+        })
     }
 }

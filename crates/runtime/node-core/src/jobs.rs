@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_chain::EntryVerifier;
-use dervanta_consensus::{CombineJob, Input};
+use dervanta_consensus::{CombineJob, Input, SearchJob};
 use dervanta_lanes::{self as lanes, EntryVerdict};
 use dervanta_types::{Batch, BatchReference, Entry, Height, LaneBatch, TransactionId};
 
@@ -54,6 +54,8 @@ pub enum Job {
     VerifyProposerBatch(Height, BatchReference, Arc<Batch>),
     /// Combines the shares of a group signature. A vote may wait for it.
     CombineShares(CombineJob),
+    /// Finds the valid ones among a vote collector's row aggregates. A certificate may wait for it.
+    SearchAggregates(SearchJob),
     /// Checks the batches of lanes.
     VerifyLaneBatches(Vec<Arc<LaneBatch>>),
     /// Checks forwarded entries for a data path whose tip has this height.
@@ -81,6 +83,9 @@ impl Job {
             }
             Self::CombineShares(job) => {
                 JobResult::Replica(Input::SharesCombined(job.combine_shares()))
+            }
+            Self::SearchAggregates(job) => {
+                JobResult::Replica(Input::AggregatesSearched(job.search_aggregates()))
             }
             Self::VerifyLaneBatches(batches) => JobResult::Lanes(lanes::Input::BatchesVerified(
                 checks.verify_lane_batches(&batches),

@@ -108,7 +108,9 @@ impl Host for ThreadHost {
 impl ThreadHost {
     fn spawn_job(&self, job: Job) {
         let pool = match job {
-            Job::VerifyProposerBatch(..) | Job::CombineShares(_) => &self.pools.consensus,
+            Job::VerifyProposerBatch(..) | Job::CombineShares(_) | Job::SearchAggregates(_) => {
+                &self.pools.consensus
+            }
             Job::VerifyLaneBatches(_) | Job::CheckEntries(..) => &self.pools.verification,
             Job::VerifyCandidate(_) => &self.pools.candidates,
         };

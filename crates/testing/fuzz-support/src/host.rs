@@ -145,6 +145,9 @@ impl Host {
             }
             Action::Lane(request) => self.deliver_lane_input(lanes::Input::Request(request)),
             Action::CombineShares(job) => return Some(Input::SharesCombined(job.combine_shares())),
+            Action::SearchAggregates(job) => {
+                return Some(Input::AggregatesSearched(job.search_aggregates()));
+            }
             Action::Execute(block) => return Some(self.execute_block(block)),
             _ => {}
         }

@@ -88,7 +88,7 @@ impl Replica {
         }
     }
 
-    fn is_stalled(&self) -> bool {
+    pub(super) fn is_stalled(&self) -> bool {
         let (round, timing) = (&self.round, &self.env.timing);
         let block_age = round.get_parent_age(&self.env);
         // A node that starts during a pause need not wait for a whole stall timeout. The genesis
@@ -127,30 +127,24 @@ impl Replica {
         }
     }
 
-    /// In a stall, removes the false aggregates that [`Self::list_held_signatures`] would count.
-    pub(super) fn verify_reported_votes(&mut self) {
-        if self.is_stalled() {
-            let validators = &self.round.context.validators;
-            self.round.collector.verify_counted_aggregates(&mut self.env, validators);
-        }
-    }
-
     /// Returns what this node holds as a collector; nothing, if it is none.
     pub fn list_held_signatures(&self) -> HeldSignatures {
         let (shares, votes) = (&self.round.share_collector, &self.round.collector);
-        let view = self.get_view();
+        let (view, is_stalled) = (self.get_view(), self.is_stalled());
         HeldSignatures {
             beacon: shares
                 .find_most_signers(|subject| *subject == Subject::Beacon(self.round.height)),
             notarization: shares
                 .find_most_signers(|subject| matches!(subject, Subject::Notarization(..))),
-            prepare: votes.find_most_signers(|vote| {
+            prepare: votes.find_most_signers(is_stalled, |vote| {
                 vote.view == view && matches!(vote.kind, VoteKind::Prepare(_))
             }),
-            commit: votes.find_most_signers(|vote| {
+            commit: votes.find_most_signers(is_stalled, |vote| {
                 vote.view.get_next() == view && matches!(vote.kind, VoteKind::Commit(_))
             }),
-            skip: votes.find_most_signers(|vote| vote.view == view && vote.kind == VoteKind::Skip),
+            skip: votes.find_most_signers(is_stalled, |vote| {
+                vote.view == view && vote.kind == VoteKind::Skip
+            }),
         }
     }
 

@@ -157,6 +157,9 @@ impl Replica {
     }
 
     fn handle_artifact(&mut self, peer: ValidatorId, route: Route, artifact: Artifact) {
+        if !self.env.may_verify_artifact(peer) {
+            return;
+        }
         // A collector broadcasts what it collects however it learns it. Otherwise the fastest
         // collector would silence the others, and its row alone would feed the columns.
         let route = if self.is_primary_collector(&artifact) { Route::Row } else { route };
@@ -185,7 +188,7 @@ impl Replica {
             Verdict::Accepted if self.is_superseded(&artifact) => {}
             Verdict::Accepted => self.env.relay_artifact(route, &artifact),
             Verdict::Ignored => {}
-            Verdict::Invalid(cause) => self.env.ban_peer(peer, cause),
+            Verdict::Invalid(cause) => self.env.reject_artifact(peer, cause),
         }
     }
 

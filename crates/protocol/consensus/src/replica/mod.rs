@@ -127,6 +127,9 @@ impl Replica {
                 }
             }
             Input::SharesCombined(result) => self.handle_combined_shares(&result),
+            Input::AggregatesSearched(result) => {
+                self.round.collector.finish_search(&mut self.env, self.round.height, *result)
+            }
             Input::Executed(context) => self.start_height(*context),
         }
         self.drain_inbox();
@@ -194,7 +197,7 @@ impl Replica {
         self.update_volunteers();
         self.report_split();
         self.collect_certificates();
-        self.verify_reported_votes();
+        self.search_aggregates();
         self.apply_fetched_block();
         let may_sign = self.poll_signing_permission();
         if may_sign {

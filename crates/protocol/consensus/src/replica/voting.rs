@@ -1,5 +1,7 @@
 //! Casts, aggregates and collects votes. The rules for casting them are in [`crate::Finality`].
 
+use std::time::Duration;
+
 use dervanta_crypto::BlsSignature;
 use dervanta_overlay::BanCause;
 use dervanta_types::{
@@ -9,9 +11,11 @@ use dervanta_types::{
 use super::Replica;
 use super::dispatch::Verdict;
 use super::ranking::Ranking;
-use super::round::Round;
+use super::round::{Round, Selection};
+use crate::roles::SenderClass;
 use crate::safety::HeightSafety;
-use crate::{Artifact, Grid, Message, Notarization, SafetyRecord};
+use crate::slots::Slots;
+use crate::{Action, Artifact, Grid, Message, Notarization, SafetyRecord};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -22,6 +26,18 @@ fn is_vote_needed(safety: &HeightSafety, vote: &Vote) -> bool {
         VoteKind::Commit(_) => vote.view.get_next() >= view,
     };
     is_current && !safety.is_settled(vote)
+}
+
+/// Returns whether the local state shows why a correct validator may have cast `vote` by `now`.
+fn is_vote_plausible(slots: &Slots, safety: &HeightSafety, now: Duration, vote: &Vote) -> bool {
+    match vote.kind {
+        VoteKind::Prepare(block_id) => {
+            slots.is_notarized(&block_id)
+                || slots.iter_early_proposals().any(|(id, _)| *id == block_id)
+        }
+        VoteKind::Commit(id) => safety.finality.get_prepared_block(vote.view) == Some(id),
+        VoteKind::Skip => now >= slots.schedule.skip_deadline,
+    }
 }
 
 impl Replica {
@@ -116,15 +132,12 @@ impl Replica {
         let round = &mut self.round;
         let Some(selection) = &round.selection else { return };
         let safety = self.safety.get_height(round.height);
-        let has_expired = self.env.clock.has_reached(selection.slots.schedule.skip_deadline);
-        let row_length = self.env.count_row_members();
-        let is_plausible = |vote: &Vote, voter_count: usize| match vote.kind {
-            VoteKind::Prepare(block_id) => {
-                selection.slots.is_notarized(&block_id)
-                    || selection.slots.iter_early_proposals().any(|(id, _)| *id == block_id)
-            }
-            VoteKind::Commit(id) => safety.finality.get_prepared_block(vote.view) == Some(id),
-            VoteKind::Skip => has_expired || 2 * voter_count > row_length,
+        // This schedules the poll at which held skip votes become plausible.
+        self.env.clock.has_reached(selection.slots.schedule.skip_deadline);
+        let (now, row_length) = (self.env.clock.get_time(), self.env.count_row_members());
+        let is_plausible = |vote: &Vote, voter_count: usize| {
+            is_vote_plausible(&selection.slots, safety, now, vote)
+                || (vote.kind == VoteKind::Skip && 2 * voter_count > row_length)
         };
         let (validators, roles) = (&round.context.validators, &selection.vote_roles);
         round.aggregator.send_aggregates(&mut self.env, validators, roles, is_plausible);
@@ -137,15 +150,41 @@ impl Replica {
         columns: &Bitmap,
         signature: BlsSignature,
     ) {
-        if let Some(selection) = &self.round.selection
-            && (selection.vote_roles.accepts_aggregate(peer)
-                || (selection.vote_roles.collectors.contains(self.env.local_id)
-                    && self.volunteers.expects_volunteers(&self.env)))
-            && is_vote_needed(self.get_height_safety(), &vote)
+        let Round { collector, context, selection, height, .. } = &mut self.round;
+        let (env, validators) = (&mut self.env, &context.validators);
+        if let Some(Selection { vote_roles, .. }) = selection
+            && vote_roles.collectors.contains(env.local_id)
+            && is_vote_needed(self.safety.get_height(*height), &vote)
+            && let Some(class) = vote_roles.classify_sender(validators, peer)
+            && (class != SenderClass::Unselected || self.volunteers.expects_volunteers(env))
         {
-            let validators = &self.round.context.validators;
-            self.round.collector.add_aggregate(validators, peer, vote, columns, signature);
+            collector.add_aggregate(env, validators, (peer, class), vote, columns, signature);
         }
+    }
+
+    /// Has the host check the aggregates that may complete a certificate. In a stall it checks all,
+    /// so that [`Replica::list_held_signatures`] counts no false one.
+    pub(super) fn search_aggregates(&mut self) {
+        let is_stalled = self.is_stalled();
+        let Round { collector, context, selection: Some(Selection { slots, .. }), height, .. } =
+            &mut self.round
+        else {
+            return;
+        };
+        let get_min_signer_count = |vote: &Vote| match context.get_block_to_notarize(vote) {
+            _ if is_stalled => 0,
+            Some(block_id) if !slots.is_notarized(&block_id) => usize::MAX,
+            _ => context.validators.get_quorum(),
+        };
+        let (safety, now) = (self.safety.get_height(*height), self.env.clock.get_time());
+        let is_plausible = |vote: &Vote| is_vote_plausible(slots, safety, now, vote);
+        let job = collector.start_search(
+            &self.env,
+            &context.validators,
+            get_min_signer_count,
+            is_plausible,
+        );
+        self.env.actions.extend(job.map(Action::SearchAggregates));
     }
 
     /// Broadcasts each new certificate. One that needs a notarization waits for it.

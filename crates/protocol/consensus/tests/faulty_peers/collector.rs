@@ -21,7 +21,7 @@ fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
             ((0..ROW_LENGTH as usize).collect(), sign_vote(sender, vote.kind));
         host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
     }
-    let actions = host.poll_after(Duration::ZERO);
+    let actions = host.run_searches(Duration::ZERO);
     let ban_count = actions.iter().filter(|held| matches!(held, Action::BanPeer { .. })).count();
 
     faulty_ids.retain(|&id| get_vote_roles(id).aggregators.contains(id));
@@ -47,7 +47,7 @@ fn stalled_collector_reports_no_signer_of_an_invalid_aggregate_below_the_quorum(
         host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
     }
     while !host.get_progress().is_stalled {
-        host.poll_after(Duration::from_secs(1));
+        host.run_searches(Duration::from_secs(1));
     }
     let signers = host.replica.list_held_signatures().prepare;
     assert_eq!(Vec::from_iter(signers.iter_positions()), [correct_id.0 as usize]);

@@ -26,7 +26,7 @@ fn get_secret(id: ValidatorId) -> Secret {
     }
 }
 
-fn create_set_keys() -> SetKeys {
+pub fn create_set_keys() -> SetKeys {
     SetKeys(list_validators().into_iter().map(get_secret).collect())
 }
 
@@ -286,6 +286,19 @@ impl Host {
         self.now.monotonic += delay;
         self.now.unix_ms = (self.now.monotonic + self.wall_clock_offset).as_millis() as u64;
         self.replica.poll_actions(self.now)
+    }
+
+    /// Polls and runs the collector's jobs until it starts no other, and returns the other actions.
+    pub fn run_searches(&mut self, delay: Duration) -> Vec<Action> {
+        let mut actions = self.poll_after(delay);
+        while let Some(index) =
+            actions.iter().position(|action| matches!(action, Action::SearchAggregates(_)))
+            && let Action::SearchAggregates(job) = actions.remove(index)
+        {
+            self.deliver_input(Input::AggregatesSearched(job.search_aggregates()));
+            actions.extend(self.poll_after(Duration::ZERO));
+        }
+        actions
     }
 
     /// Polls after `delay`, and returns each sent message that satisfies `is_match`, once for each

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Action, Artifact, CollectorOffer, Message, TicketRole};
+use dervanta_consensus::{
+    Action, Artifact, CollectorOffer, Input, Message, Recipients, Route, TicketRole,
+};
 use dervanta_test_keys::get_pairing_count;
-use dervanta_types::{Height, ValidatorId, VoteKind};
+use dervanta_types::{BlockId, Certificate, Height, ValidatorId, View, VoteKind};
 
 use crate::support::*;
 
@@ -98,10 +100,7 @@ fn volunteer_aggregator_gets_a_vote_only_once_it_is_overdue() {
 
 /// A volunteer aggregator has no ticket, so a collector that waits takes any validator's sum.
 #[test]
-#[should_panic(
-    expected = "known issue: every faulty validator costs a waiting collector a pairing"
-)]
-fn known_issue_invalid_sums_of_unselected_aggregators_delay_a_collector() {
+fn invalid_sums_of_unselected_aggregators_do_not_delay_a_collector() {
     let mut host = start_voter(get_vote_roles(ValidatorId(0)).collectors.get_primary_ids()[0]);
     host.poll_after(Duration::from_millis(500));
     let (faulty_count, initial_count) = (VALIDATOR_COUNT * 3 / 10, get_pairing_count());
@@ -112,9 +111,83 @@ fn known_issue_invalid_sums_of_unselected_aggregators_delay_a_collector() {
     }
     host.poll_after(Duration::ZERO);
     let pairing_count = (get_pairing_count() - initial_count) as u32;
-    assert!(
-        pairing_count < faulty_count * 3 / 4,
-        "known issue: every faulty validator costs a waiting collector a pairing: \
-         pairing_count {pairing_count}, faulty_count {faulty_count}"
-    );
+    assert!(pairing_count <= 1, "pairing_count {pairing_count}, faulty_count {faulty_count}");
+}
+
+/// Returns the pairings that a waiting collector needs for a certificate. The validators of 12
+/// columns first claim their whole rows for the real vote and for seven invented ones. The correct
+/// ones that satisfy `is_sender` then report the other 28 columns, of which 1,067 of 1,120 are needed.
+fn count_pairings_in_flood(is_sender: impl Fn(ValidatorId, &Recipients) -> bool) -> usize {
+    const FAULTY_COLUMN_COUNT: u32 = 12;
+    let local_id = get_vote_roles(ValidatorId(0)).collectors.get_primary_ids()[0];
+    let mut host = start_voter(local_id);
+    let block_id = host.deliver_proposal(0, |_| {});
+    host.deliver_notarization(block_id);
+    host.poll_after(Duration::from_millis(500));
+    let (real_kind, initial_count) = (VoteKind::Prepare(block_id), get_pairing_count());
+    let (keys, mut senders) = (create_set_keys(), list_validators());
+    senders.retain(|&id| id != local_id);
+    for sender in senders {
+        if sender.0 / ROW_LENGTH < FAULTY_COLUMN_COUNT {
+            for kind in (0..7).map(|byte| VoteKind::Commit(BlockId([byte; 32]))).chain([real_kind])
+            {
+                let (vote, signature) = (create_vote(kind), sign_vote(sender, kind));
+                let columns = (0..ROW_LENGTH as usize).collect();
+                host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+            }
+        } else if is_sender(sender, &get_vote_roles(sender).aggregators) {
+            let (vote, columns) = (create_vote(real_kind), FAULTY_COLUMN_COUNT..ROW_LENGTH);
+            let get_position = |column| (column * ROW_LENGTH + sender.0 % ROW_LENGTH) as usize;
+            let signature = keys
+                .sign_votes(columns.clone().map(get_position), &vote.compute_message(&CHAIN_ID));
+            let columns = columns.map(|column| column as usize).collect();
+            host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+        }
+    }
+    let mut actions = host.poll_after(Duration::ZERO);
+    while !host.get_status().has_prepared_block {
+        let job = actions.into_iter().find_map(|action| match action {
+            Action::SearchAggregates(job) => Some(job),
+            _ => None,
+        });
+        let result = job.expect("the search continues").search_aggregates();
+        host.deliver_input(Input::AggregatesSearched(result));
+        actions = host.poll_after(Duration::ZERO);
+    }
+    get_pairing_count() - initial_count
+}
+
+/// 480 validators are faulty, of which about 72 are primaries.
+#[test]
+fn flooded_collector_checks_the_primaries_first() {
+    let pairing_count = count_pairings_in_flood(|id, aggregators| aggregators.is_primary(id));
+    assert!(pairing_count <= 160, "pairing_count is {pairing_count}");
+}
+
+/// About six correct volunteers in a row compete with five unselected faulty validators.
+#[test]
+fn flooded_collector_finds_the_volunteers_before_it_has_checked_every_faulty_validator() {
+    let is_volunteer = |id: ValidatorId, aggregators: &Recipients| {
+        !aggregators.contains(id) && (id.0 / ROW_LENGTH).is_multiple_of(2)
+    };
+    let pairing_count = count_pairings_in_flood(is_volunteer);
+    assert!(pairing_count <= 400, "pairing_count is {pairing_count}");
+}
+
+#[test]
+fn forged_certificates_of_distant_validators_share_a_budget() {
+    let local_id = find_plain_voter();
+    let (mut host, certificate) = (start_voter(local_id), create_certificate(VoteKind::Skip));
+    let create_message = |held| Message::Artifact(Route::Leaf, Artifact::Certificate(held));
+    let initial_count = get_pairing_count();
+    for peer in list_distant_peers(local_id).into_iter().take(480) {
+        let signature = sign_vote(peer, VoteKind::Skip);
+        host.deliver_message(
+            peer,
+            create_message(Certificate { signature, ..certificate.clone() }),
+        );
+    }
+    assert_eq!(get_pairing_count() - initial_count, 33);
+    host.deliver_message(list_row_peers(local_id)[0], create_message(certificate));
+    assert_eq!(host.get_status().view, View(1));
 }

@@ -39,6 +39,10 @@ pub fn run_replica(replica: &mut Replica, arrivals: &[Arrival], charges_time: bo
                     replica.handle_input(now, Input::SharesCombined(job.combine_shares()));
                     actions.extend(replica.poll_actions(now));
                 }
+                Action::SearchAggregates(job) => {
+                    replica.handle_input(now, Input::AggregatesSearched(job.search_aggregates()));
+                    actions.extend(replica.poll_actions(now));
+                }
                 Action::Send { message, .. } => messages.push(message),
                 _ => {}
             }

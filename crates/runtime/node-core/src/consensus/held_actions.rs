@@ -84,6 +84,7 @@ fn needs_durable_log(action: &Action, local_id: ValidatorId) -> bool {
         | Action::SyncSafetyLog
         | Action::VerifyBatch { .. }
         | Action::CombineShares(_)
+        | Action::SearchAggregates(_)
         | Action::PrepareExecution(_)
         | Action::ReportEvidence(_)
         | Action::PublishStateCertificate(_) => false,

@@ -263,6 +263,7 @@ impl ConsensusDriver {
             }
             Action::Lane(request) => return self.host.post_lane_request(request),
             Action::CombineShares(job) => Output::Job(Job::CombineShares(job)),
+            Action::SearchAggregates(job) => Output::Job(Job::SearchAggregates(job)),
             Action::PrepareExecution(block) => Output::Executor(ExecutorInput::Prepare(block)),
             Action::Execute(block) => {
                 self.held_blocks.push(block);

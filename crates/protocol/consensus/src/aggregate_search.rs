@@ -1,0 +1,106 @@
+//! The search for valid row aggregates, which the host runs outside the replica's thread.
+
+use std::sync::Arc;
+
+use dervanta_types::{Certificate, ChainId, ValidatorId, Vote};
+
+use crate::ValidatorSet;
+use crate::roles::SenderClass;
+use crate::row_tally::{RowAggregate, Tally, Total, verify_total};
+
+/// A job starts no further pass after this many aggregates, so that the next job sees new arrivals.
+const MAX_CHECK_COUNT: usize = 32;
+/// Number of aggregates in one pass whose senders are not primaries.
+const MAX_SECONDARY_COUNT: usize = 8;
+
+/// A bounded part of the search among the row aggregates of one vote.
+pub struct SearchJob {
+    pub(crate) chain_id: ChainId,
+    pub(crate) validators: Arc<ValidatorSet>,
+    pub(crate) vote: Vote,
+    pub(crate) tally: Tally,
+    /// The search ends once the remaining aggregates claim fewer signers than this.
+    pub(crate) min_signer_count: usize,
+}
+
+/// The result of a [`SearchJob`].
+#[derive(Debug, Clone)]
+pub struct SearchResult {
+    pub(crate) vote: Vote,
+    pub(crate) certificate: Option<Certificate>,
+    pub(crate) invalid_senders: Vec<ValidatorId>,
+    pub(crate) checked_aggregates: Vec<Arc<RowAggregate>>,
+    /// Whether the job ended at [`MAX_CHECK_COUNT`].
+    pub(crate) is_truncated: bool,
+}
+
+impl SearchJob {
+    /// Checks aggregates in the order of their senders' priority, until they form a certificate.
+    pub fn search_aggregates(mut self) -> Box<SearchResult> {
+        let (mut certificate, mut invalid_senders, mut check_count) = (None, Vec::new(), 0);
+        while certificate.is_none()
+            && check_count < MAX_CHECK_COUNT
+            && self.tally.count_claimed_signers() >= self.min_signer_count
+            && let candidates = self.list_candidates()
+            && !candidates.is_empty()
+        {
+            check_count += candidates.len();
+            invalid_senders.extend(self.check_aggregates(candidates));
+            certificate = self.build_certificate(&mut invalid_senders);
+        }
+        SearchResult {
+            vote: self.vote,
+            certificate,
+            invalid_senders,
+            checked_aggregates: self.tally.iter_checked().cloned().collect(),
+            is_truncated: check_count >= MAX_CHECK_COUNT,
+        }
+        .into()
+    }
+
+    /// Returns the total of the checked aggregates if it has a quorum. It is invalid if the errors
+    /// of two have cancelled until one was replaced, which adds the other to `invalid_senders`.
+    fn build_certificate(&mut self, invalid_senders: &mut Vec<ValidatorId>) -> Option<Certificate> {
+        loop {
+            let checked = Vec::from_iter(self.tally.iter_checked().cloned());
+            let senders =
+                match verify_total(&self.chain_id, &self.validators, self.vote, checked.iter()) {
+                    Total::BelowQuorum => return None,
+                    Total::Invalid => self.check_aggregates(checked),
+                    Total::Valid(certificate) => return Some(certificate),
+                };
+            // Valid aggregates have an invalid total only if the keys of a whole quorum cancel.
+            if senders.is_empty() {
+                return None;
+            }
+            invalid_senders.extend(senders);
+        }
+    }
+
+    /// Returns at most one aggregate of each row: those of primaries, and those of other senders in
+    /// the rows with the fewest checked signers.
+    fn list_candidates(&self) -> Vec<Arc<RowAggregate>> {
+        let mut rows = Vec::from_iter(self.tally.iter_rows());
+        rows.sort_by_key(|row| row.count_checked_signers());
+        let (mut candidates, mut others): (Vec<_>, Vec<_>) = (rows.into_iter())
+            .filter_map(|row| row.find_candidate().cloned())
+            .partition(|held| held.class == SenderClass::Primary);
+        others.truncate(MAX_SECONDARY_COUNT);
+        candidates.append(&mut others);
+        candidates
+    }
+
+    /// Bisects `aggregates`, applies the verdicts to the tally, and returns the invalid senders.
+    fn check_aggregates(&mut self, aggregates: Vec<Arc<RowAggregate>>) -> Vec<ValidatorId> {
+        let sums =
+            Vec::from_iter(aggregates.iter().map(|held| (held.positions.clone(), held.signature)));
+        let message = self.vote.compute_message(&self.chain_id);
+        let indices = self.validators.find_invalid_sums(&message, &sums);
+        let senders = Vec::from_iter(indices.into_iter().map(|index| aggregates[index].sender));
+        for aggregate in aggregates.into_iter().filter(|held| !senders.contains(&held.sender)) {
+            self.tally.record_passed_check(aggregate);
+        }
+        self.tally.remove_senders(|sender| senders.contains(&sender));
+        senders
+    }
+}
