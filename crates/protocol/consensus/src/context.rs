@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_crypto::bisection::find_invalid_items;
+use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
-    BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height, LaneSchedule,
-    OpenSample, Parameters, ProtocolVersion, RoleCandidates, StateStatement, ValidatorId, View,
-    Vote, VoteKind, compute_quorum,
+    Bitmap, BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height,
+    LaneSchedule, OpenSample, Parameters, ProtocolVersion, RoleCandidates, StateStatement,
+    ValidatorId, View, Vote, VoteKind, compute_quorum,
 };
 
 /// The local validator's secret keys.
@@ -39,10 +40,32 @@ pub trait ValidatorKeys: Send + Sync {
 
     /// Verifies a sum of vote signatures. `positions` ascend.
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool;
+
+    /// Performs [`Self::verify_votes`] and verifies `other`, for less than the cost of both.
+    fn verify_votes_with(
+        &self,
+        positions: &[usize],
+        message: &Hash,
+        signature: &BlsSignature,
+        other: &GroupSignature<'_>,
+    ) -> bool;
+}
+
+/// An unverified signature of a group.
+pub struct GroupSignature<'a> {
+    /// Keys of the group.
+    pub keys: &'a dyn GroupKeys,
+    /// The signed message.
+    pub message: Hash,
+    /// The signature.
+    pub signature: BlsSignature,
 }
 
 /// The threshold key of a group, and the local validator's share of it.
 pub trait GroupKeys: Send + Sync {
+    /// Returns the group's public key, or `None` if the scheme is not BLS.
+    fn get_verifying_key(&self) -> Option<VerifyingKey>;
+
     /// Signs with the local share; `None` if the local validator holds none that is valid.
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature>;
 
@@ -117,13 +140,28 @@ impl ValidatorSet {
     /// Returns whether a quorum of this set signed `certificate`.
     pub fn verify_certificate(&self, chain_id: &ChainId, certificate: &Certificate) -> bool {
         let Certificate { vote, signers, signature } = certificate;
-        signers.is_bounded_by(self.ids.len())
-            && signers.count_positions() >= self.get_quorum()
-            && self.keys.verify_votes(
-                &signers.iter_positions().collect::<Vec<_>>(),
-                &vote.compute_message(chain_id),
-                signature,
-            )
+        self.list_quorum_positions(signers).is_some_and(|positions| {
+            self.keys.verify_votes(&positions, &vote.compute_message(chain_id), signature)
+        })
+    }
+
+    /// Returns whether a quorum of this set signed `certificate`, and `notarization` is valid.
+    pub(crate) fn verify_notarized_certificate(
+        &self,
+        chain_id: &ChainId,
+        Certificate { vote, signers, signature }: &Certificate,
+        notarization: &GroupSignature<'_>,
+    ) -> bool {
+        let message = vote.compute_message(chain_id);
+        self.list_quorum_positions(signers).is_some_and(|positions| {
+            self.keys.verify_votes_with(&positions, &message, signature, notarization)
+        })
+    }
+
+    /// Returns the positions of `signers`, if they are a quorum of this set.
+    fn list_quorum_positions(&self, signers: &Bitmap) -> Option<Vec<usize>> {
+        (signers.is_bounded_by(self.ids.len()) && signers.count_positions() >= self.get_quorum())
+            .then(|| signers.iter_positions().collect())
     }
 }
 

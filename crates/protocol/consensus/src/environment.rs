@@ -10,6 +10,7 @@ use dervanta_overlay::{
 };
 use dervanta_types::{ChainId, Parameters, ValidatorId};
 
+use crate::message::Hop;
 use crate::response_budget::{PeerClass, ResponseBudget};
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
@@ -217,19 +218,36 @@ impl Environment {
         self.actions.push(Action::PrepareLinks(peers));
     }
 
-    /// Passes on an artifact that is new to this node.
-    pub fn relay_artifact(&mut self, route: Route, artifact: &Artifact) {
+    /// Returns the connected peers in the local column.
+    pub fn list_column_peers(&self) -> Vec<ValidatorId> {
+        self.filter_connected(&self.column_peers)
+    }
+
+    /// Returns the recipients of an artifact with `route`, each list with the route that it gets.
+    /// `is_column_recipient` selects among the column's peers.
+    pub fn list_hops(
+        &mut self,
+        route: Route,
+        is_column_recipient: impl Fn(&ValidatorId) -> bool,
+    ) -> Vec<Hop> {
+        let mut hops = Vec::new();
         // A collector that has left the set has no row, so its sources start the broadcast.
         if route == Route::Row && !self.is_in_grid {
-            self.send_artifact(&self.filter_connected(self.sources.iter_peers()), route, artifact);
+            hops.push((route, self.filter_connected(self.sources.iter_peers())));
         }
         if route == Route::Row {
-            self.send_artifact(&self.filter_connected(&self.row_peers), Route::Column, artifact);
+            hops.push((Route::Column, self.filter_connected(&self.row_peers)));
         }
         if route != Route::Leaf {
-            self.send_artifact(&self.filter_connected(&self.column_peers), Route::Leaf, artifact);
+            let peers = self.column_peers.iter().filter(|peer| is_column_recipient(peer));
+            hops.push((Route::Leaf, self.filter_connected(peers)));
         }
-        self.push_to_subscribers(artifact);
+        hops.push((Route::Leaf, self.subscribers.list_peers(self.clock.get_time())));
+        hops
+    }
+
+    pub fn send_hops(&mut self, hops: Vec<Hop>, artifact: &Artifact) {
+        hops.into_iter().for_each(|(route, peers)| self.send_artifact(&peers, route, artifact));
     }
 
     /// Broadcasts an artifact that only this node has. A faulty row peer would cut off its whole
@@ -242,16 +260,6 @@ impl Environment {
         self.send_artifact(&relays, Route::Row, artifact);
         self.send_artifact(&column_peers, Route::Leaf, artifact);
         self.push_to_subscribers(artifact);
-    }
-
-    /// Broadcasts what this node has combined. The primary collectors start in eight rows, while any
-    /// other collector may be the only one.
-    pub fn broadcast_result(&mut self, artifact: &Artifact, is_primary: bool) {
-        if is_primary {
-            self.relay_artifact(Route::Row, artifact)
-        } else {
-            self.broadcast_artifact(artifact)
-        }
     }
 
     /// Sends `message` to the connected members of the local row, the local one included.

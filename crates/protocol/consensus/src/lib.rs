@@ -43,8 +43,8 @@ pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest}
 
 pub use aggregate_search::{SearchJob, SearchResult};
 pub use context::{
-    GroupKeys, HeightContext, ParentBlock, SigningGroup, ValidatorKeys, ValidatorSet,
-    ValidatorSigner,
+    GroupKeys, GroupSignature, HeightContext, ParentBlock, SigningGroup, ValidatorKeys,
+    ValidatorSet, ValidatorSigner,
 };
 pub use finality::{Finality, Justification};
 pub use interface::{Action, Input, ReplicaConfig};

@@ -116,6 +116,9 @@ pub enum Route {
     Leaf,
 }
 
+/// Recipients of an artifact, with the route that they get.
+pub(crate) type Hop = (Route, Vec<ValidatorId>);
+
 /// A node's position in the protocol. A peer answers with what the sender lacks.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {

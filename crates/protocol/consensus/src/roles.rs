@@ -107,8 +107,12 @@ impl EpochSeed {
 
     pub(crate) fn select_aggregators(self, row_ids: &[ValidatorId]) -> Vec<ValidatorId> {
         let (seed, mut ids) = (hash_value("dervanta/aggregators", &self.0), row_ids.to_vec());
-        ids.sort_unstable_by_key(|&id| compute_priority(&seed, id));
-        ids.truncate(AGGREGATOR_COUNT);
+        let get_priority = |&id: &ValidatorId| compute_priority(&seed, id);
+        if ids.len() > AGGREGATOR_COUNT {
+            ids.select_nth_unstable_by_key(AGGREGATOR_COUNT, get_priority);
+            ids.truncate(AGGREGATOR_COUNT);
+        }
+        ids.sort_unstable_by_key(get_priority);
         ids
     }
 

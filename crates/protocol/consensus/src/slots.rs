@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View};
 
+use crate::message::Hop;
 use crate::notary::Notary;
 use crate::timing::ViewSchedule;
 use crate::{Artifact, Finality, Notarization, Proposal, RANK_COUNT, Rank, Ticket};
@@ -58,6 +59,8 @@ pub(crate) struct Slots {
     pub own_ticket: Option<Ticket>,
     /// In order of arrival.
     pub notarizations: Vec<Notarization>,
+    /// Rank 0's notarization, with the recipients that get it only if the view lasts.
+    pub postponed_relay: Option<(Artifact, Vec<Hop>)>,
     pub notary: Notary,
     /// Whether the node has reported a split of this view.
     pub is_split: bool,
@@ -80,6 +83,7 @@ impl Slots {
             ranks,
             own_ticket: None,
             notarizations: Vec::new(),
+            postponed_relay: None,
             notary: Notary::default(),
             is_split: false,
             carried_id,

@@ -99,6 +99,8 @@ pub struct ViewSchedule {
     pub max_signable_age: Duration,
     /// A complete proposal covers the batches that were verified before this.
     pub inclusion_cutoff: Duration,
+    /// Until then, rank 0's notarization goes only to the vote collectors.
+    pub(crate) notarization_relay_time: Duration,
     /// Expiry of the view timer. It leaves the worst rank time to reach finality.
     pub skip_deadline: Duration,
     /// When rank 0 proposes.
@@ -139,6 +141,7 @@ impl ViewSchedule {
             max_proposal_age: timing.clock_tolerance + 6 * rank_delay,
             max_signable_age: skip_deadline - seal_time + 2 * timing.clock_tolerance,
             inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
+            notarization_relay_time: seal_time + timing.network_delay,
             skip_deadline,
             seal_time,
             first_turn_time: if is_carried { seal_time } else { Duration::ZERO },

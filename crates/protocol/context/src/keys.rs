@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dervanta_consensus::{GroupKeys, ValidatorKeys, ValidatorSigner};
+use dervanta_consensus::{GroupKeys, GroupSignature, ValidatorKeys, ValidatorSigner};
 use dervanta_crypto::bls::{self, KeySet, VerifyingKey, VoteScheme};
 use dervanta_crypto::threshold::{find_invalid_shares, recover_signature};
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
@@ -62,6 +62,22 @@ impl ValidatorKeys for BlsValidatorKeys {
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
         self.vote_keys.verify_aggregate(self.vote_scheme, positions, &message.0, signature)
     }
+
+    fn verify_votes_with(
+        &self,
+        positions: &[usize],
+        message: &Hash,
+        signature: &BlsSignature,
+        other: &GroupSignature<'_>,
+    ) -> bool {
+        let votes =
+            self.vote_keys.decode_aggregate(self.vote_scheme, positions, &message.0, signature);
+        let other = other
+            .keys
+            .get_verifying_key()
+            .and_then(|key| key.decode_claim(&other.message.0, &other.signature));
+        votes.zip(other).is_some_and(|(votes, other)| votes.verify_with(&other))
+    }
 }
 
 /// The keys of a group.
@@ -83,6 +99,10 @@ impl BlsGroupKeys {
 }
 
 impl GroupKeys for BlsGroupKeys {
+    fn get_verifying_key(&self) -> Option<VerifyingKey> {
+        Some(self.group_key)
+    }
+
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
         self.member_keys.as_ref()?.sign_share(message)
     }

@@ -8,8 +8,8 @@ use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use group::{CurveAffine, Group};
 use zeroize::ZeroizeOnDrop;
 
-use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2};
-use crate::{BlsPublicKey, BlsSignature, CryptoError};
+use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2, sum_products_g1};
+use crate::{BlsPublicKey, BlsSignature, CryptoError, hash_parts};
 
 /// Hash-to-curve domain separation tag of the basic scheme, which groups sign with.
 pub(crate) const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
@@ -136,24 +136,77 @@ impl VerifyingKey {
         self.verify_with_dst(&self.encode().0, POSSESSION_DST, proof)
     }
 
+    /// Returns the claim that [`Self::verify`] checks, unless `signature` is outside G1.
+    pub fn decode_claim(&self, message: &[u8], signature: &BlsSignature) -> Option<SignatureClaim> {
+        self.decode_claim_with_dst(message, SIGNATURE_DST, signature)
+    }
+
+    fn decode_claim_with_dst(
+        &self,
+        message: &[u8],
+        dst: &[u8],
+        signature: &BlsSignature,
+    ) -> Option<SignatureClaim> {
+        let signature = decode_signature(signature)?;
+        SignatureClaim::new(self.0, hash_to_g1(message, dst).into(), signature)
+    }
+
     fn verify_with_dst(&self, message: &[u8], dst: &[u8], signature: &BlsSignature) -> bool {
-        decode_signature(signature).is_some_and(|signature| {
-            self.verify_points(&hash_to_g1(message, dst).into(), &signature)
-        })
+        self.decode_claim_with_dst(message, dst, signature)
+            .is_some_and(|claim| claim.verify_alone())
     }
 
     /// Performs the pairing check for a `signature` in G1.
     pub(crate) fn verify_points(&self, message_point: &G1Affine, signature: &G1Affine) -> bool {
-        if bool::from(self.0.is_identity() | signature.is_identity()) {
-            return false;
-        }
-        let product = blst_fp12::miller_loop_n(
-            &[*self.0.as_ref(), *(-G2Affine::generator()).as_ref()],
-            &[*message_point.as_ref(), *signature.as_ref()],
-        );
-        // The default value of `blst_fp12` is one.
-        product.final_exp() == blst_fp12::default()
+        SignatureClaim::new(self.0, *message_point, *signature)
+            .is_some_and(|claim| claim.verify_alone())
     }
+}
+
+/// A signature in G1 with its key and message, which lacks only the pairing check.
+#[derive(Debug, Clone, Copy)]
+pub struct SignatureClaim {
+    key: G2Affine,
+    message: G1Affine,
+    signature: G1Affine,
+}
+
+impl SignatureClaim {
+    fn new(key: G2Affine, message: G1Affine, signature: G1Affine) -> Option<Self> {
+        let has_identity = bool::from(key.is_identity() | signature.is_identity());
+        (!has_identity).then_some(Self { key, message, signature })
+    }
+
+    fn verify_alone(&self) -> bool {
+        verify_pairing_product(&[(self.key, self.message)], self.signature)
+    }
+
+    /// Returns whether both claims are valid, with three Miller loops and one final exponentiation.
+    ///
+    /// `other` has a 128-bit weight that is a hash of both claims, so two invalid signatures cannot
+    /// be chosen to cancel.
+    #[must_use]
+    pub fn verify_with(&self, other: &Self) -> bool {
+        let [first, second] = [self, other].map(|Self { key, message, signature }| {
+            [&key.to_compressed()[..], &message.to_compressed(), &signature.to_compressed()]
+                .concat()
+        });
+        let digest = hash_parts("dervanta/bls/claim-weight", &[&first, &second]);
+        let weight: [u8; 16] = *digest.0.first_chunk().expect("a hash has 32 bytes");
+        let [message, signature] = [other.message, other.signature]
+            .map(|point| sum_products_g1(std::iter::once((point, weight))));
+        let terms = [(self.key, self.message), (other.key, message.into())];
+        verify_pairing_product(&terms, (signature + self.signature).into())
+    }
+}
+
+/// Returns whether the pairings of the keys and messages in `terms` multiply to that of `signature`.
+fn verify_pairing_product(terms: &[(G2Affine, G1Affine)], signature: G1Affine) -> bool {
+    let terms = terms.iter().copied().chain([(-G2Affine::generator(), signature)]);
+    let (keys, points): (Vec<_>, Vec<_>) =
+        terms.map(|(key, point)| (*key.as_ref(), *point.as_ref())).unzip();
+    // The default value of `blst_fp12` is one.
+    blst_fp12::miller_loop_n(&keys, &points).final_exp() == blst_fp12::default()
 }
 
 /// The pairing ignores components outside G1, so without the subgroup check a message would have
@@ -241,10 +294,25 @@ impl KeySet {
         message: &[u8],
         signature: &BlsSignature,
     ) -> bool {
-        signer_indices.is_sorted_by(|left, right| left < right)
-            && signer_indices.last().is_some_and(|&index| index < self.keys.len())
-            && VerifyingKey(self.sum_keys(signer_indices).into())
-                .verify_vote(scheme, message, signature)
+        self.decode_aggregate(scheme, signer_indices, message, signature)
+            .is_some_and(|claim| claim.verify_alone())
+    }
+
+    /// Returns the claim that [`Self::verify_aggregate`] checks, unless an argument is malformed.
+    pub fn decode_aggregate(
+        &self,
+        scheme: VoteScheme,
+        signer_indices: &[usize],
+        message: &[u8],
+        signature: &BlsSignature,
+    ) -> Option<SignatureClaim> {
+        if !signer_indices.is_sorted_by(|left, right| left < right)
+            || *signer_indices.last()? >= self.keys.len()
+        {
+            return None;
+        }
+        let key = VerifyingKey(self.sum_keys(signer_indices).into());
+        key.decode_claim_with_dst(message, scheme.get_dst(), signature)
     }
 
     /// Starts from the row sums or from the last majority, whichever needs fewer terms.
@@ -316,6 +384,21 @@ mod tests {
                 (0..keys.len()).filter(|index| subset >> index & 1 == 1).collect();
             let expected = sum_g2(indices.iter().map(|&index| &key_set.keys[index]));
             assert_eq!(key_set.sum_keys(&indices), expected, "indices {indices:?}");
+        }
+    }
+
+    /// Exchanged signatures have the same sum, so an unweighted product would accept them.
+    #[test]
+    fn verifies_two_claims_together_only_if_each_is_valid() {
+        let keys = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
+        let signatures = [keys[0].sign(&[0]), keys[1].sign(&[1]), keys[1].sign(&[2])];
+        let decode_claim = |key_index: usize, signature_index: usize| {
+            let key = VerifyingKey::decode(&keys[key_index].get_public_key()).unwrap();
+            key.decode_claim(&[key_index as u8], &signatures[signature_index]).unwrap()
+        };
+        for indices in (0..9).map(|index| (index / 3, index % 3)) {
+            let is_valid = decode_claim(0, indices.0).verify_with(&decode_claim(1, indices.1));
+            assert_eq!(is_valid, indices == (0, 1), "indices {indices:?}");
         }
     }
 

@@ -8,6 +8,7 @@
 mod checker;
 mod clock;
 mod config;
+mod cpu_model;
 mod fault;
 mod genesis;
 mod host;

@@ -1,6 +1,6 @@
 //! A synthetic membership: fixed validators and groups, and the [`HeightContext`] built from them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use dervanta_consensus::{
     GroupRoles, HeightContext, Overlay, SigningGroup, ValidatorSet, ValidatorSigner, VoteRoles,
@@ -14,8 +14,8 @@ use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
 use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use dervanta_types::{
-    ChainId, GroupId, Height, Parameters, Region, ValidatorId, View, compute_beacon_message,
-    compute_randomness, select_group_index,
+    ChainId, GroupId, Height, Parameters, Region, RoleCandidates, ValidatorId, View,
+    compute_beacon_message, compute_randomness, select_group_index,
 };
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -34,6 +34,8 @@ pub struct Membership {
     groups: Vec<(Vec<ValidatorId>, Arc<GroupSecret>)>,
     /// The beacons computed so far, by height.
     beacons: Mutex<Vec<Option<BlsSignature>>>,
+    /// The candidates from a height on, instead of the state's, which counts no synthetic vote.
+    role_candidates: OnceLock<(Height, RoleCandidates)>,
 }
 
 impl Membership {
@@ -77,7 +79,26 @@ impl Membership {
         });
         let parameters = config.parameters.clone();
         let beacons = Mutex::new(vec![None]);
-        Self { chain_id, parameters, validator_sets, topologies, groups, beacons }
+        Self {
+            chain_id,
+            parameters,
+            validator_sets,
+            topologies,
+            groups,
+            beacons,
+            role_candidates: OnceLock::new(),
+        }
+    }
+
+    /// Keeps `nodes` from ranks and from collecting, from `height` on. They remain producers.
+    pub(crate) fn mark_absent(&self, height: Height, nodes: &[usize]) {
+        let ids = nodes.iter().map(|&index| ValidatorId(index as u32)).collect();
+        _ = self.role_candidates.set((height, RoleCandidates::new(ids, Vec::new())));
+    }
+
+    fn find_role_candidates(&self, height: Height) -> Option<RoleCandidates> {
+        let (start_height, candidates) = self.role_candidates.get()?;
+        (height >= *start_height).then(|| candidates.clone())
     }
 
     /// Returns the only valid beacon of `height`, or `None` for height 0.
@@ -165,8 +186,10 @@ impl Membership {
             parent_group: groups[self.get_group_index(parent_height)].clone(),
             validators: self.get_validators(parent_height.get_next()).clone(),
             epoch_randomness: state.membership.get_epoch_randomness(),
-            parent_role_candidates: state.membership.get_tip_role_candidates(),
-            role_candidates: state.membership.get_role_candidates(),
+            parent_role_candidates: (self.find_role_candidates(parent_height))
+                .unwrap_or_else(|| state.membership.get_tip_role_candidates()),
+            role_candidates: (self.find_role_candidates(parent_height.get_next()))
+                .unwrap_or_else(|| state.membership.get_role_candidates()),
             open_sample: None,
             has_missed_sample: false,
             active_groups: groups.clone(),

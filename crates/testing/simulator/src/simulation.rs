@@ -21,6 +21,7 @@ use dervanta_types::{
 use rand::SeedableRng;
 
 use crate::checker::Checker;
+use crate::cpu_model::CpuModel;
 use crate::genesis::SimulatedGenesis;
 use crate::keys::Keys;
 use crate::link_model::LinkModel;
@@ -47,6 +48,7 @@ pub struct Simulation {
     pub(crate) history_stores: [StoragePath; 2],
     pub(crate) network: Network,
     pub(crate) link_model: LinkModel,
+    pub(crate) cpu_model: CpuModel,
     pub(crate) network_delay: Duration,
     /// Upper bound on the time that a host takes to answer an action.
     pub(crate) max_host_delay: Duration,
@@ -101,6 +103,7 @@ impl Simulation {
             max_disk_delay: Duration::ZERO,
             max_checkpoint_delay: Duration::ZERO,
             max_poll_delay: network_delay / 10,
+            cpu_model: CpuModel::default(),
             link_model: LinkModel::default(),
             are_producers_stopped: false,
             may_nodes_be_unbonded: config.spare_node_count > 0,

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use dervanta_consensus::{
-    GroupKeys, HeightContext, Overlay, SigningGroup, ValidatorKeys, ValidatorSet, ValidatorSigner,
+    GroupKeys, GroupSignature, HeightContext, Overlay, SigningGroup, ValidatorKeys, ValidatorSet,
+    ValidatorSigner,
 };
+use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Ed25519Signature, Hash};
 use dervanta_lanes::ChainTip;
 use dervanta_node_core::{IdentityInputs, StateInputs};
@@ -142,6 +144,17 @@ impl ValidatorKeys for CachedSetKeys {
             self.set.get_keys().verify_votes(positions, message, signature)
         })
     }
+
+    fn verify_votes_with(
+        &self,
+        positions: &[usize],
+        message: &Hash,
+        signature: &BlsSignature,
+        other: &GroupSignature<'_>,
+    ) -> bool {
+        self.verify_votes(positions, message, signature)
+            && other.keys.verify_signature(&other.message, &other.signature)
+    }
 }
 
 struct CachedGroupKeys {
@@ -151,6 +164,10 @@ struct CachedGroupKeys {
 }
 
 impl GroupKeys for CachedGroupKeys {
+    fn get_verifying_key(&self) -> Option<VerifyingKey> {
+        self.group.keys.get_verifying_key()
+    }
+
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
         self.group.keys.sign_share(message)
     }

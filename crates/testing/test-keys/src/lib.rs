@@ -6,13 +6,30 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use dervanta_consensus::{GroupKeys, ValidatorKeys, ValidatorSigner};
+use dervanta_consensus::{GroupKeys, GroupSignature, ValidatorKeys, ValidatorSigner};
+use dervanta_crypto::bisection::find_invalid_items;
+use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, hash_parts};
 use dervanta_lanes::LaneKeys;
 use dervanta_types::{PROTOCOL_VERSION, ValidatorId};
 
+// The times of BLS operations, from `journal/roles-at-ten-thousand.md`.
+const PAIRING_TIME: Duration = Duration::from_micros(1000);
+/// What two checks save by sharing one pairing product.
+const PRODUCT_SAVING: Duration = Duration::from_micros(500);
+const SIGNING_TIME: Duration = Duration::from_micros(200);
+const DECOMPRESSION_TIME: Duration = Duration::from_micros(20);
+/// For each share, with its decompression.
+const INTERPOLATION_TIME: Duration = Duration::from_micros(35);
+/// For each share, with its decompression.
+const SUBGROUP_CHECK_TIME: Duration = Duration::from_micros(70);
+/// For each signer. Most come from the sums of whole rows.
+const KEY_SUM_TIME: Duration = Duration::from_nanos(150);
+
 thread_local! {
+    static CPU_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static PAIRING_COUNT: Cell<usize> = const { Cell::new(0) };
     static ACCEPTS_FORGERIES: Cell<bool> = const { Cell::new(false) };
 }
@@ -30,6 +47,15 @@ fn is_accepted(signature: &[u8], expected: &[u8]) -> bool {
 /// Returns the number of vote checks on this thread, each of which would be a pairing with BLS.
 pub fn get_pairing_count() -> usize {
     PAIRING_COUNT.get()
+}
+
+/// Returns the time that BLS would have needed for this thread's operations since the last call.
+pub fn take_cpu_time() -> Duration {
+    CPU_TIME.take()
+}
+
+fn charge_cpu_time(duration: Duration) {
+    CPU_TIME.set(CPU_TIME.get() + duration);
 }
 
 /// A secret key.
@@ -61,6 +87,7 @@ impl Secret {
 
 impl ValidatorSigner for Secret {
     fn sign_vote(&self, _parent_version: u32, message: &Hash) -> BlsSignature {
+        charge_cpu_time(SIGNING_TIME);
         encode_signature(self.compute_tag(message), &Hash::ZERO)
     }
 
@@ -117,6 +144,7 @@ impl ValidatorKeys for SetKeys {
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        charge_cpu_time(DECOMPRESSION_TIME * signatures.len() as u32);
         let is_well_formed = signatures.iter().all(|term| read_suffix(term) == Hash::ZERO);
         let sum = signatures.iter().map(|term| read_tag(&term.0)).reduce(u128::wrapping_add);
         sum.filter(|_| is_well_formed).map(|sum| encode_signature(sum, &Hash::ZERO))
@@ -125,11 +153,28 @@ impl ValidatorKeys for SetKeys {
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
         let sum = positions.iter().map(|&position| self.0[position].0).reduce(u128::wrapping_add);
         PAIRING_COUNT.set(PAIRING_COUNT.get() + 1);
+        charge_cpu_time(PAIRING_TIME + KEY_SUM_TIME * positions.len() as u32);
         // BLS rejects the identity.
         sum.is_some_and(|sum| {
             sum != 0
-                && is_accepted(&signature.0, &Secret(sum).sign_vote(PROTOCOL_VERSION, message).0)
+                && is_accepted(
+                    &signature.0,
+                    &encode_signature(Secret(sum).compute_tag(message), &Hash::ZERO).0,
+                )
         })
+    }
+
+    fn verify_votes_with(
+        &self,
+        positions: &[usize],
+        message: &Hash,
+        signature: &BlsSignature,
+        other: &GroupSignature<'_>,
+    ) -> bool {
+        let is_valid = self.verify_votes(positions, message, signature)
+            & other.keys.verify_signature(&other.message, &other.signature);
+        CPU_TIME.set(CPU_TIME.get() - PRODUCT_SAVING);
+        is_valid
     }
 }
 
@@ -180,6 +225,11 @@ impl GroupSecret {
         encode_signature(self.key.compute_tag(message), message)
     }
 
+    fn are_shares_valid(&self, message: &Hash, shares: &[(u16, BlsSignature)]) -> bool {
+        (shares.iter())
+            .all(|(member, share)| is_accepted(&share.0, &self.compute_share(*member, message).0))
+    }
+
     /// Returns a member's share. It carries `message`, because recovery is not told what was signed.
     pub fn compute_share(&self, member_index: u16, message: &Hash) -> BlsSignature {
         encode_signature(self.shares[usize::from(member_index)].compute_tag(message), message)
@@ -195,7 +245,12 @@ pub struct MemberKeys {
 }
 
 impl GroupKeys for MemberKeys {
+    fn get_verifying_key(&self) -> Option<VerifyingKey> {
+        None
+    }
+
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
+        charge_cpu_time(SIGNING_TIME);
         self.member_index.map(|member_index| self.secret.compute_share(member_index, message))
     }
 
@@ -203,13 +258,15 @@ impl GroupKeys for MemberKeys {
     /// and from more than half of the group.
     fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
         let message = read_suffix(&shares.first()?.1);
+        charge_cpu_time(INTERPOLATION_TIME * shares.len() as u32);
         let members: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
         let is_valid = 2 * members.len() > self.secret.shares.len()
-            && self.find_invalid_shares(&message, shares) == Some(Vec::new());
+            && self.secret.are_shares_valid(&message, shares);
         Some(if is_valid { self.secret.compute_signature(&message) } else { BlsSignature([1; 48]) })
     }
 
     fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool {
+        charge_cpu_time(PAIRING_TIME);
         is_accepted(&signature.0, &self.secret.compute_signature(message).0)
     }
 
@@ -218,12 +275,12 @@ impl GroupKeys for MemberKeys {
         message: &Hash,
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>> {
-        (shares.iter())
-            .filter(|(member, share)| {
-                !is_accepted(&share.0, &self.secret.compute_share(*member, message).0)
-            })
-            .map(|share| Some(share.0))
-            .collect()
+        charge_cpu_time(SUBGROUP_CHECK_TIME * shares.len() as u32);
+        let indices = find_invalid_items(shares, |run| {
+            charge_cpu_time(PAIRING_TIME);
+            self.secret.are_shares_valid(message, run)
+        });
+        Some(indices.into_iter().map(|index| shares[index].0).collect())
     }
 }
 

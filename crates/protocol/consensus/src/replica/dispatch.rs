@@ -160,9 +160,6 @@ impl Replica {
         if !self.env.may_verify_artifact(peer) {
             return;
         }
-        // A collector broadcasts what it collects however it learns it. Otherwise the fastest
-        // collector would silence the others, and its row alone would feed the columns.
-        let route = if self.is_primary_collector(&artifact) { Route::Row } else { route };
         let verdict = match &artifact {
             Artifact::Proposal(proposal) => self.handle_proposal(peer, proposal),
             Artifact::CollectorOffer(offer) => self.handle_collector_offer(offer),
@@ -186,26 +183,10 @@ impl Replica {
         }
         match verdict {
             Verdict::Accepted if self.is_superseded(&artifact) => {}
-            Verdict::Accepted => self.env.relay_artifact(route, &artifact),
+            Verdict::Accepted => self.relay_artifact(peer, route, &artifact),
             Verdict::Ignored => {}
             Verdict::Invalid(cause) => self.env.reject_artifact(peer, cause),
         }
-    }
-
-    pub(super) fn is_primary_collector(&self, artifact: &Artifact) -> bool {
-        let selection = self.round.selection.as_ref();
-        let collectors = match artifact {
-            Artifact::Beacon(height, _) if *height > self.round.height => {
-                selection.map(|held| &held.group_roles.collectors)
-            }
-            Artifact::Beacon(..) | Artifact::State(..) => Some(&self.round.parent_roles.collectors),
-            Artifact::Notarization(_) => selection.map(|held| &held.group_roles.collectors),
-            Artifact::Certificate(_) | Artifact::NotarizedCertificate(..) => {
-                selection.map(|held| &held.vote_roles.collectors)
-            }
-            Artifact::Proposal(_) | Artifact::CollectorOffer(_) => None,
-        };
-        collectors.is_some_and(|collectors| collectors.is_primary(self.env.local_id))
     }
 
     /// Returns whether `artifact` is a proposal that is not worth relaying.

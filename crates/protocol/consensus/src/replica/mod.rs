@@ -14,6 +14,7 @@ mod participation;
 mod proposing;
 mod public_roles;
 mod ranking;
+mod relay;
 mod repair;
 mod restart;
 mod round;
@@ -198,6 +199,7 @@ impl Replica {
         self.report_split();
         self.collect_certificates();
         self.search_aggregates();
+        self.send_postponed_relay();
         self.apply_fetched_block();
         let may_sign = self.poll_signing_permission();
         if may_sign {

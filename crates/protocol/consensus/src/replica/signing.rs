@@ -123,7 +123,7 @@ impl Replica {
                 if self.round.find_open_subject(&self.env, result.subject).is_some() =>
             {
                 let artifact = self.accept_group_signature(result.subject, signature);
-                self.env.broadcast_result(&artifact, self.is_primary_collector(&artifact));
+                self.broadcast_result(&artifact);
             }
             Some(_) => {}
             // The same shares would fail again. The next share, even a repeat, starts another job.
@@ -208,7 +208,8 @@ impl Replica {
         let VoteRoles { aggregators, collectors, .. } = &*vote_roles;
         for artifact in proof {
             if collectors.is_primary(env.local_id) {
-                env.relay_artifact(Route::Row, &artifact);
+                let hops = env.list_hops(Route::Row, |_| true);
+                env.send_hops(hops, &artifact);
             } else {
                 let recipients =
                     if aggregators.is_primary(env.local_id) { collectors } else { aggregators };

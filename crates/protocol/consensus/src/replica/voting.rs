@@ -15,7 +15,7 @@ use super::round::{Round, Selection};
 use crate::roles::SenderClass;
 use crate::safety::HeightSafety;
 use crate::slots::Slots;
-use crate::{Action, Artifact, Grid, Message, Notarization, SafetyRecord};
+use crate::{Action, Artifact, Grid, GroupSignature, Message, Notarization, SafetyRecord};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -200,13 +200,13 @@ impl Replica {
             };
             let is_due = |vote: &Vote| find_notarization(vote) != Some(None);
             let Some(certificate) =
-                collector.poll_certificate(&mut self.env, &context.validators, is_due)
+                collector.poll_certificate(&self.env, &context.validators, is_due)
             else {
                 return;
             };
             let notarization = find_notarization(&certificate.vote).flatten();
             let artifact = Artifact::from_certificate(certificate.clone(), notarization);
-            self.env.broadcast_result(&artifact, self.is_primary_collector(&artifact));
+            self.broadcast_result(&artifact);
             self.accept_certificate(certificate, notarization);
         }
     }
@@ -219,30 +219,36 @@ impl Replica {
         if self.get_height_safety().is_settled(&certificate.vote) {
             return Verdict::Ignored;
         }
-        let (Vote { height, view, .. }, context) = (certificate.vote, &self.round.context);
-        let is_notarization_valid =
-            match (context.get_block_to_notarize(&certificate.vote), notarization) {
-                (Some(block_id), Some(signature)) => {
-                    self.verify_notarization(&Notarization { height, view, block_id, signature })
-                }
-                (block_id, signature) => block_id.is_none() && signature.is_none(),
-            };
-        if !is_notarization_valid
-            || !context.validators.verify_certificate(&self.env.chain_id, certificate)
-        {
+        if !self.verify_certificate(certificate, notarization) {
             return Verdict::Invalid(BanCause::InvalidCertificate(certificate.vote));
         }
         self.accept_certificate(certificate.clone(), notarization);
         Verdict::Accepted
     }
 
-    fn verify_notarization(&self, notarization: &Notarization) -> bool {
-        let Notarization { height, view, block_id, signature } = notarization;
-        let message = compute_notarization_message(&self.env.chain_id, *height, *view, block_id);
-        self.round.selection.as_ref().is_some_and(|selection| {
-            selection.slots.notarizations.contains(notarization)
-                || selection.group_roles.group.keys.verify_signature(&message, signature)
-        })
+    /// Verifies `certificate`, and that it has a valid `notarization` exactly if it needs one.
+    fn verify_certificate(
+        &self,
+        certificate: &Certificate,
+        notarization: Option<BlsSignature>,
+    ) -> bool {
+        let (Vote { height, view, .. }, chain_id) = (certificate.vote, &self.env.chain_id);
+        let Round { context, selection, .. } = &self.round;
+        let validators = &context.validators;
+        match (context.get_block_to_notarize(&certificate.vote), notarization, selection) {
+            (None, None, _) => validators.verify_certificate(chain_id, certificate),
+            (Some(block_id), Some(signature), Some(Selection { slots, group_roles, .. })) => {
+                if slots.notarizations.contains(&Notarization { height, view, block_id, signature })
+                {
+                    return validators.verify_certificate(chain_id, certificate);
+                }
+                let message = compute_notarization_message(chain_id, height, view, &block_id);
+                let notarization =
+                    GroupSignature { keys: &*group_roles.group.keys, message, signature };
+                validators.verify_notarized_certificate(chain_id, certificate, &notarization)
+            }
+            _ => false,
+        }
     }
 
     /// Logs a verified certificate of the current height, ahead of any vote that rests on it.

@@ -9,6 +9,7 @@ mod early_prepare;
 mod notary;
 mod participation;
 mod proposer;
+mod relay;
 mod responses;
 mod restart;
 mod retries;

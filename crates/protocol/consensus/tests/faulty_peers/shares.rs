@@ -17,6 +17,10 @@ struct LateKeys {
 }
 
 impl GroupKeys for LateKeys {
+    fn get_verifying_key(&self) -> Option<dervanta_crypto::bls::VerifyingKey> {
+        None
+    }
+
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
         self.group.keys.sign_share(message)
     }

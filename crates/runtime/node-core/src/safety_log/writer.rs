@@ -65,13 +65,7 @@ impl SafetyLogWriter {
     /// must stop.
     pub fn run_command(&mut self, command: &SafetyLogCommand) -> Result<Option<SyncReport>> {
         match command {
-            SafetyLogCommand::Append(record) => {
-                self.log.append(&encode_versioned(record))?;
-                // This overlaps with the notarization, so the prepare vote syncs only itself.
-                if matches!(record, SafetyRecord::Block(..)) {
-                    self.log.sync()?;
-                }
-            }
+            SafetyLogCommand::Append(record) => self.log.append(&encode_versioned(record))?,
             SafetyLogCommand::Sync(sequence) => {
                 self.log.sync()?;
                 return Ok(Some(SyncReport {

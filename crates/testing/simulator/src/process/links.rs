@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use dervanta_consensus::{Input, Message};
 use dervanta_lanes as lanes;
@@ -39,6 +40,7 @@ impl Simulation {
         sender: NodeIndex,
         recipients: &[ValidatorId],
         payload: PeerMessage,
+        cpu_delay: Duration,
     ) {
         let extension = self.get_process(sender).host.get_extension();
         let payload = Rc::new(match extension.filter_message(&payload) {
@@ -53,7 +55,7 @@ impl Simulation {
                     Some(Corruption::Withhold(classes))
                         if classes.contains(&MessageClass::from_payload(&payload)) => {}
                     Some(Corruption::SendOnlyTo(nodes)) if !nodes.contains(&recipient) => {}
-                    _ => self.transmit_message(sender, recipient, &payload),
+                    _ => self.transmit_message(sender, recipient, &payload, cpu_delay),
                 }
             }
         }
@@ -79,13 +81,15 @@ impl Simulation {
         sender: NodeIndex,
         recipient: NodeIndex,
         payload: &Rc<PeerMessage>,
+        cpu_delay: Duration,
     ) {
+        let cpu_delay = cpu_delay + self.cpu_model.charge_message(sender, self.queue.get_time());
         let envelope = Envelope { sender, recipient, payload };
         for _ in 0..self.network.sample_copy_count(&envelope, &mut self.random) {
             let delay = sample_delay(self.network.quality.max_delay, &mut self.random)
                 + self.link_model.reserve_link(&envelope, self.queue.get_time(), &mut self.random);
             let kind = EventKind::Message(self.nodes[sender].id, payload.clone());
-            self.push_event(recipient, delay, kind);
+            self.push_event(recipient, cpu_delay + delay, kind);
         }
     }
 

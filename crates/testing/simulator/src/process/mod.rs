@@ -193,6 +193,7 @@ impl Simulation {
         message: Rc<PeerMessage>,
     ) -> anyhow::Result<()> {
         self.trace_event(format_args!("node {index} receives from {peer}: {message:?}"));
+        self.cpu_model.charge_message(index, self.queue.get_time());
         if let Some(recorder) = &mut self.recorder {
             recorder.record_message(self.queue.get_time(), index, &message);
         }

@@ -1,10 +1,13 @@
 //! Checks the outputs of a step, and delivers each after its delay.
 
+use std::time::Duration;
+
 use dervanta_consensus::{Input, Message};
 use dervanta_node_core::{ConsensusInput, Output, PeerMessage, SafetyLogCommand};
 use dervanta_types::encoding::{decode, encode};
 
 use super::EventKind;
+use crate::network::sample_delay;
 use crate::node::Component;
 use crate::synthetic_checks::SyntheticChecks;
 use crate::{NodeIndex, Simulation, Violation};
@@ -32,12 +35,13 @@ impl Simulation {
     }
 
     pub(super) fn route_outputs(&mut self, index: NodeIndex) -> Result<(), Violation> {
+        let cpu_delay = self.cpu_model.charge_step(index, self.queue.get_time());
         loop {
             let Some(output) = self.get_process(index).host.outputs.lock().pop_front() else {
                 break;
             };
             self.checker.check_output(&self.workload, &self.nodes[index], &output)?;
-            self.route_output(index, output);
+            self.route_output(index, output, cpu_delay);
         }
         for (thread_index, factor) in [1, SNAPSHOT_DELAY_FACTOR].into_iter().enumerate() {
             let (thread, has_event) = &mut self.get_process(index).threads[thread_index];
@@ -61,7 +65,7 @@ impl Simulation {
         }
     }
 
-    fn route_output(&mut self, index: NodeIndex, output: Output) {
+    fn route_output(&mut self, index: NodeIndex, output: Output, cpu_delay: Duration) {
         let (host_delay, disk_delay) = (self.max_host_delay, self.max_disk_delay);
         if let Output::SafetyLog(SafetyLogCommand::Append(record)) = &output {
             self.trace_event(format_args!("node {index} appends {record:?}"));
@@ -76,7 +80,9 @@ impl Simulation {
             (self.keys.are_real(), self.are_producers_stopped);
         let process = self.get_process(index);
         match output {
-            Output::Send { recipients, message } => self.send_message(index, &recipients, message),
+            Output::Send { recipients, message } => {
+                self.send_message(index, &recipients, message, cpu_delay)
+            }
             Output::SetLinks(owner, peers) => self.set_persistent_peers(index, owner, peers),
             // Sends dial on demand. Only a faulty peer is banned, and it does more harm connected.
             Output::PrepareLinks(_)
@@ -122,11 +128,14 @@ impl Simulation {
             Output::Job(job) => {
                 let chain = process.chain.clone();
                 let (workload, keys) = (&self.workload, &self.keys);
-                let result = match has_real_keys {
+                let run_job = || match has_real_keys {
                     true => job.run_job(&chain.verifier),
                     false => job.run_job(&SyntheticChecks { chain: &chain, workload, keys }),
                 };
-                self.push_event_within(index, host_delay, EventKind::JobResult(Box::new(result)));
+                let (result, job_delay) =
+                    self.cpu_model.charge_job(index, self.queue.get_time() + cpu_delay, run_job);
+                let delay = cpu_delay + job_delay + sample_delay(host_delay, &mut self.random);
+                self.push_event(index, delay, EventKind::JobResult(Box::new(result)));
             }
             Output::ServeBlock(peer, request) => {
                 let message = PeerMessage::Consensus(Message::BlockRequest(request));

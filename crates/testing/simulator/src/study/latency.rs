@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand::seq::index;
 
 use super::{Attacker, FAULTY_PERCENT, FIRST_HEIGHT, Submission, Summary, Target, Testbed};
+use crate::cpu_model::CpuModel;
 use crate::{Corruption, Random, Settings, SimulationConfig, Violation};
 
 /// Time for the lanes to start and for their trees to form.
@@ -18,6 +19,8 @@ const MAX_VICTIM_COUNT: usize = 100;
 pub enum Minority {
     /// They are down.
     Crashed,
+    /// They have been down for so long that they get no rank and collect nothing.
+    Absent,
     /// They run these behaviours, which may be none.
     Adversary(Settings),
     /// An attacker pauses up to that many of these, and at most 100, each 2 s after it is known.
@@ -44,6 +47,10 @@ pub struct LatencyReport {
     pub received_bytes: u64,
     /// Their mean number.
     pub message_count: u64,
+    /// Mean number of messages that a replica receives.
+    pub consensus_message_count: f64,
+    /// Mean time that a node spends on BLS signatures, if the study charges CPU time.
+    pub signature_time: Duration,
 }
 
 /// The inputs of one measurement. Clients submit 100 transactions a second.
@@ -61,6 +68,8 @@ pub struct LatencyStudy {
     pub padding_bytes: usize,
     /// Whether the whole minority declares region 0.
     pub has_false_regions: bool,
+    /// Whether BLS operations and messages take CPU time.
+    pub charges_cpu_time: bool,
 }
 
 impl LatencyStudy {
@@ -80,8 +89,19 @@ impl LatencyStudy {
             (0..validator_count).filter(|index| !faulty_nodes.contains(index)).collect();
         testbed.run_to_height(FIRST_HEIGHT)?;
         testbed.run_until(|simulation| simulation.get_time() >= WARM_UP_DURATION)?;
+        if *minority == Minority::Absent {
+            // No node has the context of that height yet.
+            let height = testbed.simulation.get_final_height().0 + 2;
+            testbed.simulation.get_membership().mark_absent(Height(height), &faulty_nodes);
+            testbed.crash_nodes(&faulty_nodes);
+            testbed.run_for(WARM_UP_DURATION)?;
+        }
+        if self.charges_cpu_time {
+            testbed.simulation.cpu_model = CpuModel::new(validator_count);
+        }
         let start_height = testbed.simulation.get_final_height().0;
         match minority {
+            Minority::Absent => {}
             Minority::Crashed => testbed.crash_nodes(&faulty_nodes),
             Minority::Adversary(settings) => faulty_nodes.iter().for_each(|&index| {
                 testbed.simulation.corrupt_node(index, Corruption::Adversary(settings.clone()));
@@ -104,9 +124,18 @@ impl LatencyStudy {
         }
         testbed.submissions.clear();
         testbed.get_recorder().body_traffic.clear();
+        testbed.get_recorder().consensus_message_counts.clear();
         let heights = start_height + 1..=start_height + height_count;
         heights.clone().try_for_each(|height| testbed.run_to_height(height))?;
         let traffic = std::mem::take(&mut testbed.get_recorder().body_traffic);
+        let message_counts = std::mem::take(&mut testbed.get_recorder().consensus_message_counts);
+        let message_count: u64 =
+            testbed.entry_nodes.iter().filter_map(|index| message_counts.get(index)).sum();
+        let signature_time: Duration = testbed
+            .entry_nodes
+            .iter()
+            .map(|&index| testbed.simulation.cpu_model.take_signature_time(index))
+            .sum();
         let submissions = std::mem::take(&mut testbed.submissions);
         let submissions = testbed.run_until_included(submissions)?;
         let has_attacker = testbed.attacker.is_some();
@@ -153,6 +182,8 @@ impl LatencyStudy {
             received_bytes: traffic.clone().map(|totals| totals.byte_count).sum::<u64>()
                 / sample_count,
             message_count: traffic.map(|totals| totals.message_count).sum::<u64>() / sample_count,
+            consensus_message_count: message_count as f64 / sample_count as f64,
+            signature_time: signature_time / sample_count as u32,
         })
     }
 }

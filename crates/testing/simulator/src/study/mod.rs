@@ -1,4 +1,4 @@
-//! Measurements in virtual time. They show the cost of the protocol's paths, not of its CPU work.
+//! Measurements in virtual time.
 
 mod attacker;
 mod backlog;

@@ -30,6 +30,8 @@ pub struct Recorder {
     pub notarized_blocks: BTreeMap<(Height, View), BTreeSet<BlockId>>,
     /// Received messages of [`MessageClass::Body`] and [`MessageClass::Lane`].
     pub body_traffic: BTreeMap<NodeIndex, Traffic>,
+    /// Number of messages that the replica of each node has received.
+    pub consensus_message_counts: BTreeMap<NodeIndex, u64>,
     /// Bytes of shares by the height that selected the group, sender and recipient.
     pub share_bytes: BTreeMap<(Height, NodeIndex, NodeIndex), u64>,
     pub max_share_bytes: u64,
@@ -51,6 +53,9 @@ impl Recorder {
             let traffic = self.body_traffic.entry(index).or_default();
             traffic.message_count += 1;
             traffic.byte_count += get_encoded_size(message) as u64;
+        }
+        if matches!(message, PeerMessage::Consensus(_)) {
+            *self.consensus_message_counts.entry(index).or_default() += 1;
         }
         if let PeerMessage::Consensus(Message::Artifact(_, artifact)) = message {
             self.record_artifact(index, artifact);

@@ -34,6 +34,7 @@ pub fn create_latency_study(validator_count: usize, height_count: u64) -> Latenc
         round_interval,
         padding_bytes: 2000,
         has_false_regions: false,
+        charges_cpu_time: false,
     }
 }
 

@@ -39,8 +39,8 @@ pub struct Study {
     /// Round interval of `latency`.
     #[arg(long, default_value_t = 5000, value_parser = value_parser!(u64).range(100..=10_000))]
     round_interval_ms: u64,
-    /// What 30% of the nodes do in one row of `latency`: `crashed`, comma-separated behaviours,
-    /// `chosen-producers-and-censors`, or `chosen-` and comma-separated classes of victims.
+    /// What 30% of the nodes do in one row of `latency`: `crashed`, `absent`, comma-separated
+    /// behaviours, `chosen-producers-and-censors`, or `chosen-` and comma-separated classes of victims.
     #[arg(long, value_parser = parse_minority, default_values = ["none", "crashed", "censor", "withhold-batches"])]
     minority: Vec<(String, Minority)>,
     /// The 30% of `latency` all declare region 0.
@@ -54,6 +54,7 @@ pub struct Study {
 fn parse_minority(text: &str) -> Result<(String, Minority), String> {
     let minority = match text {
         "crashed" => Minority::Crashed,
+        "absent" => Minority::Absent,
         "chosen-producers-and-censors" => Minority::ChosenProducersAndCensors,
         _ if text.starts_with("chosen-") => {
             let names = text["chosen-".len()..].split(',');
@@ -103,6 +104,8 @@ impl Study {
                     "Block bytes",
                     "Received bytes",
                     "Messages",
+                    "Consensus messages",
+                    "BLS time",
                 ],
                 &Vec::from_iter(&self.minority),
                 |(name, minority)| {
@@ -113,6 +116,7 @@ impl Study {
                         round_interval: Duration::from_millis(self.round_interval_ms),
                         padding_bytes: self.padding_bytes.into(),
                         has_false_regions: self.false_regions,
+                        charges_cpu_time: true,
                     };
                     let report = study.measure_latency(minority)?;
                     Ok(format_row(&[
@@ -124,6 +128,8 @@ impl Study {
                         &report.block_bytes,
                         &report.received_bytes,
                         &report.message_count,
+                        &format!("{:.1}", report.consensus_message_count),
+                        &format!("{:.1?}", report.signature_time),
                     ]))
                 },
             ),
