@@ -54,6 +54,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [closing-under-congestion](closing-under-congestion.md): Draws close late only while blocks show failing or full lanes.
 - [participation](participation.md): Measuring who votes, and the late commit vote.
 - [roles-safety-review](roles-safety-review.md): Four attacks on participation, private roles and standby lanes, and what held.
+- [collector-floods](collector-floods.md): The order in which a collector checks row sums.
 - [resilience-promise-audit](resilience-promise-audit.md): The audit and all fault schedules after these changes.
 - [automatic-regions](automatic-regions.md): Validators follow near references, and the chain numbers new regions.
 - [uplink-estimate](uplink-estimate.md): How a node measures its uplink and whether it can be dialled.
@@ -82,6 +83,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [short-round-defaults](short-round-defaults.md): Scaling the default periods to short rounds.
 - [split-views](split-views.md): Ending a view that a faulty proposer has split.
 - [latency-steps](latency-steps.md): Removing message delays from a height.
+- [cheaper-heights](cheaper-heights.md): Fewer copies and pairings, shorter timers, and the worst liars.
 - [short-round-runs](short-round-runs.md): Runs on machines with short rounds and at 30,000 tx/s, the bad ones too.
 - [critical-path](critical-path.md): Shortening the time from a proposal to a receipt.
 - [share-collectors](share-collectors.md): Sending shares to collectors instead of flooding them.

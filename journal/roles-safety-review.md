@@ -2,7 +2,7 @@
 
 The question: with the late commit vote, samples, tickets, volunteers and standby lanes, can 30% faulty validators fork or halt the chain, steer a sample or a role, or get a correct validator slashed, ejected or unpaid?
 
-The review found no fork, slashing or ejection. It found three attacks that are now fixed, and one that is open.
+The review found no fork, slashing or ejection. It found three attacks that are now fixed, and one that was [fixed later](collector-floods.md).
 
 ## Attacks
 
@@ -34,7 +34,7 @@ A node that fetches a proposal accepts the standby terms that it names, without 
 
 A member now exempts a term that it learned from a proposal, until a final block names it. Tickets in the header would also work, but cost up to 48 pairings for a proposal.
 
-### Open: a flood of invalid row sums
+### A flood of invalid row sums
 
 Volunteer aggregators have no tickets, so a collector that has waited for `D` takes a sum from anybody. In a replica test, 480 faulty validators of 1,600 cost it 492 pairings. At 10,000 validators that is about 3,000 pairings, or several seconds, once for each ban of 10 minutes. Before, only the 720 faulty primaries and backups could do it.
 
