@@ -36,6 +36,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [unversioned-transfers](unversioned-transfers.md): A transfer without a version means version 0.
 - [key-change-limits](key-change-limits.md): A key history forgets no unexpired key.
 - [time-at-restarts](time-at-restarts.md): Launches, upgrades and expired tips hold their jumps of time.
+- [history-verification](history-verification.md): Verifying a store without a node, in parallel ranges.
 - [published-reads](published-reads.md): Proving pruned heights from an untrusted history store.
 - [failed-writes](failed-writes.md): A header update that fails after a prefix.
 - [market-records](market-records.md): Holdings as a sorted list, and metered fees.

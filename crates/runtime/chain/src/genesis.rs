@@ -32,6 +32,8 @@ use serde::de::DeserializeOwned;
 const HEADER_FILE_NAME: &str = "genesis.json";
 const MEMBERSHIP_FILE_NAME: &str = "membership.bin";
 const LEDGER_FILE_NAME: &str = "ledger.bin";
+/// The files that determine the state at height 0. The header is last, as in a write.
+pub const STATE_FILE_NAMES: [&str; 3] = [LEDGER_FILE_NAME, MEMBERSHIP_FILE_NAME, HEADER_FILE_NAME];
 const POLYNOMIAL_VERSION: u8 = 1;
 const FILE_MODE: u32 = 0o644;
 /// Maximum size of each file other than the ledger, which is streamed.
@@ -192,6 +194,11 @@ impl Genesis {
     /// Loads the membership state at height 0.
     pub fn load_membership(&self) -> Result<Membership, GenesisError> {
         read_membership(&self.directory, &self.header)
+    }
+
+    /// Returns the paths of [`STATE_FILE_NAMES`].
+    pub fn list_state_files(&self) -> Vec<StoragePath> {
+        STATE_FILE_NAMES.map(|name| self.directory.join(name)).into()
     }
 
     /// Returns the path of the ledger file, which is the only large one.

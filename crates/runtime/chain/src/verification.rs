@@ -102,25 +102,7 @@ impl EntryVerifier {
     }
 
     fn verify_payloads(&self, batches: &[(&Batch, Height)]) -> bool {
-        let entry_lists =
-            Vec::from_iter(batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries())));
-        let (state, mut signed_entries) = (self.head.read_state(), Vec::new());
-        for (&(batch, check_height), entries) in batches.iter().zip(&entry_lists) {
-            for (&id, entry) in batch.get_entry_ids(&self.chain_id).iter().zip(entries) {
-                match SignedEntry::resolve_keys(&state, id, entry) {
-                    Some(_) if has_stale_signer(&state, entry, check_height) => {}
-                    Some(signed_entry) => signed_entries.push(signed_entry),
-                    None if has_removed_signer(&state, entry) => {}
-                    None => return false,
-                }
-            }
-        }
-        drop(state);
-        let messages = Vec::from_iter(signed_entries.iter().flat_map(SignedEntry::iter_messages));
-        let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
-        messages
-            .par_chunks(chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH))
-            .all(ed25519::verify_batch)
+        verify_payloads(self.head.read_state(), batches)
     }
 
     /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.
@@ -165,6 +147,39 @@ impl EntryVerifier {
             .map(|transaction| transaction.body.compute_id(&self.chain_id))
             .collect()
     }
+}
+
+/// Performs [`EntryVerifier::verify_batch`] on every batch of `block`, whose parent produced `state`.
+pub fn verify_block_entries(state: &dervanta_state::State, block: &Block) -> bool {
+    let lane_batches =
+        block.lane_batches.iter().map(|batch| (&batch.payload, batch.header.check_height));
+    let own_batches = block.batches.iter().map(|batch| (&**batch, state.tip.height));
+    verify_payloads(
+        Arc::new(state.clone().into()),
+        &Vec::from_iter(lane_batches.chain(own_batches)),
+    )
+}
+
+fn verify_payloads(state: Arc<ChainState>, batches: &[(&Batch, Height)]) -> bool {
+    let entry_lists =
+        Vec::from_iter(batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries())));
+    let mut signed_entries = Vec::new();
+    for (&(batch, check_height), entries) in batches.iter().zip(&entry_lists) {
+        for (&id, entry) in batch.get_entry_ids(&state.chain_id).iter().zip(entries) {
+            match SignedEntry::resolve_keys(&state, id, entry) {
+                Some(_) if has_stale_signer(&state, entry, check_height) => {}
+                Some(signed_entry) => signed_entries.push(signed_entry),
+                None if has_removed_signer(&state, entry) => {}
+                None => return false,
+            }
+        }
+    }
+    drop(state);
+    let messages = Vec::from_iter(signed_entries.iter().flat_map(SignedEntry::iter_messages));
+    let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
+    messages
+        .par_chunks(chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH))
+        .all(ed25519::verify_batch)
 }
 
 /// Returns `None` for each entry that is malformed or has a signer that does not exist in `state`.

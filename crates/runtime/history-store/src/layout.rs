@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use dervanta_membership::MAX_BLOCK_BYTES;
+use dervanta_storage::MAX_HEIGHT_RECORD_BYTES;
 use dervanta_types::{ChainId, DrawId, Height};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub const SEGMENT_HEIGHT_COUNT: u64 = 64;
 const SEGMENTS_PER_DIRECTORY: u64 = 1000;
 const DRAWS_PER_DIRECTORY: u64 = 1000;
+const MAX_HISTORY_RECORD_BYTES: usize = 1 << 20;
+/// Headers and certificates add less than this to a block's body.
+const MAX_BLOCK_OVERHEAD_BYTES: usize = 4 << 20;
 
 /// The records that a segment holds for each height, in this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,6 +28,15 @@ pub enum RecordKind {
 
 impl RecordKind {
     const ALL: [Self; 3] = [Self::Block, Self::Results, Self::HistoryRecord];
+
+    /// Returns the size that no valid record of this kind exceeds.
+    pub fn get_max_bytes(self) -> usize {
+        match self {
+            Self::Block => MAX_BLOCK_BYTES as usize + MAX_BLOCK_OVERHEAD_BYTES,
+            Self::Results => MAX_HEIGHT_RECORD_BYTES,
+            Self::HistoryRecord => MAX_HISTORY_RECORD_BYTES,
+        }
+    }
 }
 
 /// A fixed range of heights.
@@ -72,6 +86,10 @@ pub(crate) fn format_snapshot_name(chain_id: &ChainId, height: Height) -> String
     format!("{chain_id}/snapshots/{:012}.snapshot", height.0)
 }
 
+pub(crate) fn format_genesis_name(chain_id: &ChainId, file_name: &str) -> String {
+    format!("{chain_id}/genesis/{file_name}")
+}
+
 pub(crate) fn format_draw_name(chain_id: &ChainId, id: DrawId) -> String {
     format!("{chain_id}/draws/{:09}/{:012}.json", get_draw_directory_index(id), id.0)
 }
@@ -87,7 +105,7 @@ pub(crate) fn format_manifest_name(chain_id: &ChainId) -> String {
 /// The only object that is replaced. It lets a reader find objects without a listing.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreManifest {
-    /// The last height of the newest segment.
+    /// The highest published height.
     pub last_height: Height,
     /// The heights of the snapshots.
     pub snapshot_heights: BTreeSet<Height>,

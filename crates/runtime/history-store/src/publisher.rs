@@ -13,10 +13,12 @@ use dervanta_types::{ChainId, DrawId, Height};
 
 use crate::error::{HistoryStoreError, Result};
 use crate::layout::{
-    Segment, format_draw_name, format_manifest_name, format_snapshot_name, get_draw_directory_index,
+    Segment, format_draw_name, format_genesis_name, format_manifest_name, format_snapshot_name,
+    get_draw_directory_index,
 };
+use crate::reader::GENESIS_PART_BYTES;
 use crate::record_file::{read_record, write_records};
-use crate::{HistoryStore, RecordKind, StoreManifest};
+use crate::{HistoryStore, ObjectSource, RecordKind, StoreManifest};
 
 const FILE_MODE: u32 = 0o644;
 /// The next snapshot is due once the segments after the last one are this many times as large.
@@ -26,6 +28,12 @@ const SEGMENT_TO_SNAPSHOT_RATIO: u64 = 8;
 pub trait PublishedChain {
     /// Returns the range from the lowest stored height to the highest whose records are final.
     fn get_heights(&self) -> RangeInclusive<Height>;
+
+    /// Returns whether the chain has stopped, so that its last segment may never become complete.
+    fn is_paused(&self) -> bool;
+
+    /// Returns the files from which a reader loads the state at height 0.
+    fn list_genesis_files(&self) -> Vec<StoragePath>;
 
     /// Returns the encoded record, unless the node lacks it.
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>>;
@@ -54,6 +62,8 @@ pub enum Publication {
     Segment(RangeInclusive<Height>),
     /// The store has what the node has of these heights, and that is not everything.
     Gap(RangeInclusive<Height>),
+    /// The store has what the node has of these last heights of a paused chain.
+    Tail(RangeInclusive<Height>),
     /// The store has the snapshot of this height.
     Snapshot(Height),
 }
@@ -65,13 +75,15 @@ pub struct Publisher {
     /// Holds `next_height`. The staged object has the same name with another extension.
     position_path: StoragePath,
     next_height: Option<Height>,
+    /// The last height of the newest [`Publication::Tail`].
+    tail_height: Height,
 }
 
 impl Publisher {
     /// `publisher_name` must differ between the publishers of `directory`, and survive a restart.
     pub fn new(directory: StoragePath, chain_id: ChainId, publisher_name: &str) -> Self {
         let position_path = directory.join(format!("{chain_id}/publisher-{publisher_name}"));
-        Self { directory, chain_id, position_path, next_height: None }
+        Self { directory, chain_id, position_path, next_height: None, tail_height: Height(0) }
     }
 
     /// Returns the lowest height that pruning must keep.
@@ -91,7 +103,13 @@ impl Publisher {
         let next_height = self.load_position()?;
         let segment = Segment::from_height(next_height.max(first_height));
         if segment.get_last_height() > last_height {
-            return self.publish_snapshot(chain, next_height);
+            let heights = segment.get_first_height()..=last_height;
+            if !chain.is_paused() || heights.is_empty() || self.tail_height == last_height {
+                return self.publish_snapshot(chain, next_height);
+            }
+            self.publish_heights(chain, segment, last_height)?;
+            self.tail_height = last_height;
+            return Ok(Some(Publication::Tail(heights)));
         }
         // A publisher that joins a running chain has lost nothing.
         if Height(1) < next_height && next_height < segment.get_first_height() {
@@ -99,10 +117,7 @@ impl Publisher {
             let last_skipped_height = Height(segment.get_first_height().0 - 1);
             return Ok(Some(Publication::Gap(next_height..=last_skipped_height)));
         }
-        let is_complete = self.publish_segment(chain, segment)?;
-        (segment.get_first_height().0..=segment.get_last_height().0)
-            .try_for_each(|height| self.publish_draws(chain, Height(height)))?;
-        self.update_manifest(segment.get_last_height())?;
+        let is_complete = self.publish_heights(chain, segment, segment.get_last_height())?;
         self.store_position(segment.get_last_height().get_next())?;
         let heights = segment.get_first_height()..=segment.get_last_height();
         Ok(Some(if is_complete {
@@ -121,6 +136,49 @@ impl Publisher {
     fn store_position(&mut self, height: Height) -> Result<()> {
         write_file_atomically(&self.position_path, height.0.to_string().as_bytes(), FILE_MODE)?;
         self.next_height = Some(height);
+        Ok(())
+    }
+
+    /// Publishes `segment` up to `last_height`, and returns whether the store has all of it.
+    fn publish_heights(
+        &self,
+        chain: &impl PublishedChain,
+        segment: Segment,
+        last_height: Height,
+    ) -> Result<bool> {
+        chain.list_genesis_files().iter().try_for_each(|path| self.publish_genesis_file(path))?;
+        let is_complete = self.publish_segment(chain, segment, last_height)?;
+        (segment.get_first_height().0..=last_height.0)
+            .try_for_each(|height| self.publish_draws(chain, Height(height)))?;
+        self.update_manifest(last_height)?;
+        Ok(is_complete)
+    }
+
+    /// A node can run without its genesis ledger, so an unreadable file waits for the next segment.
+    fn publish_genesis_file(&self, path: &StoragePath) -> Result<()> {
+        let file_name = path.get_path().file_name().unwrap_or_default().to_string_lossy();
+        let name = format_genesis_name(&self.chain_id, &file_name);
+        if self.directory.join(&name).exists() {
+            return Ok(());
+        }
+        let Ok(Some(size_bytes)) = path.read_size_bytes() else { return Ok(()) };
+        let read_local =
+            |offset| path.get_parent().read_range(&file_name, offset, GENESIS_PART_BYTES).ok()?;
+        let (staged, offsets) =
+            (self.create_staged_file()?, (0..size_bytes).step_by(GENESIS_PART_BYTES));
+        for offset in offsets.clone() {
+            let Some(bytes) = read_local(offset) else { return Ok(()) };
+            staged.file.write_at(offset, &bytes)?;
+        }
+        self.link_object(&staged, &name)?;
+        for offset in offsets {
+            if self.open_store().read_genesis_part(&file_name, offset)? != read_local(offset) {
+                return Err(HistoryStoreError::reject_object(
+                    &name,
+                    "it differs from the local file",
+                ));
+            }
+        }
         Ok(())
     }
 
@@ -152,9 +210,17 @@ impl Publisher {
     }
 
     /// Returns whether the store has the complete segment.
-    fn publish_segment(&self, chain: &impl PublishedChain, segment: Segment) -> Result<bool> {
+    fn publish_segment(
+        &self,
+        chain: &impl PublishedChain,
+        segment: Segment,
+        last_height: Height,
+    ) -> Result<bool> {
         let records = Vec::from_iter(segment.iter_records());
-        let read_local = |index: usize| chain.read_record(records[index].0, records[index].1);
+        let read_local = |index: usize| {
+            let (height, kind) = records[index];
+            (height <= last_height).then(|| chain.read_record(height, kind))?
+        };
         let (mut name, mut indices) =
             (segment.format_name(&self.chain_id), BTreeSet::from_iter(0..records.len()));
         if !self.directory.join(&name).exists() {

@@ -9,12 +9,15 @@ use reqwest::Url;
 use tokio::runtime::Handle;
 
 use crate::error::{HistoryStoreError, Result};
-use crate::layout::{Segment, format_draw_name, format_manifest_name, format_snapshot_name};
+use crate::layout::{
+    Segment, format_draw_name, format_genesis_name, format_manifest_name, format_snapshot_name,
+};
 use crate::record_file::{read_record, read_record_indices};
 use crate::{HttpSource, ObjectSource, RecordKind, StoreManifest};
 
 /// A manifest of this size lists over a million snapshots.
 const MAX_MANIFEST_BYTES: usize = 16 << 20;
+pub(crate) const GENESIS_PART_BYTES: usize = 4 << 20;
 const MAX_DRAW_BYTES: usize = 32;
 const MAX_DESCRIPTOR_BYTES: usize = 16 << 20;
 
@@ -39,6 +42,17 @@ impl HistoryStore {
         }
         let path = url.to_file_path().map_err(|()| HistoryStoreError::InvalidUrl)?;
         Ok(Self::new(StoragePath::from(path), chain_id))
+    }
+
+    /// Returns the chain whose objects it reads.
+    pub fn get_chain_id(&self) -> ChainId {
+        self.chain_id
+    }
+
+    /// Returns the next bytes of a genesis file from `offset`, which are empty at its end.
+    pub fn read_genesis_part(&self, file_name: &str, offset: u64) -> Result<Option<Vec<u8>>> {
+        let name = format_genesis_name(&self.chain_id, file_name);
+        self.source.read_range(&name, offset, GENESIS_PART_BYTES)
     }
 
     /// Returns the manifest, which is empty before the first publication.

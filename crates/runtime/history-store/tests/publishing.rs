@@ -20,6 +20,7 @@ const DRAW_HEIGHT: Height = Height(70);
 struct TestChain {
     heights: RangeInclusive<u64>,
     lost_height: Option<u64>,
+    is_paused: bool,
     snapshot_height: Option<u64>,
     /// Ends each record. Like a commit certificate, it can differ between nodes.
     certificate: u8,
@@ -29,6 +30,7 @@ struct TestChain {
 const CHAIN: TestChain = TestChain {
     heights: 1..=150,
     lost_height: None,
+    is_paused: false,
     snapshot_height: Some(100),
     certificate: 0,
     content: "true",
@@ -37,6 +39,16 @@ const CHAIN: TestChain = TestChain {
 impl PublishedChain for TestChain {
     fn get_heights(&self) -> RangeInclusive<Height> {
         Height(*self.heights.start())..=Height(*self.heights.end())
+    }
+
+    fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    fn list_genesis_files(&self) -> Vec<StoragePath> {
+        let path = MemoryFileSystem::new(0).get_path("/genesis.json");
+        dervanta_storage::write_file_atomically(&path, b"header", 0o644).unwrap();
+        vec![path.get_parent().join("absent.bin"), path]
     }
 
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>> {
@@ -90,6 +102,8 @@ fn check_records(store: &HistoryStore, last_height: u64) {
 
 fn check_store(store: &HistoryStore) {
     check_records(store, 128);
+    assert_eq!(store.read_genesis_part("genesis.json", 0).unwrap().unwrap(), b"header");
+    assert_eq!(store.read_genesis_part("genesis.json", 6).unwrap().unwrap(), b"");
     assert_eq!(store.read_record(Height(129), RecordKind::Block, MAX_BYTES).unwrap(), None);
     let expected =
         StoreManifest { last_height: Height(128), snapshot_heights: [Height(100)].into() };
@@ -184,6 +198,19 @@ fn publishers_that_lack_different_heights_publish_every_record_together() {
             object_count
         );
     }
+    check_store(&store);
+}
+
+#[test]
+fn publishes_the_last_heights_of_a_paused_chain_and_later_their_segment() {
+    let directory = create_directory();
+    let store = HistoryStore::new(directory.clone(), CHAIN_ID);
+    let chain = TestChain { heights: 1..=110, is_paused: true, ..CHAIN };
+    let publications = publish_chain(&directory, "a", &chain).unwrap();
+    assert_eq!(publications[1], Publication::Tail(Height(65)..=Height(110)));
+    assert_eq!(store.read_manifest().unwrap().last_height, Height(110));
+    check_records(&store, 110);
+    publish_chain(&directory, "a", &CHAIN).unwrap();
     check_store(&store);
 }
 

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use dervanta_client::{AmountError, ClientError, EndpointError, VerificationError};
+use dervanta_history_verifier::HistoryError;
 use dervanta_types::api::ApiError;
 use dervanta_types::{AddressError, TrustError};
 use serde_json::json;
@@ -67,7 +68,11 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     let (exit_code, code) = classify_error(error);
     let message = format!("{error:#}");
     let line = if is_json {
-        format_json(&json!({ "code": code, "message": message }))
+        let mut object = json!({ "code": code, "message": message });
+        if let Some(HistoryError::BadHeight { height, .. }) = error.downcast_ref() {
+            object["height"] = json!(height);
+        }
+        format_json(&object)
     } else {
         format!("error: {}", escape_text(&message))
     };
@@ -79,6 +84,11 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
 fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     use ClientError::{InvalidListEntry, InvalidOperation, WouldBeRefused, WouldFail};
 
+    match error.downcast_ref() {
+        Some(HistoryError::BadHeight { .. }) => return (5, "verification_failed"),
+        Some(HistoryError::CheckpointRequired { .. }) => return (11, "checkpoint_required"),
+        _ => {}
+    }
     let client_error = error.downcast_ref::<ClientError>();
     let verification_error = (error.downcast_ref::<VerificationError>())
         .or(client_error.and_then(ClientError::get_verification_error));

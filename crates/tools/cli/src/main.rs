@@ -22,6 +22,7 @@ mod events;
 mod exact_json;
 mod exit;
 mod genesis;
+mod history;
 mod init;
 mod item;
 mod key_changes;
@@ -123,6 +124,9 @@ enum Command {
     /// Inspect final blocks
     #[command(subcommand)]
     Block(chain::BlockCommand),
+    /// Verify a published history
+    #[command(subcommand)]
+    History(history::HistoryCommand),
     /// Print events as they happen, one line of JSON for each
     Events(events::EventArguments),
     /// Bond, exit and inspect validators
@@ -243,6 +247,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Transaction(command) => run_async(command.run_command(options)),
         Command::Beacon(command) => run_async(command.run_command(options)),
         Command::Block(command) => run_async(command.run_command(options)),
+        Command::History(command) => command.run_command(options),
         Command::Events(arguments) => run_async(arguments.run_command(options)),
         Command::Validator(command) => run_async(command.run_command(options)),
         Command::Evidence(command) => run_async(command.run_command(options)),

@@ -26,22 +26,22 @@ pub struct GlobalOptions {
     /// An archive of the chain before a relaunch, for `receipt`, `resend`, `draw verify` and `draw export`
     #[arg(long, global = true, value_name = "URL", value_delimiter = ',')]
     previous_endpoint: Vec<String>,
-    /// The chain of --previous-endpoint; required after a second relaunch
+    /// The replaced chain for `history verify`, or of --previous-endpoint after a second relaunch
     #[arg(long, global = true, value_name = "HEX")]
-    previous_chain_id: Option<ChainId>,
+    pub previous_chain_id: Option<ChainId>,
     /// Chain ID against which every answer is verified
     #[arg(long, global = true, env = "DERVANTA_CHAIN_ID", value_name = "HEX")]
-    chain_id: Option<ChainId>,
+    pub chain_id: Option<ChainId>,
     /// A trusted checkpoint, for a chain that is older than its evidence period
     #[arg(long, global = true, env = "DERVANTA_CHECKPOINT", value_name = "CHECKPOINT")]
-    checkpoint: Option<CheckpointOption>,
+    pub checkpoint: Option<CheckpointOption>,
     /// A file with a trusted checkpoint; its JSON form is also the default of --chain-id
     #[arg(long, global = true, env = "DERVANTA_CHECKPOINT_FILE", value_name = "FILE")]
     checkpoint_file: Option<PathBuf>,
     /// A trusted URL that serves a checkpoint, for when every other one has expired
     #[arg(long = "checkpoint-url", global = true, value_name = "URL")]
     #[arg(env = "DERVANTA_CHECKPOINT_URL", hide_env_values = true)]
-    checkpoint_urls: Vec<String>,
+    pub checkpoint_urls: Vec<String>,
     /// Where the renewed checkpoint is stored; the default is ~/.local/state/dervanta/checkpoints
     #[arg(long, global = true, env = "DERVANTA_CHECKPOINT_DIRECTORY", value_name = "DIRECTORY")]
     checkpoint_directory: Option<PathBuf>,

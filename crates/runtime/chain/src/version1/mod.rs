@@ -4,4 +4,4 @@ mod beacon_groups;
 mod replay;
 
 pub(crate) use self::beacon_groups::UnrecordedGroups;
-pub(crate) use self::replay::complete_finished_draws;
+pub use self::replay::complete_finished_draws;

@@ -9,7 +9,7 @@ use crate::StoredChain;
 
 /// Adds the records of the settled draws to the `results` of the block that produced `state`, if it has
 /// version 1. The node's current state may have dropped them.
-pub(crate) fn complete_finished_draws(state: &State, results: &mut Arc<BlockResults>) {
+pub fn complete_finished_draws(state: &State, results: &mut Arc<BlockResults>) {
     if state.tip.version == 1 {
         let load_record = |settled: &SettledDraw| DrawRecord {
             draw_id: settled.draw,

@@ -210,10 +210,18 @@ async fn serves_nothing_from_a_false_store() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn proves_the_published_heights_of_upgraded_chains() {
-    for version in 1..=2 {
+    for version in 1..=3 {
         let (mut fixture, _directory) = unpack_devnet(version);
         configure_fixture(&mut fixture);
         let mut archive = fixture.start_node().await;
+        // A stored DKG can still activate its group, whose key path needs a signature in a header.
+        for _ in 0..40 {
+            let mut block = archive.build_block(&[], clock::get_unix_time_ms());
+            let header = Arc::make_mut(&mut block.block.header);
+            header.parent_state_signature = Some(header.beacon);
+            block.certificate.vote.kind = VoteKind::Commit(header.compute_id());
+            archive.apply_block(&block);
+        }
         let node = start_new_node(&mut fixture, &mut archive).await;
         node.chain.stored.set_published_archives(vec![Box::new(TestStore::new(&archive))]);
         assert_same_responses([&archive, &node], list_paths(&[1, 2, 20])).await;

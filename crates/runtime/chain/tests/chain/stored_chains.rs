@@ -15,8 +15,11 @@ use crate::support::*;
 /// Returns a fixture with the data of node 0 of the stored devnet of protocol `version`.
 pub fn unpack_devnet(version: u32) -> (Fixture, TempDir) {
     let (directory, mut fixture) = (TempDir::new().unwrap(), Fixture::new());
-    let archive_path =
-        format!("{}/../../../fixtures/version-{version}/devnet.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let extension = if version < 3 { "gz" } else { "xz" };
+    let archive_path = format!(
+        "{}/../../../fixtures/version-{version}/devnet.tar.{extension}",
+        env!("CARGO_MANIFEST_DIR")
+    );
     let status = Command::new("tar").args(["-xf", &archive_path]).current_dir(&directory).status();
     assert!(status.unwrap().success());
     fixture.genesis = Arc::new(Genesis::open(directory.path().join("devnet/genesis")).unwrap());

@@ -6,16 +6,11 @@ use std::time::Duration;
 
 use dervanta_chain::{BlockArchive, PublishedArchive};
 use dervanta_history_store::{HistoryStore, RecordKind, StoreManifest};
-use dervanta_membership::MAX_BLOCK_BYTES;
-use dervanta_storage::MAX_HEIGHT_RECORD_BYTES;
 use dervanta_sync::{HistoryLeaf, SnapshotOffer, prove_record};
 use dervanta_types::encoding::{Versioned, decode_versioned};
 use dervanta_types::*;
 use parking_lot::Mutex;
 
-const MAX_HISTORY_RECORD_BYTES: usize = 1 << 20;
-/// Headers and certificates add less than this to a block's body.
-const MAX_BLOCK_OVERHEAD_BYTES: usize = 4 << 20;
 /// A failed chunk costs the whole download.
 const CHUNK_ATTEMPT_COUNT: usize = 3;
 
@@ -89,9 +84,9 @@ impl HistorySource {
         &self,
         height: Height,
         kind: RecordKind,
-        max_bytes: usize,
     ) -> Option<T> {
-        let bytes = self.check_result(self.store.read_record(height, kind, max_bytes))??;
+        let bytes =
+            self.check_result(self.store.read_record(height, kind, kind.get_max_bytes()))??;
         self.check_result(decode_versioned(&bytes))
     }
 
@@ -102,21 +97,17 @@ impl HistorySource {
 
 impl BlockArchive for HistorySource {
     fn read_block(&self, height: Height) -> Option<FinalBlock> {
-        self.read_record(
-            height,
-            RecordKind::Block,
-            MAX_BLOCK_BYTES as usize + MAX_BLOCK_OVERHEAD_BYTES,
-        )
-        .filter(|block: &FinalBlock| block.get_height() == height)
+        self.read_record(height, RecordKind::Block)
+            .filter(|block: &FinalBlock| block.get_height() == height)
     }
 
     fn read_results(&self, height: Height) -> Option<BlockResults> {
-        self.read_record(height, RecordKind::Results, MAX_HEIGHT_RECORD_BYTES)
+        self.read_record(height, RecordKind::Results)
             .filter(|results: &BlockResults| results.height == height)
     }
 
     fn read_history_record(&self, height: Height) -> Option<HistoryRecord> {
-        self.read_record(height, RecordKind::HistoryRecord, MAX_HISTORY_RECORD_BYTES)
+        self.read_record(height, RecordKind::HistoryRecord)
             .filter(|record: &HistoryRecord| record.get_height() == height)
     }
 }

@@ -17,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Objects are immutable, so publication waits at a gap until its repair has stalled for this long.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
+/// A tip that is this much older than one round is published, since a relaunch may follow.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Drives a [`Publisher`], and makes pruning wait for it.
 pub struct HistoryPublisher {
@@ -25,6 +27,8 @@ pub struct HistoryPublisher {
     incomplete_heights: Option<(Vec<HeightSet>, Duration)>,
     /// The gaps of each log that publication has passed. They are published again as they fill.
     skipped_heights: [HeightSet; 3],
+    /// The tip's height, with the time of its last change.
+    tip_height: Option<(u64, Duration)>,
 }
 
 impl HistoryPublisher {
@@ -32,7 +36,12 @@ impl HistoryPublisher {
     pub fn new(chain: &Chain, directory: StoragePath, name: &str) -> Self {
         let publisher = Publisher::new(directory, chain.head.get_genesis().chain_id, name);
         chain.stored.set_unpublished_height(publisher.get_unpublished_height());
-        Self { publisher, incomplete_heights: None, skipped_heights: Default::default() }
+        Self {
+            publisher,
+            incomplete_heights: None,
+            skipped_heights: Default::default(),
+            tip_height: None,
+        }
     }
 
     /// Publishes at most one object, and returns the delay until the next step.
@@ -54,6 +63,11 @@ impl HistoryPublisher {
                     "the node lacks records of these heights, and has published the others";
                 warn!(event = "history_incomplete", first_height, last_height, message);
             }
+            Ok(Some(Publication::Tail(heights))) => {
+                let (first_height, last_height) = (heights.start().0, heights.end().0);
+                let message = "published the last heights of a paused chain";
+                info!(event = "history_tail_published", first_height, last_height, message);
+            }
             Ok(Some(Publication::Snapshot(height))) => {
                 info!(event = "snapshot_published", height = height.0, "published a snapshot");
             }
@@ -73,8 +87,13 @@ impl HistoryPublisher {
         if self.incomplete_heights.is_none() {
             chain.stored.find_lost_records();
         }
-        // The tip's results may be unwritten. A snapshot's gap is known before it moves the tip.
-        let mut end_height = chain.head.get_height().0;
+        let tip_height = chain.head.get_height().0;
+        self.tip_height.take_if(|(previous, _)| *previous != tip_height);
+        let (_, tip_time) = *self.tip_height.get_or_insert((tip_height, now));
+        let round_interval_ms = chain.head.get_genesis().header.parameters.round_interval_ms;
+        let is_paused = now >= tip_time + Duration::from_millis(round_interval_ms) + PAUSE_TIMEOUT;
+        // A new tip's results may be unwritten. A snapshot's gap is known before it moves the tip.
+        let mut end_height = tip_height + u64::from(is_paused);
         let heights = chain.stored.list_restorable_heights();
         self.incomplete_heights.take_if(|(previous, _)| *previous != heights);
         let (heights, change_time) = &*self.incomplete_heights.get_or_insert((heights, now));
@@ -101,13 +120,15 @@ impl HistoryPublisher {
             }
         }
         let last_height = Height(end_height.saturating_sub(1));
-        self.publisher.run_step(&PublishedRange { chain, last_height })
+        let is_paused = end_height > tip_height;
+        self.publisher.run_step(&PublishedRange { chain, last_height, is_paused })
     }
 }
 
 struct PublishedRange<'a> {
     chain: &'a Chain,
     last_height: Height,
+    is_paused: bool,
 }
 
 impl PublishedChain for PublishedRange<'_> {
@@ -116,6 +137,14 @@ impl PublishedChain for PublishedRange<'_> {
         // An archive backfills every height below its log.
         (if stored.is_archive() { Height(1) } else { stored.get_first_block_height() })
             ..=self.last_height
+    }
+
+    fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    fn list_genesis_files(&self) -> Vec<StoragePath> {
+        self.chain.head.get_genesis().list_state_files()
     }
 
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>> {

@@ -4,6 +4,7 @@ mod devnet;
 #[cfg(target_os = "linux")]
 mod emulation;
 mod genesis;
+mod history;
 mod inputs;
 mod key_changes;
 #[cfg(target_os = "linux")]

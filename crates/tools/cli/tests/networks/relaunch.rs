@@ -18,6 +18,7 @@ use dervanta_types::encoding::decode_versioned;
 use dervanta_types::*;
 use serde_json::json;
 
+use crate::history::publish_stopped_node;
 use crate::support::Workspace;
 
 const NODE_COUNT: u32 = 8;
@@ -185,6 +186,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
         })
         .max_by_key(|(_, state)| state.tip.height)
         .unwrap();
+    publish_stopped_node(&workspace, "old/genesis", &format!("old/nodes/{newest_index}/data"));
     run_ceremony(&workspace, &devnet, &previous, newest_index);
 
     let state = Genesis::open(workspace.get_path("genesis")).unwrap().load_state().unwrap();
@@ -206,7 +208,7 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     assert_eq!(owners, Vec::from_iter(ACCOUNT_COUNT..first_lost_owner));
     assert_eq!(state.ledger.compute_total_coins(), previous.compute_total_coins());
 
-    let (_nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
+    let (nodes, client_flags) = start_new_chain(&workspace, &devnet, state.chain_id);
     // The old wallets work, and the first change of a listing is not older than its last one.
     for (account, command, expected_fee) in
         [(1, "item list 1 --price 60", "1"), (3, "draw buy 1", "11"), (3, "item burn 3", "1")]
@@ -229,6 +231,16 @@ async fn new_chain_keeps_every_balance_item_ticket_and_bond() {
     assert_eq!((draw.purchases, draw.winners.len()), (expected.to_vec(), 2));
     workspace
         .assert_failure(&format!("draw verify 0 {client_flags}"), "finished before a relaunch");
+
+    drop(nodes);
+    publish_stopped_node(&workspace, "genesis", "data-0");
+    let verify = format!("history verify store --chain-id {}", state.chain_id);
+    let report = workspace.run_command(&verify);
+    assert_eq!(report["draw_count"], 1);
+    assert_eq!(report["previous_chain_ids"], json!([previous.chain_id]));
+    let report =
+        workspace.run_command(&format!("{verify} --previous-chain-id {}", previous.chain_id));
+    assert_eq!(report["state_root"], json!(previous.tip.state_root));
 }
 
 /// Opens the data directory that `format_previous_flags(index)` names.

@@ -58,7 +58,7 @@ impl Workspace {
         BackgroundCommand(self.build_command(arguments).spawn().unwrap())
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_dervanta"));
         command.current_dir(self.0.path()).env_clear().env("RUST_LOG", "warn");
         command.arg("--json").args(arguments.split_whitespace());

@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::stored_answers::compare_answers;
 use crate::stored_devnet::{DEVNET, StoredDevnet};
 
-const PORTS: Range<u16> = 13_000..13_012;
+pub const PORTS: Range<u16> = 13_000..13_012;
 /// Node 0 has executed this block, and the other nodes have only prepared it.
 const LAST_VERSION1_HEIGHT: Height = Height(55);
 

@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::stored_answers::compare_answers;
 use crate::stored_devnet::{DEVNET, StoredDevnet};
 
-const PORTS: Range<u16> = 13_021..13_033;
+pub const PORTS: Range<u16> = 13_021..13_033;
 const STORED_HEIGHT: u64 = 72;
 
 fn read_file(chain: &StoredDevnet, name: &str) -> String {

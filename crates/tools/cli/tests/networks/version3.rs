@@ -15,7 +15,7 @@ use crate::version2::{
     check_proofs_and_checkpoints, check_receipts, check_wallets_and_transaction_files,
 };
 
-const PORTS: Range<u16> = 18_701..18_713;
+pub const PORTS: Range<u16> = 18_701..18_713;
 const SCHEDULED_PORTS: Range<u16> = 28_981..28_993;
 /// Node 1 has executed this block, nodes 0 and 2 have prepared it, and node 3 lacks its ancestors.
 const LAST_VERSION3_HEIGHT: Height = Height(84);

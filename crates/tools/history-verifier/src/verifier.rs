@@ -1,0 +1,172 @@
+//! Divides a history into ranges, verifies them in parallel, and joins their outcomes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use dervanta_crypto::Hash;
+use dervanta_history_store::{HistoryStore, HistoryStoreError, StoreManifest};
+use dervanta_types::{BlockId, ChainId, Height};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::HistoryVerifier;
+use crate::error::{HistoryError, Result, check_condition};
+use crate::progress::VerifiedRange;
+use crate::trust::find_provable_height;
+
+/// A verified history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct HistoryReport {
+    /// The chain.
+    pub chain_id: ChainId,
+    /// The lowest verified height.
+    pub first_height: Height,
+    /// The highest verified height.
+    pub last_height: Height,
+    /// ID of the block of `last_height`.
+    pub block_id: BlockId,
+    /// State root after that block.
+    pub state_root: Hash,
+    /// Number of account transactions.
+    pub transaction_count: u64,
+    /// Number of settled or refunded draws.
+    pub draw_count: u64,
+    /// Number of published heights after `last_height`, which only a newer checkpoint proves.
+    pub unverified_height_count: u64,
+    /// The chains that this one replaces. Each needs its own verification.
+    pub previous_chain_ids: Vec<ChainId>,
+}
+
+/// The valid prefix of a range, and the error that ended it.
+type RangeOutcome = (Option<VerifiedRange>, Result<()>);
+
+impl HistoryVerifier<'_> {
+    /// Blocks until every height is verified, or the first bad one is known.
+    pub fn verify_history(&self) -> Result<HistoryReport> {
+        let mut heights = read_manifest(self.store)?.snapshot_heights;
+        let start_height = heights.range(..self.from_height).last().copied().unwrap_or_default();
+        let (genesis, bounds) = (self.genesis.get_header(), (start_height, self.last_height));
+        check_condition(self.last_height > Height(0), Height(1), "the store has no segment yet")?;
+        let last_height = find_provable_height(genesis, self.anchors, bounds, self.now_ms)?;
+        if self.from_height > last_height {
+            return Err(HistoryError::EmptyRange { from_height: self.from_height, last_height });
+        }
+        self.progress.set_total_height_count(last_height.0 - start_height.0);
+        heights.extend([start_height, last_height]);
+        let heights = heights.range(start_height..=last_height).copied();
+        let ranges = Vec::from_iter(heights.clone().zip(heights.skip(1)));
+        let result = join_ranges(self.run_ranges(&ranges));
+        // After a verdict, the next run must read the whole store again.
+        if matches!(result, Ok(_) | Err(HistoryError::BadHeight { .. })) {
+            self.progress.remove_file();
+        }
+        let VerifiedRange { end, transaction_count, draw_count, .. } = result?;
+        Ok(HistoryReport {
+            chain_id: self.store.get_chain_id(),
+            first_height: start_height.get_next(),
+            last_height: end.height,
+            block_id: end.block_id,
+            state_root: end.state_root,
+            transaction_count,
+            draw_count,
+            unverified_height_count: self.last_height.0 - end.height.0,
+            previous_chain_ids: genesis
+                .previous_chains
+                .iter()
+                .map(|chain| chain.chain_id)
+                .collect(),
+        })
+    }
+
+    /// Returns the outcomes in order. Those after a failed range can be incomplete or absent.
+    fn run_ranges(&self, ranges: &[(Height, Height)]) -> impl Iterator<Item = RangeOutcome> {
+        let (next_index, end_index) = (AtomicUsize::new(0), AtomicUsize::new(ranges.len()));
+        let outcomes = Mutex::new(BTreeMap::new());
+        let run_job = || {
+            loop {
+                let index = next_index.fetch_add(1, Ordering::Relaxed);
+                let is_cancelled = || index >= end_index.load(Ordering::Relaxed);
+                if is_cancelled() {
+                    return;
+                }
+                let outcome = self.resume_range(ranges[index], is_cancelled);
+                if outcome.1.is_err() {
+                    end_index.fetch_min(index, Ordering::Relaxed);
+                }
+                outcomes.lock().insert(index, outcome);
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..self.job_count.get().min(ranges.len()) {
+                scope.spawn(run_job);
+            }
+        });
+        outcomes.into_inner().into_values()
+    }
+
+    fn resume_range(
+        &self,
+        heights: (Height, Height),
+        is_cancelled: impl Fn() -> bool,
+    ) -> RangeOutcome {
+        let (start_height, last_height) = heights;
+        // The interrupted run can have had other anchors.
+        let has_anchor = (self.anchors.iter())
+            .any(|anchor| (start_height.get_next()..=last_height).contains(&anchor.get_height()));
+        let mut range = self.progress.find_range(heights).filter(|_| !has_anchor);
+        if range.is_some() {
+            self.progress.add_heights(last_height.0 - start_height.0);
+            return (range, Ok(()));
+        }
+        let result = self.verify_range(heights, &mut range, is_cancelled);
+        if let Some(range) = range.filter(|range| result.is_ok() && range.end.height == last_height)
+        {
+            self.progress.store_range(range);
+        }
+        (range, result)
+    }
+}
+
+fn join_ranges(outcomes: impl Iterator<Item = RangeOutcome>) -> Result<VerifiedRange> {
+    let mut total: Option<VerifiedRange> = None;
+    for (mut range, result) in outcomes {
+        if let (Some(previous), Some(range)) = (total, &mut range) {
+            let cause = "its snapshot differs from the execution";
+            check_condition(range.start == previous.end, previous.end.height, cause)?;
+            range.start = previous.start;
+            range.transaction_count += previous.transaction_count;
+            range.draw_count += previous.draw_count;
+        }
+        result?;
+        total = range;
+    }
+    let total = total.expect("a history has at least one range");
+    let cause = "it has no commit certificate, and the store has no child that proves it";
+    check_condition(total.is_end_proven, total.end.height, cause)?;
+    Ok(total)
+}
+
+fn read_manifest(store: &HistoryStore) -> Result<StoreManifest> {
+    store.read_manifest().map_err(|error| HistoryError::from_store_error(Height(0), error))
+}
+
+/// Returns the highest published height. The manifest can lag behind the segments.
+pub fn find_last_height(store: &HistoryStore) -> Result<Height> {
+    let mut last_height = read_manifest(store)?.last_height;
+    check_condition(
+        last_height.0 < u64::MAX / 2,
+        Height(0),
+        "the manifest has a false last_height",
+    )?;
+    loop {
+        match store.list_block_heights(last_height.get_next()) {
+            Ok(heights) => match heights.last().filter(|&&height| height > last_height) {
+                Some(&height) => last_height = height,
+                None => return Ok(last_height),
+            },
+            // The verification reports that segment, unless a lower height is bad too.
+            Err(HistoryStoreError::InvalidObject { .. }) => return Ok(last_height.get_next()),
+            Err(error) => return Err(HistoryError::Unavailable(error)),
+        }
+    }
+}
