@@ -6,21 +6,26 @@ import { Footer, Header } from './components/frame.js';
 import { Page } from './components/layout.js';
 import { type Explorer, ExplorerContext } from './context.js';
 import { AccountPage } from './pages/account.js';
+import { AssetPage, AssetsPage, CreateAssetPage } from './pages/asset.js';
 import { BeaconPage } from './pages/beacon.js';
 import { BlockPage } from './pages/block.js';
 import { CollectionPage, CollectionsPage, CreateCollectionPage } from './pages/collection.js';
 import { CreateDrawPage } from './pages/create-draw.js';
+import { CreateTablePage } from './pages/create-table.js';
 import { DrawPage } from './pages/draw.js';
+import { GrantsPage } from './pages/grants.js';
 import { GroupPage } from './pages/group.js';
 import { HomePage } from './pages/home.js';
 import { ItemPage } from './pages/item.js';
 import { KeysPage } from './pages/keys.js';
 import { ListingsPage } from './pages/listings.js';
 import { DrawsPage, GroupsPage } from './pages/lists.js';
+import { CreateOfferPage, OfferPage } from './pages/offer.js';
 import { PlayerProofPage } from './pages/player-proof.js';
 import { SearchPage, SearchResults } from './pages/search.js';
 import { SignPage } from './pages/sign.js';
 import { SwapPage } from './pages/swap.js';
+import { PlayPage, TablePage, TablesPage } from './pages/table.js';
 import { TransactionPage } from './pages/transaction.js';
 import { ValidatorPage } from './pages/validator.js';
 import { WalletPage } from './pages/wallet.js';
@@ -39,6 +44,16 @@ function defineIndexRoute(IndexPage: ComponentType<{ index: number }>) {
 function TransactionRoute({ id }: { id: string }) {
   const hash = parseHash(id);
   return hash === undefined ? <NotFoundPage /> : <TransactionPage key={hash} id={hash} />;
+}
+
+function PlayRoute(parameters: { height: string; index: string }) {
+  const [height, playIndex] = [parseIndex(parameters.height), parseIndex(parameters.index)];
+  if (height === undefined || playIndex === undefined) return <NotFoundPage />;
+  return <PlayPage height={height} playIndex={playIndex} />;
+}
+
+function defineOfferRoute(type: 'item' | 'collection') {
+  return defineIndexRoute(({ index }) => <CreateOfferPage target={{ type, id: index }} />);
 }
 
 function NotFoundPage() {
@@ -79,6 +94,17 @@ const ROUTES = [
   <Route path="/group/:id" component={defineIndexRoute(GroupPage)} />,
   <Route path="/collection/:id" component={defineIndexRoute(CollectionPage)} />,
   <Route path="/validator/:id" component={defineIndexRoute(ValidatorPage)} />,
+  <Route path="/assets" component={AssetsPage} />,
+  <Route path="/assets/new" component={CreateAssetPage} />,
+  <Route path="/asset/:id" component={defineIndexRoute(AssetPage)} />,
+  <Route path="/tables" component={TablesPage} />,
+  <Route path="/tables/new" component={CreateTablePage} />,
+  <Route path="/table/:id" component={defineIndexRoute(TablePage)} />,
+  <Route path="/play/:height/:index" component={PlayRoute} />,
+  <Route path="/offer/:id" component={defineIndexRoute(OfferPage)} />,
+  <Route path="/item/:id/offer" component={defineOfferRoute('item')} />,
+  <Route path="/collection/:id/offer" component={defineOfferRoute('collection')} />,
+  <Route path="/grants" component={GrantsPage} />,
   <Route default component={NotFoundPage} />,
 ];
 

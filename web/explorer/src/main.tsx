@@ -6,6 +6,7 @@ import './styles/pages.css';
 import { type ComponentChildren, render } from 'preact';
 
 import { App } from './app.js';
+import { setAssetClient } from './chain/assets.js';
 import { CollectionCatalog } from './chain/collection-catalog.js';
 import { classifyFailure } from './chain/failure.js';
 import { ChainMonitor } from './chain/monitor.js';
@@ -74,6 +75,7 @@ async function startExplorer(): Promise<void> {
       ? undefined
       : await Player.restore(monitor, config.faucetUrl).catch(() => undefined);
   const { client } = monitor;
+  setAssetClient(client);
   const previousChains = new PreviousChains(client.genesis, config.previousEndpoints);
   const collections = new CollectionCatalog(client, config.officialCollections);
   render(<App explorer={{ client, monitor, collections, previousChains, player }} />, root);

@@ -76,7 +76,7 @@ test('a collection is created, minted and traded, and imitations differ from it'
   await seller.page.goto('/collection/0');
   await seller.checkPage('collection');
   await seller.page.getByRole('link', { name: 'Dragons #7' }).click();
-  await seller.submitForm('List for sale', { 'Price in coins': 1000 });
+  await seller.submitForm('List for sale', { Price: 1000 });
   await expectText(
     getConfirmation(seller),
     'A sale pays you 925 coins, after a royalty of 75 coins',

@@ -62,12 +62,12 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
     await executeForm(seller, 'Mint', 'Mint', { 'Item name': name });
     await seller.clickButton('Dismiss');
     await seller.getSection('Items and activity').getByRole('link', { name }).click();
-    await executeForm(seller, 'List item \\d+ for 900', 'List for sale', { 'Price in coins': 900 });
+    await executeForm(seller, 'List item \\d+ for 900', 'List for sale', { Price: 900 });
     await seller.checkPage('item-owner');
     await executeForm(seller, 'Cancel the listing', 'Cancel the listing');
     await seller.expectSection('Ownership', 'Not for sale');
     await executeForm(seller, 'List item \\d+ for 1,500', 'List for sale', {
-      'Price in coins': '1,500',
+      Price: '1,500',
     });
 
     await buyer.page.getByRole('link', { name: 'Market' }).click();
@@ -359,6 +359,6 @@ test('a listing after its cancellation is no repeat', async () => {
   ]);
   await seller.page.goto('/item/23');
   for (const label of ['List for sale', 'Cancel the listing', 'List for sale'])
-    await executeForm(seller, label.slice(0, 4), label, { 'Price in coins': 5 });
+    await executeForm(seller, label.slice(0, 4), label, { Price: 5 });
   await seller.expectSection('Ownership', 'Price 5 coins');
 });

@@ -117,7 +117,7 @@ test('a request that cannot be revoked, computed or verified is not offered', as
     { type: 'transfer_item', item: 103, recipient: player.account },
   ]);
   await player.page.goto('/item/103');
-  await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 5 });
+  await executeForm(player, 'List item', 'List for sale', { Price: 5 });
   const unboundSale = await signRequest([
     { signer: other, operation: { type: 'buy_item', ...publicSale } },
     { signer: player.account, operation: { type: 'transfer_item', item: 3, recipient: 3 } },
@@ -236,7 +236,7 @@ test('past its expiry, a proposal counts as a repeat only if another party sent 
 test('a sponsor sees the sale of its own listing, which no earlier notice covers', async () => {
   const { player, other } = await createParties(6);
   await player.page.goto('/item/6');
-  await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 40 });
+  await executeForm(player, 'List item', 'List for sale', { Price: 40 });
   const steps: GroupStep[] = [
     { signer: other, operation: { type: 'buy_item', item: 6, price: 40n } },
   ];

@@ -47,7 +47,7 @@ test.each([
     return route.abort();
   });
   for (const [index, label] of ['List for sale', 'Cancel the listing'].entries()) {
-    await player.submitForm(label, { 'Price in coins': 1 });
+    await player.submitForm(label, { Price: 1 });
     await player.clickButton('Confirm');
     await expect.poll(() => transactions.size, { timeout: 45_000 }).toBe(index + 1);
     await player.page.reload();
@@ -66,24 +66,24 @@ test('an item has no more pending listings than a cancellation can revoke', asyn
   await player.page.route('**/v1/transactions', (route) => route.abort());
   for (const price of [1, 2, 3]) {
     await player.submitForm(price === 1 ? 'List for sale' : 'Change the price', {
-      'Price in coins': price,
+      Price: price,
     });
     await player.clickButton('Confirm');
     await expectText(getActivity(player), `List item 6 for ${price} coin`);
     await player.page.reload();
   }
-  await player.submitForm('Change the price', { 'Price in coins': 4 });
+  await player.submitForm('Change the price', { Price: 4 });
   await player.expectSection('Sell', '3 listings of this item are pending');
 });
 
 test('a confirmation names the listing that it ends, and is outdated by a later one', async () => {
   const player = await createOwner(3);
-  await executeForm(player, 'List item', 'List for sale', { 'Price in coins': 70 });
-  await player.submitForm('Change the price', { 'Price in coins': 1 });
+  await executeForm(player, 'List item', 'List for sale', { Price: 70 });
+  await player.submitForm('Change the price', { Price: 1 });
   await expectText(getConfirmation(player), 'This ends the listing of item 3 for 70 coins');
   const page = await player.page.context().newPage();
   await page.goto('/item/3');
-  await page.getByLabel('Price in coins').fill('900');
+  await page.getByLabel('Price').fill('900');
   await page.keyboard.press('Enter');
   await page.getByRole('button', { name: 'Confirm' }).click();
   await expectText(getActivity({ page }), 'Final List item 3 for 900 coins');

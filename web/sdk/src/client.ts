@@ -14,6 +14,18 @@ import {
 } from './calls/draws.js';
 import type { SignedSendOptions } from './calls/expiries.js';
 import {
+  type Acceptance,
+  findBestOffer,
+  getAssetBalance,
+  getAssetStatement,
+  getGrant,
+  getGrantStatus,
+  type PlayOptions,
+  type PlayPurchase,
+  selectOffer,
+  waitForPlay,
+} from './calls/market.js';
+import {
   type OrderedOperation,
   type OrderedOptions,
   type OrderedResult,
@@ -46,6 +58,8 @@ import type { Collection } from './schema/collection.js';
 import type { Draw } from './schema/draw.js';
 import type { Genesis } from './schema/genesis.js';
 import type { Account, Channel, Item, KeyHistory } from './schema/ledger.js';
+import type { Asset, Grant, GrantStatus, Offer, PrizeTable } from './schema/market.js';
+import { MARKET_TABLES } from './schema/market-proofs.js';
 import type { WithId } from './schema/marketplace.js';
 import type { Operation } from './schema/operation.js';
 import {
@@ -74,10 +88,13 @@ import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
 import type { DrawOptions, VerifiedDraw } from './verify/draw.js';
 import type { VerifiedHeader } from './verify/header.js';
+import type { VerifiedPlay } from './verify/play.js';
 import type { Verified, VerifiedReceipt } from './verify/proofs.js';
 import type { Wallet } from './wallet.js';
 
 const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
+/** The coin has no record. */
+const ISSUED_ASSET = defineInteger(1, 2 ** 32 - 1);
 const BLOCK_HEIGHT = defineInteger(1, Number.MAX_SAFE_INTEGER - 1);
 
 /** Settings of a {@link Client}. Its only trusted inputs are `chainId` and the {@link TrustOptions}. */
@@ -252,6 +269,92 @@ export class Client {
   async getCollection(id: number, options: CallOptions = {}): Promise<Verified<Collection>> {
     checkOptions(options, {});
     return this.#reader.getValue(COLLECTION_TABLE, id, options);
+  }
+
+  /** Returns the current value of the asset `id`, which is not the coin. */
+  async getAsset(id: number, options: CallOptions = {}): Promise<Verified<Asset>> {
+    checkOptions(options, {});
+    return this.#reader.getValue(
+      MARKET_TABLES.asset,
+      checkArgument('id', ISSUED_ASSET, id),
+      options,
+    );
+  }
+
+  /** Returns the units of `asset` that `account` has. The coin is asset 0. */
+  async getAssetBalance(
+    account: number,
+    asset: number,
+    options: CallOptions = {},
+  ): Promise<Verified<bigint>> {
+    checkOptions(options, {});
+    return getAssetBalance(this.#reader, account, asset, options);
+  }
+
+  /** Returns the statement of `account` in `asset`, reconciled with the proven current balance. */
+  async getAssetStatement(
+    account: number,
+    asset: number,
+    options: CallOptions & { fromHeight?: number } = {},
+  ): Promise<Statement> {
+    checkOptions(options, { fromHeight: true });
+    return getAssetStatement(this.#reader, account, asset, options);
+  }
+
+  /** Returns the current value of the prize table `id`. */
+  async getPrizeTable(id: number, options: CallOptions = {}): Promise<Verified<PrizeTable>> {
+    checkOptions(options, {});
+    return this.#reader.getValue(MARKET_TABLES.table, id, options);
+  }
+
+  /**
+   * Returns the results of an applied `play`, as soon as the next beacon exists. Only `options.signal`
+   * limits the wait. An old purchase needs an indexed node.
+   */
+  async waitForPlay(purchase: PlayPurchase, options: PlayOptions = {}): Promise<VerifiedPlay> {
+    checkOptions(options, { settled: true });
+    return waitForPlay(this.#reader, purchase, options);
+  }
+
+  /** Returns the offer `id`. One that is filled, cancelled or refunded is `not_found`. */
+  async getOffer(id: number, options: CallOptions = {}): Promise<Verified<Offer>> {
+    checkOptions(options, {});
+    return this.#reader.getValue(MARKET_TABLES.offer, id, options);
+  }
+
+  /** Returns the sale of `item` to `offer`, unless that has ended or does not buy the item. */
+  async findAcceptance(
+    item: number,
+    offer: number,
+    options: CallOptions = {},
+  ): Promise<Acceptance | undefined> {
+    checkOptions(options, {});
+    return selectOffer(this.#reader, item, [offer], options);
+  }
+
+  /**
+   * Returns the sale of `item` with the highest proceeds in `asset`. The offer is proven, but not that it
+   * is the best, so the call combines the answers of several indexed nodes.
+   */
+  async findBestOffer(
+    item: number,
+    asset: number,
+    options: CallOptions = {},
+  ): Promise<Acceptance | undefined> {
+    checkOptions(options, {});
+    return findBestOffer(this.#reader, item, asset, options);
+  }
+
+  /** Returns the grant `id` with its remaining budgets. One that is revoked is `not_found`. */
+  async getGrant(id: number, options: CallOptions = {}): Promise<Verified<Grant>> {
+    checkOptions(options, {});
+    return getGrant(this.#reader, id, options);
+  }
+
+  /** Returns the record whose `version` a `create_grant` of `account` must state. */
+  async getGrantStatus(account: number, options: CallOptions = {}): Promise<Verified<GrantStatus>> {
+    checkOptions(options, {});
+    return getGrantStatus(this.#reader, account, options);
   }
 
   /**

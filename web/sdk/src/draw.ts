@@ -1,5 +1,6 @@
 /** What follows from a draw's record: whether it sells tickets, its prizes, and the odds. */
 
+import { convertSettledPrize } from './prize-table.js';
 import { checkArgument, defineInteger } from './schema/codec.js';
 import { computeShare, MAX_SHARE_PPM } from './schema/collection.js';
 import {
@@ -10,19 +11,20 @@ import {
   type Prize,
   type PrizeTier,
 } from './schema/draw.js';
+import { COIN } from './schema/market.js';
 
 /** The part of a draw that its creator chooses. */
 export type DrawDefinition = Pick<Draw, 'terms' | 'rules'>;
 
 type TierAward = Pick<PrizeTier, 'winnerCount' | 'amount'>;
 
-/** What some tickets are worth. */
+/** What some tickets are worth. In a draw with the rule `asset`, units of that replace the coins. */
 export interface Odds {
-  /** Probability of at least one item or coin. It is 1 only if a loss is impossible. */
+  /** Probability of at least one item or amount above 0. It is 1 only if a loss is impossible. */
   winProbability: number;
   /** Sum of all prizes in coins. */
   totalPrizeCoins: bigint;
-  /** Mean of the coins that the tickets win. It does not value items. */
+  /** Mean of the coins that the tickets win. It values neither items nor other assets. */
   expectedCoins: number;
 }
 
@@ -59,13 +61,33 @@ export function countPrizes(prizes: readonly unknown[], rules: readonly DrawRule
   );
 }
 
-/** Returns the prize of each winner, in order, if the draw settles with `soldCount` tickets. */
-export function listAwardedPrizes({ terms, rules }: DrawDefinition, soldCount: number): Prize[] {
-  const awards = listTierAwards(terms, filterRules(rules, 'prize_tier'), soldCount);
+/** Returns the asset of the ticket price and of the tiers of a draw with `rules`. */
+export function getDrawAsset(rules: readonly DrawRule[]): number {
+  return filterRules(rules, 'asset')[0]?.asset ?? COIN;
+}
+
+export function hasFixedOdds(rules: readonly DrawRule[]): boolean {
+  return filterRules(rules, 'fixed_odds').length > 0;
+}
+
+/** Returns the number of tickets among which a draw that has sold `soldCount` samples its winners. */
+export function countSampledTickets({ terms, rules }: DrawDefinition, soldCount: number): number {
+  return hasFixedOdds(rules) ? terms.ticketCap : soldCount;
+}
+
+/** Returns the prize of each winner, in order, if `draw` settles with `soldCount` tickets. */
+export function listAwardedPrizes(draw: DrawDefinition, soldCount: number): Prize[] {
+  const [{ terms, rules }, ticketCount] = [draw, countSampledTickets(draw, soldCount)];
+  const [awards, asset] = [
+    listTierAwards(terms, filterRules(rules, 'prize_tier'), ticketCount),
+    getDrawAsset(rules),
+  ];
   return [
-    ...terms.prizes.slice(0, soldCount),
+    ...terms.prizes.slice(0, ticketCount),
     ...awards.flatMap(({ winnerCount, amount }) =>
-      Array.from({ length: winnerCount }, (): Prize => ({ type: 'coins', amount })),
+      Array.from({ length: winnerCount }, (): Prize =>
+        asset === COIN ? { type: 'coins', amount } : { type: 'asset', asset, amount },
+      ),
     ),
   ];
 }
@@ -89,24 +111,46 @@ export function isValuablePrize(prize: Prize): boolean {
   return prize.type === 'item' || prize.amount > 0n;
 }
 
-/** Returns the coins among `prizes`. */
-export function sumCoinPrizes(prizes: readonly Prize[]): bigint {
-  return prizes.reduce((sum, prize) => sum + (prize.type === 'coins' ? prize.amount : 0n), 0n);
+/** Returns the units of `asset` among `prizes`. */
+function sumPrizes(prizes: readonly Prize[], asset: number): bigint {
+  return prizes
+    .map(convertSettledPrize)
+    .reduce(
+      (sum, prize) => sum + (prize.type === 'amount' && prize.asset === asset ? prize.amount : 0n),
+      0n,
+    );
 }
 
-/** Returns the coins that the creator of a draw with `prizes` and `rules` supplies for its winners. */
-export function computeEscrow(prizes: readonly Prize[], rules: readonly DrawRule[]): bigint {
-  return filterRules(rules, 'prize_tier').reduce(
+/** Returns the units of `asset` that the creator of a draw with `prizes` and `rules` supplies for its winners. */
+export function computeEscrow(
+  prizes: readonly Prize[],
+  rules: readonly DrawRule[],
+  asset = COIN,
+): bigint {
+  const tiers = getDrawAsset(rules) === asset ? filterRules(rules, 'prize_tier') : [];
+  return tiers.reduce(
     (sum, tier) => sum + tier.amount * BigInt(tier.winnerCount),
-    sumCoinPrizes(prizes),
+    sumPrizes(prizes, asset),
   );
+}
+
+/** Returns {@link computeEscrow} of each asset in which it is above 0. */
+export function listEscrows(prizes: readonly Prize[], rules: readonly DrawRule[]) {
+  const assets = new Set([
+    COIN,
+    getDrawAsset(rules),
+    ...prizes.flatMap((prize) => (prize.type === 'asset' ? prize.asset : [])),
+  ]);
+  return [...assets]
+    .map((asset) => ({ asset, amount: computeEscrow(prizes, rules, asset) }))
+    .filter(({ amount }) => amount > 0n);
 }
 
 /** Returns the odds of `ticketCount` tickets if `draw` sells out. Fewer sales can be worse. */
 export function computeOddsAtCap(draw: DrawDefinition, ticketCount: number): Odds {
   const { ticketCap } = draw.terms;
   checkArgument('ticketCount', defineInteger(0, ticketCap), ticketCount);
-  const totalPrizeCoins = sumCoinPrizes(listAwardedPrizes(draw, ticketCap));
+  const totalPrizeCoins = sumPrizes(listAwardedPrizes(draw, ticketCap), getDrawAsset(draw.rules));
   return {
     winProbability: computeWinProbability(draw, ticketCount, ticketCap),
     totalPrizeCoins,
@@ -128,13 +172,16 @@ export function computeLowestOdds(
     filterRules(rules, 'prize_tier'),
     filterRules(rules, 'min_ticket_count'),
   ];
-  const minCount = Math.max(draw.ticketCount + ticketCount, minimum?.ticketCount ?? 0);
+  const minCount = countSampledTickets(
+    draw,
+    Math.max(draw.ticketCount + ticketCount, minimum?.ticketCount ?? 0),
+  );
   const listPossibleCounts = (counts: number[]) => [
     terms.ticketCap,
     minCount,
     ...counts.filter((count) => count > minCount && count < terms.ticketCap),
   ];
-  const listedCoins = sumCoinPrizes(terms.prizes);
+  const listedCoins = sumPrizes(terms.prizes, getDrawAsset(rules));
   // Beyond these counts, the mean of `sumTierCoins` is monotonic.
   const exactCounts = Array.from({ length: MAX_WINNER_COUNT + 2 }, (_, count) => count);
   const { totalPrizeCoins, soldCount } = listPossibleCounts(exactCounts)
@@ -142,7 +189,7 @@ export function computeLowestOdds(
       soldCount,
       totalPrizeCoins:
         soldCount < terms.prizes.length
-          ? sumCoinPrizes(terms.prizes.slice(0, soldCount))
+          ? sumPrizes(terms.prizes.slice(0, soldCount), getDrawAsset(rules))
           : listedCoins + sumTierCoins(terms, tiers, soldCount),
     }))
     .reduce((lowest, other) =>

@@ -151,6 +151,8 @@ export class WalletError extends DervantaError<
   | 'not_a_signer'
   | 'sponsorship_refused'
   | 'unknown_version'
+  | 'passkey_unsupported'
+  | 'passkey_cancelled'
 > {
   override readonly name = 'WalletError';
 }
@@ -174,4 +176,13 @@ export function requireField<T>(value: T | null | undefined, fieldName: string):
     throw new VerificationError('missing_field', `the response has no ${fieldName}`);
   }
   return value;
+}
+
+/** Fails with `reason` for the argument at `path`, unless `isValid`. */
+export function checkCondition(
+  isValid: boolean,
+  reason: string,
+  ...path: (string | number)[]
+): void {
+  if (!isValid) throw new FormatError(reason, path);
 }

@@ -27,6 +27,7 @@ import {
   U32,
   U53,
 } from './schema/codec.js';
+import { PLAY_ENTRY, type PlayEntry } from './schema/market.js';
 import { BLOCK_ENTRY, type BlockEntry } from './schema/marketplace.js';
 import {
   BLOCK,
@@ -46,6 +47,8 @@ const BEACON_INDEX = 0;
 const BLOCK_INDEX = 1;
 const FIRST_TRANSACTION_INDEX = 2 ** 30;
 const FIRST_BALANCE_INDEX = 2 ** 31;
+const FIRST_HOLDING_INDEX = 3 * 2 ** 30;
+const FIRST_PLAY_INDEX = 7 * 2 ** 29;
 /** The index of the end of a height. No event has it. */
 const FINAL_INDEX = 2 ** 32 - 1;
 /** A stream without a beacon for this many round intervals, plus the request timeout, has failed. */
@@ -54,7 +57,8 @@ const BEACON_TIMEOUT_ROUND_COUNT = 3;
 const PERMANENT_ERROR_CODES = ['pruned', 'not_indexed', 'trust_expired'];
 const CHAIN_TOPICS = ['beacon', 'block', 'draw'] as const;
 const ACCOUNT_TOPICS = ['draw', 'transaction', 'balance'] as const;
-const TOPICS = [...CHAIN_TOPICS, 'transaction', 'balance'] as const;
+const INDEX_TOPICS = ['transaction', 'balance', 'holding', 'play'] as const;
+const TOPICS = [...CHAIN_TOPICS, ...INDEX_TOPICS] as const;
 const ACCOUNTS = defineList(U32, 256, 1);
 
 /** A kind of event. */
@@ -67,13 +71,15 @@ export type ChainEvent = { id: string; height: number } & (
   | { type: 'draw'; unverifiedChange: DrawChange }
   | { type: 'transaction'; unverifiedTransaction: BlockEntry }
   | { type: 'balance'; unverifiedRow: StatementRow }
+  | { type: 'holding'; unverifiedRow: StatementRow }
+  | { type: 'play'; unverifiedPlay: PlayEntry }
 );
 
 /** Settings of a stream. */
 export interface StreamOptions<T extends Topic = Topic> {
   /** Default: `beacon`, `block` and `draw`; with `accounts`, `draw`, `transaction` and `balance`. */
   topics?: readonly T[];
-  /** Limits draws, transactions and balances to those of 1 to 256 accounts. It needs an indexed node. */
+  /** Limits every topic but `beacon` and `block` to those of 1 to 256 accounts. It needs an indexed node. */
   accounts?: readonly number[];
   /** Starts with the height after this one. Default: the current height. */
   after?: number;
@@ -111,8 +117,8 @@ export class EventStream {
       topics,
     );
     this.#accounts = accounts && checkArgument('accounts', ACCOUNTS, accounts);
-    if (!accounts && (topics.includes('transaction') || topics.includes('balance'))) {
-      throw new FormatError('the topics transaction and balance need the option accounts', [
+    if (!accounts && INDEX_TOPICS.some((topic) => topics.includes(topic))) {
+      throw new FormatError(`the topics ${INDEX_TOPICS.join(', ')} need the option accounts`, [
         'topics',
       ]);
     }
@@ -223,11 +229,20 @@ export class EventStream {
     signal: AbortSignal,
   ): Promise<ChainEvent> {
     const [id, height] = [formatEventId(position), position.height];
-    const parseData = <T extends { height: number }>(parser: Parser<T>) => {
+    const parseData = <T extends { height: number }>(
+      parser: Parser<T>,
+      expectedHeight = height,
+    ) => {
       const value = parseJson(parser, data);
-      checkHeight(height, value.height);
+      checkHeight(expectedHeight, value.height);
       return value;
     };
+    if (position.index >= FIRST_PLAY_INDEX) {
+      return { type: 'play', id, height, unverifiedPlay: parseData(PLAY_ENTRY, height - 1) };
+    }
+    if (position.index >= FIRST_HOLDING_INDEX) {
+      return { type: 'holding', id, height, unverifiedRow: parseData(STATEMENT_ROW) };
+    }
     if (position.index >= FIRST_BALANCE_INDEX) {
       return { type: 'balance', id, height, unverifiedRow: parseData(STATEMENT_ROW) };
     }

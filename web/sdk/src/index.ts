@@ -3,6 +3,7 @@
 export { formatAddress, parseAddress } from './address.js';
 export { BeaconSampler } from './beacon-sampler.js';
 export type { SignedSendOptions } from './calls/expiries.js';
+export type { Acceptance, PlayOptions, PlayPurchase } from './calls/market.js';
 export type { OrderedOperation, OrderedOptions, OrderedResult } from './calls/ordered-sender.js';
 export type { PredictedFailure } from './calls/precheck.js';
 export type { ExecuteOptions, SignOptions } from './calls/sender.js';
@@ -17,9 +18,12 @@ export {
   countPrizes,
   type DrawDefinition,
   filterRules,
+  getDrawAsset,
+  hasFixedOdds,
   isDrawActive,
   isValuablePrize,
   listAwardedPrizes,
+  listEscrows,
   type LowestOdds,
   type Odds,
 } from './draw.js';
@@ -38,7 +42,17 @@ export {
 export type { ChainEvent, StreamOptions, Topic } from './events.js';
 export { parseBondRequest, parseEvidence } from './files.js';
 export type { HistoryOptions, ListOptions, Page, PagedList } from './paged-list.js';
+export { createPasskeyWallet, openPasskeyWallet, type PasskeyOptions } from './passkey.js';
+export {
+  buildPlay,
+  computeTableOdds,
+  convertSettledPrize,
+  countUnsoldPlays,
+  type OutcomeOdds,
+  type TableStock,
+} from './prize-table.js';
 export type { Statement, StatementPeriod } from './reads/statements.js';
+export { dividePrice, findListing, type PriceShares } from './sale.js';
 export type {
   Beacon,
   Certificate,
@@ -66,7 +80,35 @@ export type { ChainParameters, Genesis, PreviousChainEnd } from './schema/genesi
 export { MAX_PRIZE_COUNT, MAX_WINNER_COUNT } from './schema/draw.js';
 export { MAX_NAME_BYTES } from './schema/ledger.js';
 export { isUnsupported } from './network/read-failures.js';
-export type { Listing } from './schema/listing.js';
+export type { Commission, Listing } from './schema/listing.js';
+export {
+  COIN,
+  MAX_DECIMALS,
+  MAX_OUTCOME_COUNT,
+  MAX_PLAY_COUNT,
+  PERMISSIONS,
+} from './schema/market.js';
+export type {
+  Asset,
+  AssetTerms,
+  Budget,
+  BudgetKind,
+  Grant,
+  GrantStatus,
+  GrantTerms,
+  Holding,
+  Offer,
+  OfferTarget,
+  OfferTerms,
+  Permission,
+  PlayEntry,
+  PlayId,
+  PrizeTable,
+  TableOutcome,
+  TablePrize,
+  TableTerms,
+} from './schema/market.js';
+export type { MarketOperation, MinStock, PlayRequest } from './schema/market-operation.js';
 export type {
   Draw,
   DrawRule,
@@ -105,6 +147,7 @@ export {
 export type {
   AtomicGroup,
   Precondition,
+  ScopedKey,
   SignerId,
   Transaction,
   TransactionBody,
@@ -165,6 +208,7 @@ export {
 } from './trust/checkpoint.js';
 export type { CheckpointStore } from './trust/checkpoint-store.js';
 export type { TrustOptions } from './trust/trust-root.js';
+export { formatUnits, parseUnits } from './units.js';
 export type { ListingFilter, NodeOptions, UnverifiedReader } from './unverified.js';
 export { PreviousChain, type PreviousChainOptions } from './previous-chain.js';
 export type { VerifiedTickets } from './verify/account-tickets.js';
@@ -172,6 +216,7 @@ export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
 export { type DrawProofOptions, verifyDrawProof, verifyPlayerProof } from './verify/draw-proof.js';
 export type { VerifiedHeader } from './verify/header.js';
+export type { VerifiedPlay } from './verify/play.js';
 export type { Verified, VerifiedReceipt } from './verify/proofs.js';
 export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';
 export { Wallet } from './wallet.js';

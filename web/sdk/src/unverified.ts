@@ -14,6 +14,7 @@ import {
 import { fetchStatementPage, type StatementPeriod } from './reads/statements.js';
 import {
   checkArgument,
+  convertField,
   defineEnum,
   defineInteger,
   defineOptional,
@@ -30,6 +31,22 @@ import {
 import { COLLECTION, type Collection } from './schema/collection.js';
 import { DRAW, type Draw, type DrawStatus, type Purchase } from './schema/draw.js';
 import { ACCOUNT, type Account, ITEM, type Item } from './schema/ledger.js';
+import {
+  ASSET,
+  type Asset,
+  GRANT,
+  type Grant,
+  HOLDING,
+  type Holding,
+  OFFER,
+  type Offer,
+  OFFER_TARGET,
+  type OfferTarget,
+  PLAY_ENTRY,
+  type PlayEntry,
+  PRIZE_TABLE,
+  type PrizeTable,
+} from './schema/market.js';
 import {
   BLOCK_ENTRY,
   type BlockEntry,
@@ -67,6 +84,7 @@ import { checkOptions, copyOptions } from './unknown-keys.js';
 
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
 const LISTING_FILTER = defineRecord({
+  asset: defineOptional(U32),
   collection: defineOptional(U53),
   minPrice: defineOptional(U64),
   maxPrice: defineOptional(U64),
@@ -81,6 +99,8 @@ export interface NodeOptions extends CallOptions {
 
 /** A selection and order of listings. The bounds are inclusive. */
 export interface ListingFilter {
+  /** Selects every listing in this asset. Default: only the items with a plain `price`. */
+  asset?: number;
   collection?: number;
   minPrice?: bigint;
   maxPrice?: bigint;
@@ -207,10 +227,17 @@ export class UnverifiedReader {
     return this.#createList(defineWithId(ACCOUNT), { path: 'accounts', query }, options);
   }
 
-  /** Lists the items that `account` owns. */
-  listAccountItems(account: number, options: ListOptions = {}): PagedList<WithId<Item>> {
-    checkOptions(options, { limit: true });
-    return this.#createList(defineWithId(ITEM), getAccountRequest(account, 'items'), options);
+  /** Lists the items that `account` owns, or those of `options.collection`. */
+  listAccountItems(
+    account: number,
+    options: ListOptions & { collection?: number } = {},
+  ): PagedList<WithId<Item>> {
+    checkOptions(options, { limit: true, collection: true });
+    const request = {
+      ...getAccountRequest(account, 'items'),
+      query: { collection: options.collection },
+    };
+    return this.#createList(defineWithId(ITEM), request, options);
   }
 
   /** Lists the ticket purchases of `account`, newest first. */
@@ -223,12 +250,12 @@ export class UnverifiedReader {
     return this.#createHistoryList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
   }
 
-  /** Lists the changes of the balance of `account`, oldest first. `Client.getStatements` reconciles them. */
+  /** Lists the changes of the coins of `account`, or of `options.asset`, oldest first. */
   listStatementRows(
     account: number,
-    options: ListOptions & StatementPeriod = {},
+    options: ListOptions & StatementPeriod & { asset?: number } = {},
   ): PagedList<StatementRow> {
-    options = copyOptions(options, { limit: true, fromHeight: true, toHeight: true });
+    options = copyOptions(options, { limit: true, fromHeight: true, toHeight: true, asset: true });
     checkArgument('account', U32, account);
     return new PagedList((cursor) =>
       this.endpoints.readWithFailover(
@@ -243,14 +270,21 @@ export class UnverifiedReader {
   listListings(options: ListOptions & ListingFilter = {}): PagedList<WithId<Item>> {
     checkOptions(options, {
       limit: true,
+      asset: true,
       collection: true,
       minPrice: true,
       maxPrice: true,
       sort: true,
     });
-    const { collection = null, minPrice = null, maxPrice = null, sort = null } = options;
-    encodeValue(LISTING_FILTER, { collection, minPrice, maxPrice, sort });
-    const query = { collection, min_price: minPrice, max_price: maxPrice, sort };
+    const {
+      asset = null,
+      collection = null,
+      minPrice = null,
+      maxPrice = null,
+      sort = null,
+    } = options;
+    encodeValue(LISTING_FILTER, { asset, collection, minPrice, maxPrice, sort });
+    const query = { asset, collection, min_price: minPrice, max_price: maxPrice, sort };
     return this.#createList(defineWithId(ITEM), { path: 'listings', query }, options);
   }
 
@@ -274,11 +308,79 @@ export class UnverifiedReader {
     return this.#createList(defineWithId(ITEM), { path }, options);
   }
 
-  /** Lists the draws, or those with `options.status`, newest first. See `Page.unsupportedIds`. */
-  listDraws(options: ListOptions & { status?: DrawStatus['type'] } = {}): PagedList<WithId<Draw>> {
-    checkOptions(options, { limit: true, status: true });
-    const request = { path: 'draws', query: { status: options.status } };
+  /** Lists the draws, newest first. See `Page.unsupportedIds`. */
+  listDraws(
+    options: ListOptions & { status?: DrawStatus['type']; creator?: number } = {},
+  ): PagedList<WithId<Draw>> {
+    checkOptions(options, { limit: true, status: true, creator: true });
+    const request = { path: 'draws', query: { status: options.status, creator: options.creator } };
     return this.#createList(defineWithId(DRAW), request, options, true, defineOpenPage);
+  }
+
+  /** Lists the assets, or those of `options.issuer`. */
+  listAssets(options: ListOptions & { issuer?: number } = {}): PagedList<WithId<Asset>> {
+    checkOptions(options, { limit: true, issuer: true });
+    return this.#createList(
+      defineWithId(ASSET),
+      { path: 'assets', query: { issuer: options.issuer } },
+      options,
+    );
+  }
+
+  /** Lists the balances of `account` in assets other than the coin. */
+  listHoldings(account: number, options: ListOptions = {}): PagedList<Holding> {
+    checkOptions(options, { limit: true });
+    return this.#createList(HOLDING, getAccountRequest(account, 'holdings'), options);
+  }
+
+  /** Lists the prize tables, newest first. */
+  listPrizeTables(
+    options: ListOptions & { status?: PrizeTable['status']; creator?: number } = {},
+  ): PagedList<WithId<PrizeTable>> {
+    checkOptions(options, { limit: true, status: true, creator: true });
+    const request = {
+      path: 'prize-tables',
+      query: { status: options.status, creator: options.creator },
+    };
+    return this.#createList(defineWithId(PRIZE_TABLE), request, options, true, defineOpenPage);
+  }
+
+  /** Lists the settled plays of `table`, newest first. */
+  listTablePlays(table: number, options: HistoryOptions = {}): PagedList<PlayEntry> {
+    const path = `prize-tables/${checkArgument('table', U53, table)}/plays`;
+    return this.#createHistoryList(PLAY_ENTRY, { path }, options);
+  }
+
+  /** Lists the settled plays whose prizes went to `account`, newest first. */
+  listAccountPlays(account: number, options: HistoryOptions = {}): PagedList<PlayEntry> {
+    return this.#createHistoryList(PLAY_ENTRY, getAccountRequest(account, 'plays'), options);
+  }
+
+  /** Lists the unexpired offers in `asset` that buy `target`, with the highest proceeds first. */
+  listOffers(
+    target: OfferTarget,
+    asset: number,
+    options: ListOptions = {},
+  ): PagedList<WithId<Offer>> {
+    checkOptions(options, { limit: true });
+    convertField('target', () => encodeValue(OFFER_TARGET, target));
+    const request = {
+      path: `${target.type}s/${target.id}/offers`,
+      query: { asset: checkArgument('asset', U32, asset) },
+    };
+    return this.#createList(defineWithId(OFFER), request, options);
+  }
+
+  /** Lists the offers that `account` has made, newest first. */
+  listAccountOffers(account: number, options: ListOptions = {}): PagedList<WithId<Offer>> {
+    checkOptions(options, { limit: true });
+    return this.#createList(defineWithId(OFFER), getAccountRequest(account, 'offers'), options);
+  }
+
+  /** Lists the grants of `account` that have not ended. */
+  listGrants(account: number, options: ListOptions = {}): PagedList<WithId<Grant>> {
+    checkOptions(options, { limit: true });
+    return this.#createList(defineWithId(GRANT), getAccountRequest(account, 'grants'), options);
   }
 
   async #describeNode<T>(parser: Parser<T>, path: string, { endpoint, signal }: NodeOptions) {

@@ -122,6 +122,11 @@ export class Wallet {
       throw new WalletError('no_account', 'the wallet has no account index');
     return new Signer(this.account, this.#key);
   }
+
+  /** Returns a signer for `account`, which has given this key the grant with the ID `grant`. */
+  createScopedSigner(account: number, grant: number): Signer {
+    return new Signer(account, this.#key, checkArgument('grant', U32, grant));
+  }
 }
 
 function parseWalletFile(text: string) {

@@ -25,6 +25,7 @@ test('the generated types are current', async () => {
 
 test.each<[string, Parser<unknown>, (variant: object) => object]>([
   ['Operation', OPERATION, (variant) => variant],
+  ['MarketOperation', OPERATION, (market) => ({ market })],
   ['Failure', OUTCOME, (failed) => ({ failed: Object.keys(failed)[0] })],
   ['Created', OUTCOME, (applied) => ({ applied })],
   ['TransactionExtension', TRANSACTION_BODY, (variant) => ({ ...BODY, extensions: [variant] })],
@@ -46,7 +47,5 @@ test.each<[string, Parser<unknown>, (variant: object) => object]>([
   };
   const names = listNames(schemas[schemaName] ?? {});
   expect(names.length).toBeGreaterThan(1);
-  // The SDK refuses market operations and scoped keys, as market.test.ts checks.
-  const unsupportedNames = names.filter((name) => ['market', 'scoped_key'].includes(name));
-  expect([...names, 'added_later'].filter(isUnknown)).toEqual([...unsupportedNames, 'added_later']);
+  expect([...names, 'added_later'].filter(isUnknown)).toEqual(['added_later']);
 });

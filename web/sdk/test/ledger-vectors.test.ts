@@ -3,14 +3,34 @@
 import { readFileSync } from 'node:fs';
 import { expect, test } from 'vitest';
 
-import { predictEffect, predictFailure } from '../src/calls/precheck.js';
+import {
+  fetchPurchasedDraws,
+  predictEffect,
+  predictFailure,
+  predictMeteredBytes,
+} from '../src/calls/precheck.js';
 import type { Reader } from '../src/calls/reader.js';
-import { type AccountEffect, decodeTransaction, describeBody, type Item } from '../src/index.js';
+import {
+  type AccountEffect,
+  decodeTransaction,
+  describeBody,
+  findListing,
+  type Item,
+} from '../src/index.js';
+import { parseJson } from '../src/schema/codec.js';
+import { MARKET_TABLES, type MarketTable } from '../src/schema/market-proofs.js';
 import { ITEM_TABLE, type Table } from '../src/schema/proofs.js';
+import { OPERATION } from '../src/schema/operation.js';
+import { measureTransaction, quoteBody } from '../src/transaction/fees.js';
+import { findFormError } from '../src/transaction/form.js';
 
 interface LedgerCase {
   transaction: string;
+  /** The first operation as the API serves it, if it uses the market. */
+  operation?: unknown;
   height: number;
+  grant_count: number;
+  fee: string;
   prices: [spaceUnit: string, stateByte: string];
   /** The records before the transaction, by the path of their route. */
   records: Record<string, unknown>;
@@ -19,12 +39,17 @@ interface LedgerCase {
   changes: Record<string, unknown>;
 }
 
+const ROUND_INTERVAL_MS = 1000;
 const CASES = readFileSync(new URL('ledger-vectors.jsonl', import.meta.url), 'utf8')
   .trim()
   .split('\n')
-  .map((line) => JSON.parse(line) as LedgerCase);
+  .map((line) => parseJson({ parse: (json) => json as LedgerCase }, line));
 
-function findRecord<R>({ records }: LedgerCase, table: Table<R>, id: number): R | undefined {
+function findRecord<R>(
+  { records }: LedgerCase,
+  table: Table<R> | MarketTable<R>,
+  id: number,
+): R | undefined {
   const json = records[table.getPath(id)];
   return json === undefined ? undefined : table.leaf.parse([json])[0];
 }
@@ -34,9 +59,12 @@ function createReader(ledgerCase: LedgerCase): Reader {
   const [spaceUnit, stateByte] = prices.map(BigInt);
   const context = {
     height,
-    timestampMs: 1,
-    confirmedTimeMs: 1,
-    roundIntervalMs: 5000,
+    timestampMs: height * ROUND_INTERVAL_MS,
+    confirmedTimeMs: height * ROUND_INTERVAL_MS,
+    roundIntervalMs: ROUND_INTERVAL_MS,
+    extension: {
+      roots: [{ kind: MARKET_TABLES.grant.rootKind, root: { leafCount: ledgerCase.grant_count } }],
+    },
     prices: { spaceUnit, stateByte },
   };
   return {
@@ -47,26 +75,32 @@ function createReader(ledgerCase: LedgerCase): Reader {
       keys: { genesis: { parameters: { networkDelayMs: 0 } } },
     },
     getRecentContext: () => Promise.resolve(context),
-    findRecord: <R>(table: Table<R>, id: number) =>
+    findRecord: <R>(table: Table<R> | MarketTable<R>, id: number) =>
       Promise.resolve({ record: findRecord(ledgerCase, table, id) }),
   } as unknown as Reader;
 }
 
-/** Returns `effect` in the form of the vectors, which have only the listings that differ. */
+/** Returns `effect` in the form of the vectors, which have only the plain prices that differ. */
 function describeEffect(effect: AccountEffect, findOwnItem: (id: unknown) => Item | undefined) {
   const listings = [
-    ...effect.listings
-      .filter(({ item, price }) => findOwnItem(item)?.price !== price)
-      .map(({ item, price }) => [item, String(price)] as const),
+    ...effect.listings.map(
+      ({ item, asset, price }) => [item, asset === undefined ? price : null] as const,
+    ),
     ...effect.unlistedItems.map((item) => [item, null] as const),
-  ];
+  ].filter(([item, price]) => (findOwnItem(item)?.price ?? null) !== price);
   const formatRecord = (id: number | { createdBy: number; count?: number }) =>
     typeof id === 'number' ? String(id) : `${id.count ?? 1} of step ${id.createdBy}`;
   return {
     coins: String(effect.coins),
+    assets: Object.fromEntries(
+      effect.assets.map(({ asset, amount }) => [formatRecord(asset), String(amount)]),
+    ),
+    plays: effect.plays.map(({ count }) => count),
     given: [...effect.givenItems, ...effect.givenMints].map(formatRecord),
     received: [...effect.receivedItems, ...effect.receivedMints].map(formatRecord),
-    listings: Object.fromEntries(listings.map(([item, price]) => [formatRecord(item), price])),
+    listings: Object.fromEntries(
+      listings.map(([item, price]) => [formatRecord(item), price?.toString() ?? null]),
+    ),
     tickets: effect.tickets
       .map(({ draw, ticketCount }) => `${ticketCount} in ${formatRecord(draw)}`)
       .sort(),
@@ -86,7 +120,36 @@ test('predicts the outcome of each transaction', async () => {
       ledgerCase.failure,
     );
   }
-  expect(new Set(CASES.map(({ failure }) => failure?.[0])).size).toBeGreaterThan(20);
+  expect(new Set(CASES.map(({ failure }) => failure?.[0])).size).toBeGreaterThan(33);
+});
+
+test('accepts the form of each transaction, and parses its JSON', () => {
+  for (const { transaction, operation: json } of CASES) {
+    const { body } = decodeTransaction(transaction);
+    expect(findFormError(body), transaction).toBeUndefined();
+    if (json) expect(OPERATION.parse(json)).toEqual(body.operation);
+  }
+});
+
+test('quotes the fee that each applied transaction pays', async () => {
+  for (const ledgerCase of CASES.filter(({ failure }) => !failure)) {
+    const [{ body }, reader] = [
+      decodeTransaction(ledgerCase.transaction),
+      createReader(ledgerCase),
+    ];
+    const { fee, maxFee } = quoteBody(
+      body,
+      await reader.getRecentContext({}),
+      await fetchPurchasedDraws(reader, body, {}),
+      await predictMeteredBytes(reader, body, {}),
+    );
+    // A quote assumes the default maximum fee, whose encoding can be shorter by less than a unit of space.
+    const isSameSize =
+      Math.ceil(measureTransaction(body) / 64) ===
+      Math.ceil(measureTransaction({ ...body, maxFee }) / 64);
+    if (isSameSize) expect(String(fee), ledgerCase.transaction).toBe(ledgerCase.fee);
+    expect(maxFee).toBeGreaterThanOrEqual(BigInt(ledgerCase.fee));
+  }
 });
 
 test('shows each signer what the ledger then does', async () => {
@@ -102,7 +165,8 @@ test('shows each signer what the ledger then does', async () => {
       const effect = await predictEffect(createReader(ledgerCase), body, account, {});
       const isPublicSeller = describeBody(body).steps.some(
         ({ operation }) =>
-          operation.type === 'buy_item' && findOwnItem(operation.item)?.price === operation.price,
+          operation.type === 'buy_item' &&
+          findListing(findOwnItem(operation.item) ?? { price: null })?.price === operation.price,
       );
       if (!effect && isPublicSeller) continue;
       expect(effect && describeEffect(effect, findOwnItem), ledgerCase.transaction).toEqual(

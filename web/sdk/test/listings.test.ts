@@ -29,6 +29,9 @@ test('the net effect includes royalties, and omits an item that the group takes 
   );
   expect(await client.predictEffect(transaction, 2)).toEqual({
     coins: 900n,
+    assets: [],
+    plays: [],
+    commitments: [],
     royalty: 100n,
     givenItems: [2],
     receivedItems: [listedItem],

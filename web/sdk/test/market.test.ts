@@ -1,130 +1,325 @@
-/** The SDK and the command line on a chain with market operations, which the test encodes itself. */
+/** Assets, prize tables, offers and scoped keys on a devnet. */
 
-import { writeFile } from 'node:fs/promises';
-import { bytesToHex, concatBytes, hexToBytes } from '@noble/hashes/utils.js';
-import { assert, expect, test, vi } from 'vitest';
-import { SigningKey } from '../src/crypto/ed25519.js';
-import { encodeDomain, hashParts } from '../src/crypto/hash.js';
-import { decodeTransaction } from '../src/index.js';
-import { writeVarint } from '../src/schema/binary.js';
-import { Signer } from '../src/transaction/signer.js';
-import { collectElements, describeDraw, startFixture } from './support/fixture.js';
+import { assert, expect, test } from 'vitest';
+import {
+  buildPlay,
+  COIN,
+  computeTableOdds,
+  describeBody,
+  formatUnits,
+  type Operation,
+  parseUnits,
+  type PrizeTable,
+  type TableOutcome,
+  Wallet,
+} from '../src/index.js';
+import {
+  defineHoldingTable,
+  defineMarketResponse,
+  MARKET_TABLES,
+  type MarketTable,
+  PLAY_RESPONSE,
+} from '../src/schema/market-proofs.js';
+import { verifyMarketRecord } from '../src/verify/market.js';
+import { sampleOutcomes, verifyPendingPlay, verifySettledPlay } from '../src/verify/play.js';
+import {
+  collectElements,
+  describeCollection,
+  describeDraw,
+  startFixture,
+} from './support/fixture.js';
 
-/** An operation whose fields are all integers, tags and empty names. */
-type Integers = (number | bigint)[];
-
-const [CREATE_DRAW_WITH_RULES, MARKET] = [20, 22];
 const NEVER_MS = 2 ** 52;
+const COMMISSION = { recipient: 3, sharePpm: 50_000 };
 
-const { devnet, client, seller, createRecord, runCli } = await startFixture();
-const key = new SigningKey(new Uint8Array(32).fill(7));
-const account = await createRecord(seller, {
-  type: 'create_account',
-  publicKey: key.publicKey,
-  amount: 100_000n,
-});
-const signer = new Signer(account, key);
-const mintItem = () => createRecord(signer, { type: 'mint_item', name: 'Sword' });
-let salt = 0;
+const { client, nodeUrl, seller, buyer, createRecord, applyOperation } = await startFixture();
+const asset = await createRecord(seller, { type: 'create_asset', name: 'Gems', decimals: 2 });
+const collection = await createRecord(seller, describeCollection(1000));
+for (const { account } of [seller, buyer])
+  await applyOperation(seller, { type: 'mint_asset', asset, amount: 100_000n, recipient: account });
+const outcomes: TableOutcome[] = [
+  { weight: 6, prize: { type: 'nothing' } },
+  { weight: 1, prize: { type: 'edition', collection } },
+  { weight: 3, prize: { type: 'amount', asset, amount: 40n } },
+];
+const describeTable = (kind: 'series' | 'fixed_odds') =>
+  ({ type: 'create_table', name: 'Box', kind, asset, price: 25n, outcomes }) as const;
+const getBalance = async (account: number) => (await client.getAssetBalance(account, asset)).value;
+const fetchJson = async (path: string): Promise<unknown> =>
+  (await fetch(`${nodeUrl}/v1/${path}`)).json();
 
-function encodeIntegers(values: Integers): number[] {
-  const bytes: number[] = [];
-  for (const value of values) writeVarint(value, bytes);
-  return bytes;
+async function mintItem(recipient: number) {
+  const { created } = await applyOperation(seller, {
+    type: 'mint_editions',
+    collection,
+    count: 1,
+    recipient,
+  });
+  assert(created.type === 'items');
+  return created.firstItem;
 }
 
-/** Returns the extensions with a precondition for the first version of `item`. */
-const requireNewItem = (item: number) => encodeIntegers([1, 3, 1, 1, item, 1, 0]);
-
-/** `suffixBytes` follow `operation` in the body, and end with its extensions. */
-async function signOperation(operation: Integers, suffixBytes: number[]) {
-  const { height } = await client.getAccount(account);
-  const bytes = [
-    ...encodeIntegers([account, height + 60, salt++, 2_000, ...operation]),
-    ...suffixBytes,
-  ];
-  const id = hashParts('dervanta/transaction-id/2', devnet.chainId, Uint8Array.from(bytes));
-  const signature = await key.signMessage(
-    concatBytes(encodeDomain('dervanta/transaction'), hexToBytes(id)),
-  );
-  return { id, transaction: `02${bytesToHex(Uint8Array.from(bytes))}${signature}` };
-}
-
-async function executeOperation(operation: Integers, suffixBytes = [0]) {
-  const { id, transaction } = await signOperation(operation, suffixBytes);
-  const path = `${devnet.directory}/${id}.json`;
-  await writeFile(path, JSON.stringify({ version: 1, chain_id: devnet.chainId, transaction }));
-  await runCli('transaction', 'send', path);
-  const receipt = await vi.waitFor(() => client.getReceipt(id), 30_000);
-  assert(receipt.value.type === 'applied');
-  return { id, path, transaction, height: receipt.height, created: receipt.value.created };
-}
-
-const creation = await executeOperation([MARKET, 0, 0, 2, 0]);
-await executeOperation([MARKET, 1, 1, 1_000, account]);
-
-test('a market operation has a verified receipt, and is neither decoded nor reviewed', async () => {
-  expect(creation.created).toEqual({ type: 'asset', id: 1 });
-  expect(() => decodeTransaction(creation.transaction)).toThrow('expected one of');
-  await expect(client.unverified.getTransaction(creation.id)).rejects.toThrow('unsupported');
-  const entries = await collectElements(client.unverified.listBlockTransactions(creation.height));
-  expect(entries).toContainEqual({ kind: 'other', height: creation.height, id: creation.id });
-  await expect(runCli('transaction', 'inspect', creation.path)).rejects.toThrow('uses the market');
+test('converts amounts exactly', () => {
+  expect([5n, -1250n].map((amount) => formatUnits(amount, 2))).toEqual(['0.05', '-12.50']);
+  expect(parseUnits('18.446744073709551615', 18)).toBe(2n ** 64n - 1n);
+  expect([' 12.5 ', '.5', '1.500'].map((text) => parseUnits(text, 2))).toEqual([1250n, 50n, 150n]);
+  for (const text of ['', '.', '1.005', '-1', '1e3', '1,5', '184467440737095516.16'])
+    expect(() => parseUnits(text, 2), text).toThrow('expected');
 });
 
-test('items verify beside one with a listing and one in a prize table', async () => {
-  const [listed, prize, plain] = [await mintItem(), await mintItem(), await mintItem()];
-  await executeOperation(
-    [MARKET, 5, listed, 1, 200, 1, NEVER_MS, 1, 3, 50_000],
-    requireNewItem(listed),
-  );
-  await executeOperation([MARKET, 7, 0, 0, 0, 5, 1, 1, 2, prize], requireNewItem(prize));
-  const commission = { recipient: 3, sharePpm: 50_000 };
-  const expected = [
-    { price: null, listing: { asset: 1, price: 200n, expiryTimeMs: NEVER_MS, commission } },
-    { owner: { type: 'table', id: 0 } },
-    { owner: { type: 'account', id: account }, price: null },
-  ];
-  const items = await Promise.all([listed, prize, plain].map((id) => client.getItem(id)));
-  expect(items.map(({ value }) => value)).toMatchObject(expected);
-  expect(await runCli('item', 'show', String(listed))).toMatch(
-    /listing.commission.share_ppm +50000/,
-  );
+test.each([
+  ['fixed_odds', '2112221122'],
+  ['series', '2112120222'],
+] as const)('samples the specified example with %s', (kind, expected) => {
+  const remainingCounts = [1, 3, 6];
+  const table = {
+    remainingCounts,
+    terms: { kind, outcomes: remainingCounts.map((weight) => ({ weight })) },
+  } as PrizeTable;
+  expect(
+    sampleOutcomes('01'.repeat(32), table, {
+      table: 7,
+      recipient: 0,
+      firstPosition: 0,
+      count: 10,
+    }).join(''),
+  ).toBe(expected);
+});
 
-  const { created } = await executeOperation([MARKET, 8, 0, 1, 0, 5, 2, 0]);
-  expect(created).toEqual({ type: 'plays', playIndex: 0 });
-  await executeOperation([MARKET, 6, listed, 1, 200]);
-  expect((await client.getItem(prize)).value.owner).toEqual({ type: 'account', id: 2 });
-  expect(await collectElements(client.unverified.listItemTrades(listed))).toMatchObject([
-    { kind: 'market_sale', price: null, payment: { asset: 1, price: 200n, commission: 10n } },
+test.each<[string, Operation]>([
+  ['decimals', { type: 'create_asset', name: '', decimals: 19 }],
+  ['supplyCap', { type: 'create_asset', name: '', decimals: 0, supplyCap: 0n }],
+  [
+    'outcomes.0',
+    { ...describeTable('fixed_odds'), outcomes: [{ weight: 1, prize: { type: 'item', id: 0 } }] },
+  ],
+  [
+    'outcomes',
+    {
+      ...describeTable('series'),
+      outcomes: [...Array(9).keys()].map((collection) => ({
+        weight: 1,
+        prize: { type: 'edition', collection },
+      })),
+    },
+  ],
+  ['count', { type: 'play', table: 0, count: 33, asset, total: 0n, recipient: 0, minStock: null }],
+  [
+    'quantity',
+    {
+      type: 'create_offer',
+      target: { type: 'item', id: 0 },
+      asset,
+      price: 1n,
+      quantity: 2,
+      expiryTimeMs: 1,
+    },
+  ],
+  ['asset', { type: 'list_item', item: 0, price: 1n, commission: COMMISSION }],
+])('refuses an invalid %s before signing', (field, operation) => {
+  expect(() => seller.signOperation(client.chainId, 1, operation)).toThrow(`operation.${field}: `);
+});
+
+test.each(['series', 'fixed_odds'] as const)(
+  'the sampled results of %s are those that the ledger pays',
+  async (kind) => {
+    const id = await createRecord(seller, describeTable(kind));
+    const { value: table } = await client.getPrizeTable(id);
+    expect(computeTableOdds(table)[1]).toMatchObject({ count: 1, totalCount: 10 });
+    const [operation, balance] = [
+      buildPlay(id, table, buyer.account, 10),
+      await getBalance(buyer.account),
+    ];
+    expect(operation.minStock).toEqual(kind === 'series' ? { outcomeIndex: 1, count: 1 } : null);
+    const quote = await client.quoteOperation(buyer.account, operation);
+    const result = await applyOperation(buyer, operation);
+    expect(result.fee).toBe(quote.fee);
+    const [play, settled] = await Promise.all([
+      client.waitForPlay(result),
+      client.waitForPlay(result, { settled: true }),
+    ]);
+    const indices = settled.results.map(({ outcomeIndex }) => outcomeIndex);
+    expect(play.results.map(({ outcomeIndex }) => outcomeIndex)).toEqual(indices);
+    const { randomness } = await client.getBeacon(result.height + 1);
+    expect(sampleOutcomes(randomness, table, { ...operation, firstPosition: 0 })).toEqual(indices);
+    const statement = await client.getAssetStatement(buyer.account, asset);
+    expect(statement.closingBalance).toBe(
+      balance - 250n + 40n * BigInt(indices.filter((index) => index === 2).length),
+    );
+    const entry = { height: result.height, playIndex: play.playIndex, table: id };
+    expect(await collectElements(client.unverified.listTablePlays(id))).toMatchObject([entry]);
+    const events = client.streamEvents({
+      topics: ['holding', 'play'],
+      accounts: [buyer.account],
+      after: result.height - 1,
+    });
+    expect((await events.next()).value).toMatchObject({
+      type: 'holding',
+      unverifiedRow: { asset, amount: -250n },
+    });
+    for await (const event of events) {
+      if (event.type !== 'play') continue;
+      expect(event.unverifiedPlay).toMatchObject(entry);
+      break;
+    }
+    await expect(client.waitForPlay({ height: result.height, playIndex: 9 })).rejects.toMatchObject(
+      { cause: { code: 'not_found' } },
+    );
+  },
+);
+
+test('refuses the proof of another play, and a changed beacon or result', async () => {
+  const table = await createRecord(seller, describeTable('fixed_odds'));
+  const operation = buildPlay(table, (await client.getPrizeTable(table)).value, buyer.account);
+  // A node serves the pending form only until the next block.
+  for (let hasPendingForm = false; !hasPendingForm;) {
+    const id = { height: (await applyOperation(buyer, operation)).height, playIndex: 0 };
+    for (const isSettled of [false, true]) {
+      const {
+        state: { summary },
+        proof: { pending, settled },
+      } = PLAY_RESPONSE.parse(
+        await fetchJson(`plays/${id.height}/0?wait_ms=30000&settled=${String(isSettled)}`),
+      );
+      const verifyPlay = (change = {}) =>
+        pending
+          ? verifyPendingPlay(client.chainId, summary, { ...id, ...change }, pending)
+          : settled && verifySettledPlay(summary, { ...id, ...change }, settled);
+      expect(verifyPlay()).toMatchObject({ table });
+      expect(() => verifyPlay({ playIndex: 1 })).toThrow();
+      expect(() => verifyPlay({ height: id.height - 1 })).toThrow('height');
+      if (pending?.history.leaf.block.type === 'recorded')
+        pending.beacon = pending.history.leaf.block.beacon;
+      for (const result of settled?.play.leaf[0]?.results ?? []) result.outcomeIndex++;
+      expect(verifyPlay).toThrow(pending ? 'invalid signature' : 'Merkle path');
+      hasPendingForm ||= pending !== null;
+    }
+  }
+});
+
+test('proves absences, and refuses a false one', async () => {
+  expect(await getBalance(4)).toBe(0n);
+  for (const read of [
+    () => client.getAsset(99),
+    () => client.getPrizeTable(99),
+    () => client.getOffer(99),
+    () => client.getGrant(99),
+    () => client.getAssetBalance(0, 99),
+  ])
+    await expect(read()).rejects.toMatchObject({ code: 'not_found' });
+  const holdings = defineHoldingTable(asset);
+  const { proof } = defineMarketResponse(holdings).parse(
+    await fetchJson(`${holdings.getPath(4)}?proof=true`),
+  );
+  for (const table of [holdings, MARKET_TABLES.asset] as MarketTable<unknown>[])
+    expect(() => verifyMarketRecord(proof.state.summary, table, 1, null)).toThrow('neither');
+  proof.record?.leaf.pop();
+  expect(() => verifyMarketRecord(proof.state.summary, holdings, 1, proof.record)).toThrow(
+    'Merkle path',
+  );
+});
+
+test('a listing pays its commission, and the best offer is that with the highest proceeds', async () => {
+  const item = await mintItem(seller.account);
+  await applyOperation(seller, {
+    type: 'list_item',
+    item,
+    asset,
+    price: 200n,
+    commission: COMMISSION,
+  });
+  expect(await collectElements(client.unverified.listListings({ asset }))).toMatchObject([
+    { id: item },
   ]);
-  expect(await runCli('account', 'statement', String(account))).toContain('play_purchase');
-});
+  await applyOperation(buyer, { type: 'buy_item', item, asset, price: 200n });
+  expect(await getBalance(COMMISSION.recipient)).toBe(10n);
 
-test('a draw with an asset and fixed odds is refused, and does not break its list', async () => {
-  const plainDraw = await createRecord(signer, describeDraw(5));
-  await executeOperation([CREATE_DRAW_WITH_RULES, 0, 10, 9, NEVER_MS, 1, 2, 1, 50, 2, 7, 1, 8]);
-  const draw = plainDraw + 1;
-  await expect(client.getDraw(draw)).rejects.toThrow('unsupported');
-  const page = await client.unverified.listDraws().getPage();
-  expect(page).toMatchObject({ entries: [{ id: plainDraw }], unsupportedIds: [draw] });
-  await expect(runCli('draw', 'odds', String(draw))).rejects.toThrow('sells tickets for asset 1');
-  await executeOperation([MARKET, 4, draw, 9, 1, 90]);
-  expect(await runCli('draw', 'verify', String(draw))).toMatch(/prize.asset.amount +50/);
-});
-
-test('a transfer by a scoped key applies, and is not shown as one by the account key', async () => {
-  // The permission `transfer`, a budget of 50 coins, account 2, the version 0 and no extension.
-  const suffix = [
-    ...hexToBytes(key.publicKey),
-    ...encodeIntegers([NEVER_MS, 1, 0, 1, 0, 0, 50, 1, 2, 0, 0]),
+  const offer = { type: 'create_offer', asset, quantity: 1, expiryTimeMs: NEVER_MS } as const;
+  await applyOperation(seller, {
+    ...offer,
+    target: { type: 'item', id: item },
+    price: 1020n,
+    commission: COMMISSION,
+  });
+  const bestId = await createRecord(seller, {
+    ...offer,
+    target: { type: 'collection', id: collection },
+    price: 1000n,
+  });
+  expect(await client.findBestOffer(item, COIN)).toBeUndefined();
+  expect(await client.findAcceptance(await mintItem(buyer.account), bestId)).toBeUndefined();
+  const [best, balance] = [
+    await client.findBestOffer(item, asset),
+    await getBalance(buyer.account),
   ];
-  expect((await executeOperation([MARKET, 13], suffix)).created).toEqual({ type: 'grant', id: 0 });
-  const { id, height, transaction } = await executeOperation(
-    [1, 2, 5],
-    [1, 4, 0, ...hexToBytes(key.publicKey)],
+  assert(best);
+  expect(best).toMatchObject({ operation: { offer: bestId }, proceeds: 900n, royalty: 100n });
+  await applyOperation(buyer, best.operation, { itemVersions: best.itemVersions });
+  expect(await getBalance(buyer.account)).toBe(balance + 900n);
+  await expect(client.getOffer(bestId)).rejects.toMatchObject({ code: 'not_found' });
+});
+
+test('with fixed odds, the unsold tickets return their prizes and win nothing', async () => {
+  const draw = await createRecord(seller, {
+    ...describeDraw(3),
+    closeTimeMs: BigInt((await client.getChainTimeMs()) + 15_000),
+    prizes: [],
+    rules: [
+      { type: 'prize_tier', winnerCount: 3, amount: 50n, revenueSharePpm: 0 },
+      { type: 'asset', asset },
+      { type: 'fixed_odds' },
+    ],
+  });
+  await applyOperation(buyer, { type: 'buy_tickets', draw, ticketCount: 1, asset, total: 10n });
+  await client.waitForDraw(draw);
+  const { winners } = await client.verifyDraw(draw);
+  expect(winners.map(({ account }) => account).sort()).toEqual([
+    seller.account,
+    seller.account,
+    buyer.account,
+  ]);
+  expect((await client.verifyTickets(draw, buyer.account)).prizes).toMatchObject([
+    { prize: { type: 'asset', asset, amount: 50n } },
+  ]);
+  expect(await client.verifyTickets(draw, seller.account)).toMatchObject({
+    result: 'no_tickets',
+    prizes: [],
+  });
+});
+
+test('a scoped key signs within its budget until its revocation', async () => {
+  const wallet = Wallet.generate();
+  const grant = await createRecord(seller, {
+    type: 'create_grant',
+    publicKey: wallet.publicKey,
+    expiryTimeMs: NEVER_MS,
+    permissions: ['mint'],
+    budgets: [
+      { kind: { type: 'spending', asset: COIN }, amount: 500n },
+      { kind: { type: 'minting', asset }, amount: 100n },
+    ],
+    counterparties: [],
+    version: (await client.getGrantStatus(seller.account)).value.version,
+  });
+  const signer = wallet.createScopedSigner(seller.account, grant);
+  const mint = { type: 'mint_asset', asset, amount: 60n, recipient: 2 } as const;
+  const { transaction } = await applyOperation(signer, mint);
+  expect(describeBody(transaction.body).scopedKey).toMatchObject({ grant });
+  await expect(seller.signTransaction(client.chainId, transaction)).rejects.toMatchObject({
+    code: 'not_a_signer',
+  });
+  expect((await client.getGrant(grant)).value.terms.budgets[1]?.amount).toBe(40n);
+  expect(await client.executeOperation(signer, mint)).toMatchObject({
+    status: 'refused',
+    error: { code: 'budget_exceeded' },
+  });
+  await expect(client.executeOperation(signer, { type: 'revoke_all_grants' })).rejects.toThrow(
+    'no grant permits',
   );
-  expect(() => decodeTransaction(transaction)).toThrow('expected one of');
-  const entries = await collectElements(client.unverified.listBlockTransactions(height));
-  expect(entries).toContainEqual({ kind: 'other', height, id });
+  await applyOperation(seller, { type: 'revoke_all_grants' });
+  await expect(client.getGrant(grant)).rejects.toMatchObject({ code: 'not_found' });
+  expect(await client.executeOperation(signer, { ...mint, amount: 1n })).toMatchObject({
+    status: 'refused',
+    error: { code: 'invalid_signature' },
+  });
 });

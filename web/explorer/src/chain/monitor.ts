@@ -54,10 +54,14 @@ export class ChainMonitor {
   readonly feed = signal<FeedEntry[]>([]);
   readonly height = computed(() => this.state.value?.certificate.statement.height);
   readonly healthType = computed(() => this.health.value.type);
-  /** Changes whenever an account, an item or a draw does. */
+  /** Changes whenever an account, an item, a draw or a record of the market does. */
   readonly revision = computed(() => {
-    const ledger = this.state.value?.summary.ledger;
-    return ledger && ledger.accounts.hash + ledger.items.hash + ledger.draws.hash;
+    const { ledger, extension } = this.state.value?.summary ?? {};
+    const furtherRoots = extension?.roots.map(({ root }) => root) ?? [];
+    return (
+      ledger &&
+      [ledger.accounts, ledger.items, ledger.draws, ...furtherRoots].map(({ hash }) => hash).join()
+    );
   });
   /**
    * The time by which ticket sales end, updated every second. The device's clock counts only while no

@@ -21,6 +21,9 @@ const LABEL_BY_KIND: Record<IndexKind, string> = {
   item: 'Item',
   draw: 'Draw',
   collection: 'Collection',
+  asset: 'Asset',
+  table: 'Prize table',
+  offer: 'Offer',
   group: 'Group',
   validator: 'Validator',
 };

@@ -1,4 +1,4 @@
-import { type DrawRule, filterRules } from '@dervanta/sdk';
+import { type DrawRule, filterRules, hasFixedOdds } from '@dervanta/sdk';
 
 import { formatCount } from '../text/format.js';
 import { Fact } from './layout.js';
@@ -11,6 +11,11 @@ export function SaleRuleFacts({ rules }: { rules: DrawRule[] }) {
   const [admission] = filterRules(rules, 'admission_key');
   return (
     <>
+      {hasFixedOdds(rules) && (
+        <Fact label="Fixed odds">
+          Unsold tickets take part, and their prizes return to the creator
+        </Fact>
+      )}
       {limit && (
         <Fact label="Limit">{formatCount(limit.ticketCount, 'ticket')} for each account</Fact>
       )}

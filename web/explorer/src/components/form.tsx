@@ -108,3 +108,36 @@ export function Form({
     </form>
   );
 }
+
+interface SelectFieldProps {
+  label: string;
+  /** The text of each value. */
+  options: Map<string, string>;
+  defaultValue: string;
+  onSelect?: (value: string) => void;
+}
+
+export function SelectField({ label, options, defaultValue, onSelect }: SelectFieldProps) {
+  const id = useId();
+  const [selectedValue, setSelectedValue] = useState(defaultValue);
+  return (
+    <div class="field">
+      <label for={id}>{label}</label>
+      <select
+        id={id}
+        name={label}
+        value={selectedValue}
+        onChange={({ currentTarget }) => {
+          setSelectedValue(currentTarget.value);
+          onSelect?.(currentTarget.value);
+        }}
+      >
+        {[...options].map(([value, text]) => (
+          <option key={value} value={value}>
+            {text}
+          </option>
+        ))}
+      </select>
+    </div>
+  );
+}

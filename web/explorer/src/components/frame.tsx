@@ -14,7 +14,8 @@ const MAX_QUERY_LENGTH = 1024;
 /** Each link is current for the paths that match its pattern. */
 const NAVIGATION_LINKS = [
   { label: 'Draws', href: '/draws', pattern: /^\/draws?\b/ },
-  { label: 'Market', href: '/listings', pattern: /^\/(listings|item|swap)\b/ },
+  { label: 'Boxes', href: '/tables', pattern: /^\/(tables?|play)\b/ },
+  { label: 'Market', href: '/listings', pattern: /^\/(listings|item|swap|offer|assets?)\b/ },
   { label: 'Collections', href: '/collections', pattern: /^\/collections?\b/ },
   { label: 'Groups', href: '/groups', pattern: /^\/groups?\b/ },
 ];

@@ -15,6 +15,8 @@ import {
   formatNumber,
   formatTickets,
 } from '../text/format.js';
+import { describeListing } from '../text/market.js';
+import { MarketOperationSummary } from './market-operation.js';
 import { Badge } from './status.js';
 import { IndexLink, Name, RecordLink, SignerLabel } from './values.js';
 
@@ -29,7 +31,7 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   item_not_listed: 'The item is not for sale',
   price_mismatch: 'The asking price has changed',
   draw_not_open: 'The draw is not open',
-  sold_out: 'Too few tickets remain',
+  sold_out: 'Too few tickets or plays remain',
   close_time_passed: 'The closing time has passed',
   not_draw_creator: 'The sender did not create the draw',
   draw_has_tickets: 'The draw has already sold a ticket',
@@ -41,7 +43,7 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   recovery_key_required: 'The account’s recovery key has not signed since its last use',
   unknown_collection: 'The collection does not exist',
   not_collection_issuer: 'The sender is not the issuer of the collection',
-  supply_cap_exceeded: 'The collection cannot have that many items',
+  supply_cap_exceeded: 'The collection or asset would exceed its maximum supply',
   royalty_bypassed: 'An item with a royalty can be exchanged for coins only in a sale',
   admission_key_required: 'The promoter has not approved the purchase',
   account_limit_exceeded: 'The account would exceed the draw’s ticket limit',
@@ -119,7 +121,7 @@ export function OperationSummary({ operation }: { operation: StepOperation }) {
     case 'list_item':
       return (
         <>
-          List <RecordLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
+          List <RecordLink kind="item" index={operation.item} /> for {describeListing(operation)}
         </>
       );
     case 'cancel_listing':
@@ -137,7 +139,7 @@ export function OperationSummary({ operation }: { operation: StepOperation }) {
     case 'buy_item':
       return (
         <>
-          Buy <RecordLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
+          Buy <RecordLink kind="item" index={operation.item} /> for {describeListing(operation)}
         </>
       );
     case 'create_draw':
@@ -225,6 +227,8 @@ export function OperationSummary({ operation }: { operation: StepOperation }) {
           Submit evidence against <IndexLink kind="validator" index={operation.offender} />
         </>
       );
+    default:
+      return <MarketOperationSummary operation={operation} />;
   }
 }
 
@@ -270,9 +274,6 @@ export function OutcomeDetail({
           Created items from <IndexLink kind="item" index={created.firstItem} />.
         </>
       );
-    case 'asset':
-    case 'table':
-    case 'offer':
     case 'grant':
       return <>{`Created ${created.type} ${formatNumber(created.id)}.`}</>;
     case 'plays':

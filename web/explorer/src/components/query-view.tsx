@@ -45,7 +45,7 @@ const APPEARANCE_BY_KIND: Record<FailureKind, { tone: Tone; title: string; text?
   unsupported: {
     tone: 'neutral',
     title: 'Not supported',
-    text: 'The nodes report that this uses a feature that the site cannot show, such as an asset or fixed odds.',
+    text: 'The nodes report that this uses a feature that this version of the site cannot show.',
   },
   invalid_input: { tone: 'neutral', title: 'Invalid request' },
   false_answer: { tone: 'danger', title: 'Verification failed' },

@@ -1,4 +1,11 @@
-import type { Collection, Draw, DrawStatus, Item, WithId } from '@dervanta/sdk';
+import {
+  type Collection,
+  type Draw,
+  type DrawStatus,
+  getDrawAsset,
+  type Item,
+  type WithId,
+} from '@dervanta/sdk';
 
 import { formatCoins, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
@@ -67,7 +74,7 @@ export function renderDrawTile({ id, terms, rules, ticketCount, status }: WithId
           <progress value={ticketCount} max={terms.ticketCap} aria-hidden="true" />
           <p class="muted small">
             {formatNumber(ticketCount)} of {formatNumber(terms.ticketCap)} sold at{' '}
-            {formatCoins(terms.ticketPrice)}
+            {formatAmount(getDrawAsset(rules), terms.ticketPrice)}
             {status.type === 'open' && (
               <>
                 <br />

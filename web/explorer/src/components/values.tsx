@@ -17,6 +17,7 @@ import {
   formatNumber,
   formatTimestamp,
 } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import type { IndexKind } from '../text/parse.js';
 import { sanitizeName } from '../text/sanitize.js';
 import { Icon } from './icon.js';
@@ -95,16 +96,16 @@ export function SignerLink({ beacon }: { beacon: VerifiedBeacon }) {
 
 export function OwnerLink({ owner }: { owner: Owner }) {
   if (owner.type === 'burned') return <>Nobody</>;
-  if (owner.type === 'table') return <>Prize table {formatNumber(owner.id)}, as a prize</>;
   if (owner.type === 'account') return <IndexLink kind="address" index={owner.id} />;
   return (
     <>
-      <IndexLink kind="draw" index={owner.id} />, as a prize
+      <IndexLink kind={owner.type} index={owner.id} />, as a prize
     </>
   );
 }
 
 export function PrizeLabel({ prize }: { prize: Prize }) {
+  if (prize.type === 'asset') return <>{formatAmount(prize.asset, prize.amount)}</>;
   return prize.type === 'coins' ? (
     <>{formatCoins(prize.amount)}</>
   ) : (

@@ -1,6 +1,7 @@
-import type { BalanceCause, Statement, StatementRow } from '@dervanta/sdk';
+import { type BalanceCause, COIN, type Statement, type StatementRow } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
+import { findAsset } from '../chain/assets.js';
 import { readLongestHistory } from '../chain/history.js';
 import { Form } from '../components/form.js';
 import { LocalPages } from '../components/local-pages.js';
@@ -8,7 +9,8 @@ import { PagedView } from '../components/paged-view.js';
 import { Notice } from '../components/status.js';
 import { IndexLink, Name } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
+import { formatCoins, formatCount, formatTimestamp } from '../text/format.js';
+import { formatAmount, formatAsset, formatDecimal } from '../text/market.js';
 
 const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
   genesis: 'Initial balance',
@@ -37,21 +39,30 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
 };
 
 /**
- * Every change of the balance of `account`, oldest first. Reconciling reads all pages, so it is on
+ * Every change of the balance of `account` in `asset`, oldest first. Reconciling reads all pages, so it is on
  * request. Its rows then replace the unchecked ones, which may have come from another node.
  */
-export function AccountStatement({ account }: { account: number }) {
+export function AccountStatement({ account, asset }: { account: number; asset: number }) {
   const { client } = useExplorer();
   const [statement, setStatement] = useState<Statement>();
   async function reconcileStatement() {
     setStatement(undefined);
-    const statements = await readLongestHistory((fromHeight) =>
-      client.getStatements([account], { fromHeight }),
+    setStatement(
+      await readLongestHistory(async (fromHeight) =>
+        asset === COIN
+          ? (await client.getStatements([account], { fromHeight }))[0]
+          : client.getAssetStatement(account, asset, { fromHeight }),
+      ),
     );
-    setStatement(statements[0]);
   }
   return (
     <>
+      {asset !== COIN && (
+        <p>
+          These amounts are in {!findAsset(asset) && 'base units of '}
+          {formatAsset(asset)}.
+        </p>
+      )}
       {statement ? (
         <LocalPages
           label="checked rows"
@@ -61,7 +72,9 @@ export function AccountStatement({ account }: { account: number }) {
       ) : (
         <PagedView
           listKey={`${account}/statement`}
-          openList={(options) => client.unverified.listStatementRows(account, options)}
+          openList={(options) =>
+            client.unverified.listStatementRows(account, { ...options, asset })
+          }
           renderEntry={(row) => (
             <li key={`${row.height}/${row.index}`}>
               <RowContent row={row} />
@@ -77,7 +90,7 @@ export function AccountStatement({ account }: { account: number }) {
           <Notice tone="success" title="The sum is correct">
             <p>
               The total of {formatCount(statement.rows.length, 'row')} is{' '}
-              {formatCoins(statement.closingBalance)}, the verified balance after{' '}
+              {formatAmount(asset, statement.closingBalance)}, the verified balance after{' '}
               <IndexLink kind="block" index={statement.toHeight} />. A single row has no proof.
             </p>
           </Notice>
@@ -89,6 +102,7 @@ export function AccountStatement({ account }: { account: number }) {
 
 function RowContent({ row }: { row: StatementRow }) {
   const { amount, fee, counterparty, item, draw, transactionId, memo } = row;
+  const decimals = row.asset === COIN ? 0 : (findAsset(row.asset)?.terms.decimals ?? 0);
   const isPurchase = row.cause === 'item_sale' && amount + fee < 0n;
   return (
     <>
@@ -129,9 +143,9 @@ function RowContent({ row }: { row: StatementRow }) {
       <div class="statement-amount">
         <strong>
           {amount > 0n && '+'}
-          {formatNumber(amount)}
+          {formatDecimal(amount, decimals)}
         </strong>
-        <p class="muted small">Balance {formatNumber(row.balance)}</p>
+        <p class="muted small">Balance {formatDecimal(row.balance, decimals)}</p>
       </div>
     </>
   );

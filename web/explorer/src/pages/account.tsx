@@ -1,4 +1,11 @@
-import type { Hex, HistoryEntry, Prize, TicketEntry } from '@dervanta/sdk';
+import {
+  COIN,
+  type Hex,
+  type HistoryEntry,
+  type Holding,
+  type Prize,
+  type TicketEntry,
+} from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useLocation } from 'preact-iso/router';
 
@@ -6,6 +13,7 @@ import { useQuery } from '../chain/use-query.js';
 import { Fact, Page, Section, Tabs } from '../components/layout.js';
 import { TransactionRow } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
+import { renderPlayRow } from '../components/plays.js';
 import { QueryView } from '../components/query-view.js';
 import { Badge, Notice, type Tone } from '../components/status.js';
 import { renderItemTile } from '../components/tiles.js';
@@ -19,11 +27,21 @@ import {
 import { useExplorer } from '../context.js';
 import { formatCoins, formatIdentifier, formatNumber, formatTickets } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
+import { parseIndex } from '../text/parse.js';
 import { summarizePrizes } from '../text/prizes.js';
 import type { Player } from '../wallet/player.js';
 import { AccountStatement } from './account-statement.js';
+import { renderOfferRow } from './offer.js';
 
-const LIST_NAMES = ['items', 'tickets', 'history', 'statement'] as const;
+const LIST_NAMES = [
+  'items',
+  'assets',
+  'tickets',
+  'plays',
+  'offers',
+  'history',
+  'statement',
+] as const;
 
 const APPEARANCE_BY_RESULT: Record<TicketEntry['result'], { tone: Tone; label: string }> = {
   open: { tone: 'info', label: 'Not drawn yet' },
@@ -118,6 +136,7 @@ function AccountLists({ account }: { account: number }) {
     href: `${path}?list=${name}`,
     isCurrent: name === listName,
   }));
+  const asset = parseIndex(query.asset ?? '') ?? COIN;
   const listKey = `${account}/${listName}`;
   return (
     <Section title="Items and activity" trust="reported">
@@ -146,7 +165,36 @@ function AccountLists({ account }: { account: number }) {
           includes them.
         </p>
       )}
-      {listName === 'statement' && <AccountStatement key={account} account={account} />}
+      {listName === 'assets' && (
+        <PagedView
+          listKey={listKey}
+          openList={(options) => unverified.listHoldings(account, options)}
+          renderEntry={renderHoldingRow}
+          layout="entries"
+          emptyText="The account holds only coins."
+        />
+      )}
+      {listName === 'plays' && (
+        <PagedView
+          listKey={listKey}
+          openList={(options) => unverified.listAccountPlays(account, options)}
+          renderEntry={renderPlayRow}
+          layout="entries"
+          emptyText="The account has no plays on this chain."
+        />
+      )}
+      {listName === 'offers' && (
+        <PagedView
+          listKey={listKey}
+          openList={(options) => unverified.listAccountOffers(account, options)}
+          renderEntry={renderOfferRow}
+          layout="entries"
+          emptyText="The account has no open offer."
+        />
+      )}
+      {listName === 'statement' && (
+        <AccountStatement key={`${account}/${asset}`} account={account} asset={asset} />
+      )}
       {listName === 'history' && (
         <PagedView
           listKey={listKey}
@@ -157,6 +205,17 @@ function AccountLists({ account }: { account: number }) {
         />
       )}
     </Section>
+  );
+}
+
+function renderHoldingRow({ key: { account, asset }, balance }: Holding) {
+  return (
+    <li key={asset}>
+      <a href={`/asset/${asset}`}>{formatAmount(asset, balance)}</a>
+      <a class="small nowrap" href={`/address/${account}?list=statement&asset=${asset}`}>
+        Changes
+      </a>
+    </li>
   );
 }
 

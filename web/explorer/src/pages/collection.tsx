@@ -28,6 +28,7 @@ import {
   type TransactionRequest,
   useRecordRedirect,
 } from '../wallet/action-form.js';
+import { BestOffers } from './offer.js';
 
 const EMPTY_METADATA = { uri: '', hash: hashDocument(new Uint8Array()) };
 
@@ -98,6 +99,7 @@ export function CollectionPage({ index }: { index: number }) {
                 {issuer === account && mintedCount < terms.supplyCap && (
                   <MintForm index={index} collection={collection} />
                 )}
+                <BestOffers target={{ type: 'collection', id: index }} />
                 {terms.metadata.uri !== '' && (
                   <DocumentSection title="Metadata" {...terms.metadata} />
                 )}

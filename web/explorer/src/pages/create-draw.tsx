@@ -1,8 +1,10 @@
 import {
+  COIN,
   countPrizes,
   type DrawRule,
   type DrawTerms,
   filterRules,
+  getDrawAsset,
   isWeakKey,
   MAX_SHARE_PPM,
   MAX_WINNER_COUNT,
@@ -15,7 +17,6 @@ import { Checkbox, Disclosure, Field } from '../components/form.js';
 import {
   hasValue,
   MAX_U32,
-  readAmount,
   readCount,
   readDocument,
   readItems,
@@ -25,15 +26,11 @@ import {
 } from '../components/form-values.js';
 import { ItemPicker } from '../components/item-picker.js';
 import { Fact, Page } from '../components/layout.js';
+import { AssetField, readAsset, readUnits } from '../components/market-fields.js';
 import { Name, PrizeLabel } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import {
-  formatCoins,
-  formatCount,
-  formatDuration,
-  formatNumber,
-  formatShare,
-} from '../text/format.js';
+import { formatCount, formatDuration, formatNumber, formatShare } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { parseHash } from '../text/parse.js';
 import { describeTier, summarizePrizes } from '../text/prizes.js';
 import {
@@ -50,6 +47,8 @@ const MAX_TIER_COUNT = 20;
 /** The ledger's maximum of a minimum ticket count. */
 const MAX_REFUND_COUNT = 1_000_000;
 const FIXED_DATE_LABEL = 'Wait for the full duration, even if it sells out';
+
+const FIXED_ODDS_LABEL = 'Fixed odds: unsold tickets can win, and return their prizes to you';
 
 type NewDraw = Omit<DrawTerms, 'closeTimeMs'> & { rules?: DrawRule[] };
 
@@ -124,6 +123,8 @@ export function CreateDrawPage() {
             )}
             {account !== undefined && <ItemPicker label="Item prizes" account={account} />}
             <Disclosure title="Limits and rules">
+              <AssetField />
+              <Checkbox label={FIXED_ODDS_LABEL} />
               <Field
                 label="Tickets per account"
                 hint="Optional: the most that one account can buy."
@@ -164,7 +165,7 @@ function DrawDetails({
   return (
     <dl class="facts">
       <Fact label="Tickets">
-        {formatNumber(ticketCap)} at {formatCoins(ticketPrice)}
+        {formatNumber(ticketCap)} at {formatAmount(getDrawAsset(rules), ticketPrice)}
       </Fact>
       <Fact label="Closes">
         after {formatCount(minuteCount, 'minute')}
@@ -181,7 +182,7 @@ function DrawDetails({
           ))}
           {filterRules(rules, 'prize_tier').map((tier) => (
             <li>
-              {formatCount(tier.winnerCount, 'winner')}: {describeTier(tier)}
+              {formatCount(tier.winnerCount, 'winner')}: {describeTier(tier, getDrawAsset(rules))}
             </li>
           ))}
         </ol>
@@ -216,9 +217,9 @@ function TierFields({ tierIndex }: { tierIndex: number }) {
 
 async function readDraw(values: FormData, tierCount: number): Promise<NewDraw> {
   const name = readName(values, 'Draw name');
-  const ticketPrice = readAmount(values, 'Ticket price');
+  const ticketPrice = await readUnits(values, 'Ticket price', readAsset(values));
   const ticketCap = readCount(values, 'Number of tickets', 1, MAX_U32);
-  const { prizes, tiers } = readPrizes(values, tierCount);
+  const { prizes, tiers } = await readPrizes(values, tierCount);
   const [prizeCount, maxPrizeCount] = [
     countPrizes(prizes, tiers),
     Math.min(ticketCap, MAX_WINNER_COUNT),
@@ -233,7 +234,8 @@ async function readDraw(values: FormData, tierCount: number): Promise<NewDraw> {
   return { name, ticketPrice, ticketCap, prizes, ...(rules.length > 0 && { rules }) };
 }
 
-function readPrizes(values: FormData, tierCount: number) {
+async function readPrizes(values: FormData, tierCount: number) {
+  const asset = readAsset(values);
   const prizes = readItems(values, 'Item prizes').map((id): Prize => ({ type: 'item', id }));
   const tiers: DrawRule[] = [];
   let totalPpm = 0;
@@ -241,7 +243,7 @@ function readPrizes(values: FormData, tierCount: number) {
     const labels = getTierLabels(tierIndex);
     const winnerCount = readCount(values, labels.count, 0, MAX_WINNER_COUNT);
     const [amount, revenueSharePpm] = [
-      readAmount(values, labels.amount),
+      await readUnits(values, labels.amount, asset),
       readShare(values, labels.share),
     ];
     const isEmpty = amount === 0n && revenueSharePpm === 0;
@@ -257,7 +259,7 @@ function readPrizes(values: FormData, tierCount: number) {
     totalPpm += revenueSharePpm;
     // A listed prize has a lower fee than a tier, and is drawn before all tiers.
     if (winnerCount === 1 && revenueSharePpm === 0 && tiers.length === 0)
-      prizes.push({ type: 'coins', amount });
+      prizes.push(asset === COIN ? { type: 'coins', amount } : { type: 'asset', asset, amount });
     else tiers.push({ type: 'prize_tier', winnerCount, amount, revenueSharePpm });
   }
   if (totalPpm > MAX_SHARE_PPM)
@@ -295,5 +297,7 @@ async function readRules(values: FormData, ticketCap: number): Promise<DrawRule[
   }
   const document = await readDocument(values, 'Rules URI', 'Rules file');
   if (document) rules.push({ type: 'document', ...document });
+  if (readAsset(values) !== COIN) rules.push({ type: 'asset', asset: readAsset(values) });
+  if (hasValue(values, FIXED_ODDS_LABEL)) rules.push({ type: 'fixed_odds' });
   return rules;
 }

@@ -1,4 +1,11 @@
-import { type Draw, filterRules, getConfirmedTimeMs, isDrawActive } from '@dervanta/sdk';
+import {
+  COIN,
+  type Draw,
+  filterRules,
+  getConfirmedTimeMs,
+  getDrawAsset,
+  isDrawActive,
+} from '@dervanta/sdk';
 import { computed } from '@preact/signals';
 import { useMemo } from 'preact/hooks';
 
@@ -6,7 +13,8 @@ import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress, readCount } from '../components/form-values.js';
 import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatCount, formatNumber } from '../text/format.js';
+import { formatCount, formatNumber } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import {
   ActionForm,
   ActionSection,
@@ -97,7 +105,7 @@ function PurchaseForm({ index, draw }: { index: number; draw: Draw }) {
 
   async function createRequest(values: FormData, signer: number): Promise<TransactionRequest> {
     const ticketCount = readCount(values, 'Number of tickets', 1, remainingCount);
-    const total = terms.ticketPrice * BigInt(ticketCount);
+    const [asset, total] = [getDrawAsset(rules), terms.ticketPrice * BigInt(ticketCount)];
     const sponsor = hasValue(values, 'Sponsor address')
       ? readAddress(values, 'Sponsor address', client.chainId)
       : signer;
@@ -105,7 +113,16 @@ function PurchaseForm({ index, draw }: { index: number; draw: Draw }) {
     await checkAccountLimit(signer, ticketCount);
     return {
       createSteps: () => [
-        { signer, operation: { type: 'buy_tickets', draw: index, ticketCount, total } },
+        {
+          signer,
+          operation: {
+            type: 'buy_tickets',
+            draw: index,
+            ticketCount,
+            total,
+            ...(asset !== COIN && { asset }),
+          },
+        },
       ],
       options: isProposal ? { sponsor, cosigners, validForMs: PROPOSAL_VALIDITY_MS } : {},
       details: <DrawOdds draw={draw} ticketCount={ticketCount} />,
@@ -122,7 +139,7 @@ function PurchaseForm({ index, draw }: { index: number; draw: Draw }) {
       )}
       <Field
         label="Number of tickets"
-        hint={`${formatCoins(terms.ticketPrice)} each, ${formatNumber(remainingCount)} left`}
+        hint={`${formatAmount(getDrawAsset(rules), terms.ticketPrice)} each, ${formatNumber(remainingCount)} left`}
         defaultValue="1"
         isNumeric
       />

@@ -1,10 +1,13 @@
 import {
+  COIN,
   computeLowestOdds,
   computeOddsAtCap,
   countPrizes,
   type Draw,
   filterRules,
+  getDrawAsset,
   listAwardedPrizes,
+  listEscrows,
   type Prize,
   type PrizeTier,
   type Winner,
@@ -16,6 +19,7 @@ import { Fact, Section } from '../components/layout.js';
 import { LocalPages } from '../components/local-pages.js';
 import { IndexLink, PrizeLabel } from '../components/values.js';
 import { formatAverage, formatCount, formatNumber, formatProbability } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { describeTier } from '../text/prizes.js';
 
 /** The prizes and tiers of `draw`, and its winners once it is settled. */
@@ -34,7 +38,7 @@ export function DrawPrizes({ draw }: { draw: Draw }) {
             entries={[...terms.prizes, ...tiers]}
             renderEntry={(entry, index) =>
               entry.type === 'prize_tier' ? (
-                <TierRow {...entry} />
+                <TierRow tier={entry} asset={getDrawAsset(rules)} />
               ) : (
                 <PrizeRow prize={entry} prizeIndex={index} />
               )
@@ -57,7 +61,12 @@ function Winners({ draw, winners }: { draw: Draw; winners: Winner[] }) {
         label="winners"
         entries={listAwardedPrizes(draw, draw.ticketCount)}
         renderEntry={(prize, index) => (
-          <PrizeRow prize={prize} prizeIndex={index} winner={winners[index]} />
+          <PrizeRow
+            prize={prize}
+            prizeIndex={index}
+            winner={winners[index]}
+            soldCount={draw.ticketCount}
+          />
         )}
       />
       {returnedCount > 0 && (
@@ -73,7 +82,9 @@ export function PrizeRow({
   prize,
   prizeIndex,
   winner,
+  soldCount = Infinity,
 }: {
+  soldCount?: number;
   prize: Prize;
   prizeIndex: number;
   winner?: Winner | undefined;
@@ -88,8 +99,8 @@ export function PrizeRow({
         {prize.type === 'item' && <VerifiedItem id={prize.id} />}
         {winner && (
           <p class="small">
-            <IndexLink kind="address" index={winner.account} /> with ticket{' '}
-            {formatNumber(winner.ticket)}
+            <IndexLink kind="address" index={winner.account} /> with{' '}
+            {winner.ticket >= soldCount && 'unsold '}ticket {formatNumber(winner.ticket)}
           </p>
         )}
       </div>
@@ -98,10 +109,10 @@ export function PrizeRow({
   );
 }
 
-function TierRow(tier: PrizeTier) {
+function TierRow({ tier, asset }: { tier: PrizeTier; asset: number }) {
   return (
     <>
-      <strong>{describeTier(tier)}</strong>
+      <strong>{describeTier(tier, asset)}</strong>
       <span class="muted small nowrap">{formatCount(tier.winnerCount, 'winner')}</span>
     </>
   );
@@ -117,12 +128,20 @@ export function DrawOdds({ draw, ticketCount }: { draw: Draw; ticketCount: numbe
         { ...computeOddsAtCap(draw, ticketCount), soldCount: terms.ticketCap },
       ].map(({ winProbability, totalPrizeCoins, soldCount }) => ({
         chance: formatProbability(winProbability),
-        average: formatAverage(totalPrizeCoins * BigInt(ticketCount), soldCount),
+        totalPrizeCoins,
         soldCount,
       })),
     [draw.ticketCount, ticketCount],
   );
   if (!lowest || !atCap) return null;
+  const [asset, cost] = [getDrawAsset(rules), terms.ticketPrice * BigInt(ticketCount)];
+  const [lowestAverage, averageAtCap] = [lowest, atCap].map(({ totalPrizeCoins, soldCount }) => {
+    const total = totalPrizeCoins * BigInt(ticketCount);
+    return asset === COIN
+      ? formatAverage(total, soldCount)
+      : formatAmount(asset, total / BigInt(soldCount));
+  });
+  const hasOtherAssets = listEscrows(terms.prizes, rules).some((escrow) => escrow.asset !== asset);
   const [minimum] = filterRules(rules, 'min_ticket_count');
   return (
     <>
@@ -138,11 +157,12 @@ export function DrawOdds({ draw, ticketCount }: { draw: Draw; ticketCount: numbe
       <dl class="facts">
         <Fact label="Chance to win">{lowest.chance}</Fact>
         <Fact label="Average win">
-          {lowest.average} for {formatNumber(terms.ticketPrice * BigInt(ticketCount))} paid
+          {lowestAverage} for {asset === COIN ? formatNumber(cost) : formatAmount(asset, cost)} paid
           {terms.prizes.some(({ type }) => type === 'item') && ', not counting items'}
-          {lowest.soldCount < terms.ticketCap && lowest.average !== atCap.average && (
+          {hasOtherAssets && ', not counting other assets'}
+          {lowest.soldCount < terms.ticketCap && lowestAverage !== averageAtCap && (
             <p class="muted small">
-              at sales of {formatCount(lowest.soldCount, 'ticket')}, and {atCap.average} if all sell
+              at sales of {formatCount(lowest.soldCount, 'ticket')}, and {averageAtCap} if all sell
             </p>
           )}
         </Fact>

@@ -164,7 +164,7 @@ function BeaconSteps({ draw, beacon, state }: VerifiedDraw) {
   );
 }
 
-function WinnerStep({ winners }: VerifiedDraw) {
+function WinnerStep({ draw, winners }: VerifiedDraw) {
   const [prizeIndex, setPrizeIndex] = useState(0);
   const winner = winners[prizeIndex];
   if (!winner)
@@ -190,7 +190,8 @@ function WinnerStep({ winners }: VerifiedDraw) {
       {formatCount(sample.bound, 'position')} from {formatNumber(prizeIndex)}. Position{' '}
       {formatNumber(position)} holds <strong>ticket {formatNumber(ticket)}</strong>
       {movedByPrize !== null && `, which the swap of prize ${movedByPrize + 1} moved there`}. The
-      winner is <IndexLink kind="address" index={account} />, which bought{' '}
+      winner is <IndexLink kind="address" index={account} />, which{' '}
+      {ticket < draw.ticketCount ? 'bought' : 'created the draw, and holds the unsold'}{' '}
       {formatTickets(purchase.firstTicket, purchase.ticketCount)}.
       {position !== prizeIndex &&
         prizeIndex + 1 < winners.length &&

@@ -1,4 +1,10 @@
-import { type Client, type Draw, isValuablePrize, type VerifiedTickets } from '@dervanta/sdk';
+import {
+  type Client,
+  type Draw,
+  getDrawAsset,
+  isValuablePrize,
+  type VerifiedTickets,
+} from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
 import { scanPurchases } from '../chain/purchase-scan.js';
@@ -11,13 +17,8 @@ import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import { downloadJson } from '../download.js';
-import {
-  formatCoins,
-  formatCount,
-  formatIdentifier,
-  formatNumber,
-  formatTickets,
-} from '../text/format.js';
+import { formatCount, formatIdentifier, formatNumber, formatTickets } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { parseIndex } from '../text/parse.js';
 import { summarizePrizes } from '../text/prizes.js';
 import { PrizeRow } from './draw-prizes.js';
@@ -188,7 +189,8 @@ function ResultNotice({ account, draw, purchases, prizes, result }: VerifiedTick
       return (
         <Notice tone="neutral" title={`${subject} got a refund`}>
           <p>
-            The draw sold too few tickets, so it returned the {formatCoins(amount)} that these cost.
+            The draw sold too few tickets, so it returned the{' '}
+            {formatAmount(getDrawAsset(draw.rules), amount)} that these cost.
           </p>
         </Notice>
       );

@@ -1,4 +1,4 @@
-import { type Draw, filterRules, type PreviousChain } from '@dervanta/sdk';
+import { type Draw, filterRules, getDrawAsset, type PreviousChain } from '@dervanta/sdk';
 import { useRef } from 'preact/hooks';
 
 import { classifyFailure } from '../chain/failure.js';
@@ -10,7 +10,8 @@ import { QueryView } from '../components/query-view.js';
 import { DrawStatusBadge } from '../components/tiles.js';
 import { IndexLink, Name, RelativeTime, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatNumber, formatTimestamp } from '../text/format.js';
+import { formatNumber, formatTimestamp } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { DrawActions, useIsOnSale } from './draw-actions.js';
 import { DrawOdds, DrawPrizes } from './draw-prizes.js';
 import { DrawProof } from './draw-proof.js';
@@ -97,7 +98,7 @@ function Terms({
         <Fact label="Status">
           <DrawStatusBadge status={status} />
         </Fact>
-        <Fact label="Ticket price">{formatCoins(terms.ticketPrice)}</Fact>
+        <Fact label="Ticket price">{formatAmount(getDrawAsset(rules), terms.ticketPrice)}</Fact>
         <Fact label="Tickets sold">
           {formatNumber(ticketCount)} of {formatNumber(terms.ticketCap)}
           <progress value={ticketCount} max={terms.ticketCap} aria-hidden="true" />

@@ -1,11 +1,28 @@
-import { computeShare, type Edition, type Item, type TradeEntry } from '@dervanta/sdk';
+import {
+  COIN,
+  dividePrice,
+  type Edition,
+  findListing,
+  type Item,
+  type Listing,
+  type TradeEntry,
+} from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
 import { useQuery } from '../chain/use-query.js';
-import { Field } from '../components/form.js';
-import { readAddress, readAmount } from '../components/form-values.js';
+import { Disclosure, Field } from '../components/form.js';
+import { hasValue, readAddress } from '../components/form-values.js';
 import { CollectionBadge, ItemEmblem, ItemName, useCollectionTerms } from '../components/item.js';
 import { Fact, Page, Section } from '../components/layout.js';
+import {
+  AssetField,
+  CommissionFields,
+  DURATION_LABEL,
+  readAsset,
+  readCommission,
+  readExpiry,
+  readUnits,
+} from '../components/market-fields.js';
 import { PagedView } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
@@ -18,7 +35,12 @@ import {
   formatShare,
   formatTimestamp,
 } from '../text/format.js';
-import { describeListing, describePayment } from '../text/market.js';
+import {
+  describeListing,
+  describePayment,
+  describeProceeds,
+  formatAmount,
+} from '../text/market.js';
 import {
   ActionForm,
   ActionSection,
@@ -26,14 +48,15 @@ import {
   type TransactionRequest,
 } from '../wallet/action-form.js';
 import { listReachableListings } from '../wallet/versions.js';
+import { BestOffers } from './offer.js';
 
 export function ItemPage({ index }: { index: number }) {
   const { client, player } = useExplorer();
   const query = useQuery((signal) => client.getItem(index, { signal }), [index], 'live');
   // A purchase signs the price that the visitor accepted, which no update of the page changes.
-  const [acceptedPrice, setAcceptedPrice] = useState<bigint | null>(null);
-  const price = query.status === 'ready' ? query.value.value.price : null;
-  if (acceptedPrice === null && price !== null) setAcceptedPrice(price);
+  const [accepted, setAccepted] = useState<Listing>();
+  const listing = query.status === 'ready' ? findListing(query.value.value) : undefined;
+  if (!accepted && listing) setAccepted(listing);
   const account = player?.account.value;
   const title = `Item ${formatNumber(index)}`;
   const header = query.status === 'ready' &&
@@ -62,13 +85,19 @@ export function ItemPage({ index }: { index: number }) {
                     <Fact label="Owner">
                       <OwnerLink owner={item.owner} />
                     </Fact>
-                    <Fact label="Price">{describePrice(item)}</Fact>
+                    <Fact label="Price">{listing ? describeListing(listing) : 'Not for sale'}</Fact>
                     <Fact label="Minted by">
                       <IndexLink kind="address" index={item.issuer} />
                     </Fact>
                     <StateHeightFact height={height} />
                   </dl>
                 </Section>
+                {item.owner.type === 'account' && (
+                  <BestOffers
+                    target={{ type: 'item', id: index }}
+                    isOwner={item.owner.id === account}
+                  />
+                )}
                 {item.edition && <CollectionFacts {...item.edition} />}
                 <Section title="Trade history" trust="reported">
                   <PagedView
@@ -83,12 +112,13 @@ export function ItemPage({ index }: { index: number }) {
               {item.owner.type === 'account' && item.owner.id === account ? (
                 <OwnerActions item={index} record={item} height={height} />
               ) : (
-                item.price !== null && (
+                listing && (
                   <Purchase
                     item={index}
-                    price={item.price}
-                    acceptedPrice={acceptedPrice ?? item.price}
-                    onAccept={setAcceptedPrice}
+                    listing={listing}
+                    isPlain={item.price !== null}
+                    accepted={accepted ?? listing}
+                    onAccept={setAccepted}
                   />
                 )
               )}
@@ -98,11 +128,6 @@ export function ItemPage({ index }: { index: number }) {
       </QueryView>
     </Page>
   );
-}
-
-function describePrice({ price, listing }: Item): string {
-  if (listing) return `${describeListing(listing)}. This explorer cannot buy on these terms.`;
-  return price === null ? 'Not for sale' : formatCoins(price);
 }
 
 function CollectionFacts({ collection, serial }: Edition) {
@@ -175,12 +200,14 @@ function renderTradeRow({
 
 interface PurchaseProps {
   item: number;
-  price: bigint;
-  acceptedPrice: bigint;
-  onAccept: (price: bigint) => void;
+  listing: Listing;
+  isPlain: boolean;
+  accepted: Listing;
+  onAccept: (listing: Listing) => void;
 }
 
-function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
+function Purchase({ item, listing, isPlain, accepted: { asset, price }, onAccept }: PurchaseProps) {
+  const isChanged = listing.asset !== asset || listing.price !== price;
   return (
     <ActionSection title="Buy this item">
       <p class="muted">
@@ -188,16 +215,21 @@ function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
         who minted it.
       </p>
       <ActionForm
-        submitLabel={`Buy for ${formatCoins(acceptedPrice)}`}
-        isDisabled={price !== acceptedPrice}
-        createOperation={() => ({ type: 'buy_item', item, price: acceptedPrice })}
+        submitLabel={asset === COIN ? `Buy for ${formatCoins(price)}` : 'Buy the item'}
+        isDisabled={isChanged}
+        createOperation={() => ({
+          type: 'buy_item',
+          item,
+          price,
+          ...(!(isPlain && asset === COIN) && { asset }),
+        })}
       />
-      {price !== acceptedPrice && (
+      {isChanged && (
         <div role="alert">
           <Notice tone="warning" title="The price has changed">
-            <p>The seller now asks {formatCoins(price)}.</p>
+            <p>The seller now asks {formatAmount(listing.asset, listing.price)}.</p>
             <p>
-              <button onClick={() => onAccept(price)}>Use the new price</button>
+              <button onClick={() => onAccept(listing)}>Use the new price</button>
             </p>
           </Notice>
         </div>
@@ -222,18 +254,25 @@ function OwnerActions({
     listing !== undefined ||
     listReachableListings(item, version, height, submissions).length > 0;
   async function createListing(values: FormData, signer: number): Promise<TransactionRequest> {
-    const newPrice = readAmount(values, 'Price in coins');
+    const asset = readAsset(values);
+    const terms = {
+      asset,
+      price: await readUnits(values, 'Price', asset),
+      expiryTimeMs: hasValue(values, DURATION_LABEL) ? await readExpiry(values, client) : null,
+      commission: readCommission(values, client.chainId),
+    };
+    // A plain listing has a lower fee.
+    const fields =
+      asset === COIN && !terms.expiryTimeMs && !terms.commission ? { price: terms.price } : terms;
     const royaltyPpm =
       edition && issuer !== signer
         ? (await collections.getTerms(edition.collection)).royaltyPpm
         : 0;
-    const royalty = computeShare(newPrice, royaltyPpm);
     return {
-      createSteps: () => [{ signer, operation: { type: 'list_item', item, price: newPrice } }],
+      createSteps: () => [{ signer, operation: { type: 'list_item', item, ...fields } }],
       details: (
         <p class="small">
-          A sale pays you {formatCoins(newPrice - royalty)}
-          {royalty > 0n && `, after a royalty of ${formatCoins(royalty)}`}.
+          A sale pays you {describeProceeds(asset, dividePrice(terms, royaltyPpm))}.
         </p>
       ),
     };
@@ -245,7 +284,12 @@ function OwnerActions({
           submitLabel={isListed ? 'Change the price' : 'List for sale'}
           createRequest={createListing}
         >
-          <Field label="Price in coins" isNumeric />
+          <Field label="Price" hint="In coins, unless you name an asset." />
+          <Disclosure title="Asset, expiry and commission">
+            <AssetField />
+            <Field label={DURATION_LABEL} hint="Optional." isNumeric />
+            <CommissionFields />
+          </Disclosure>
         </RequestForm>
         {isListed && (
           <ActionForm

@@ -138,7 +138,10 @@ function KeyChange({ player }: { player: Player }) {
       options: { cosigners: [wallet] },
       details: (
         <Notice tone="warning" title="Your exported wallet files stop working">
-          <p>Only this browser has the new key, so export the wallet again afterwards.</p>
+          <p>
+            So does any passkey. Only this browser has the new key, so export the wallet again
+            afterwards.
+          </p>
         </Notice>
       ),
       onConfirmed: () => player.storeFutureWallet(wallet),

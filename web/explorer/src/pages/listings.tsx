@@ -1,15 +1,15 @@
-import type { ListingFilter } from '@dervanta/sdk';
-import { useId, useState } from 'preact/hooks';
+import { COIN, type ListingFilter } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
 import { useQuery } from '../chain/use-query.js';
-import { Field, Form } from '../components/form.js';
+import { Field, Form, SelectField } from '../components/form.js';
 import { hasValue, readAmount, readText } from '../components/form-values.js';
 import { Page, Section } from '../components/layout.js';
 import { PagedView } from '../components/paged-view.js';
 import { Notice } from '../components/status.js';
 import { renderItemTile } from '../components/tiles.js';
 import { useExplorer } from '../context.js';
+import { formatAsset } from '../text/market.js';
 import { parseIndex, parseInteger } from '../text/parse.js';
 import { sanitizeName } from '../text/sanitize.js';
 
@@ -34,7 +34,9 @@ export function ListingList({
   return (
     <PagedView
       listKey={Object.values(filter).join('/')}
-      openList={(options) => client.unverified.listListings({ ...options, ...filter })}
+      openList={(options) =>
+        client.unverified.listListings({ ...options, ...filter, asset: filter.asset ?? COIN })
+      }
       renderEntry={renderItemTile}
       layout="tiles"
       emptyText={isFiltered ? 'No item for sale matches the filter.' : 'No item is for sale.'}
@@ -47,6 +49,7 @@ export function ListingsPage() {
   const { player } = useExplorer();
   const { url, query } = useLocation();
   const parameters = {
+    asset: parseIndex(query.asset ?? ''),
     collection: parseIndex(query.collection ?? ''),
     min_price: parseInteger(query.min_price ?? ''),
     max_price: parseInteger(query.max_price ?? ''),
@@ -54,11 +57,20 @@ export function ListingsPage() {
   };
   const [invalidName] =
     Object.entries(parameters).find(([name, value]) => query[name] && value === undefined) ?? [];
-  const { collection, min_price: minPrice, max_price: maxPrice, sort } = parameters;
+  const { asset, collection, min_price: minPrice, max_price: maxPrice, sort } = parameters;
   return (
     <Page
       title="Market"
-      subtitle="An item and its price change owners in one transaction."
+      subtitle={
+        asset ? (
+          `These items are for sale in ${formatAsset(asset)}. The filter counts its base units.`
+        ) : (
+          <>
+            An item and its price change owners in one transaction. Other{' '}
+            <a href="/assets">assets</a> have their own listings.
+          </>
+        )
+      }
       actions={
         player && (
           <div class="row">
@@ -75,7 +87,7 @@ export function ListingsPage() {
       <FilterForm key={url} collection={collection} />
       <Section title="For sale" trust="reported" isPlain>
         {invalidName === undefined ? (
-          <ListingList filter={{ collection, minPrice, maxPrice, sort }} />
+          <ListingList filter={{ asset, collection, minPrice, maxPrice, sort }} />
         ) : (
           <Notice tone="neutral" title="Invalid request">
             <p>The URL has an invalid value of {invalidName}.</p>
@@ -110,6 +122,7 @@ function FilterForm({ collection }: { collection: number | undefined }) {
     if (maxPrice !== undefined && (minPrice ?? 0n) > maxPrice)
       throw new Error('Minimum price must not exceed the maximum price.');
     const parameters = Object.entries({
+      asset: query.asset ?? '',
       collection: readText(values, 'Collection'),
       min_price: String(minPrice ?? ''),
       max_price: String(maxPrice ?? ''),
@@ -132,35 +145,6 @@ function FilterForm({ collection }: { collection: number | undefined }) {
           <Field label="Maximum price" defaultValue={query.max_price ?? ''} isNumeric />
         </div>
       </Form>
-    </div>
-  );
-}
-
-interface SelectFieldProps {
-  label: string;
-  /** The text of each value. */
-  options: Map<string, string>;
-  defaultValue: string;
-}
-
-function SelectField({ label, options, defaultValue }: SelectFieldProps) {
-  const id = useId();
-  const [selectedValue, setSelectedValue] = useState(defaultValue);
-  return (
-    <div class="field">
-      <label for={id}>{label}</label>
-      <select
-        id={id}
-        name={label}
-        value={selectedValue}
-        onChange={({ currentTarget }) => setSelectedValue(currentTarget.value)}
-      >
-        {[...options].map(([value, text]) => (
-          <option key={value} value={value}>
-            {text}
-          </option>
-        ))}
-      </select>
     </div>
   );
 }

@@ -5,12 +5,14 @@ import {
   type Hex,
   type StepOperation,
   type TransactionBody,
+  type VerifiedReceipt,
 } from '@dervanta/sdk';
 
 import { classifyFailure } from '../chain/failure.js';
 import { type Query, useQuery } from '../chain/use-query.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { OutcomeBadge, OutcomeDetail } from '../components/operation.js';
+import { PlayResult } from '../components/plays.js';
 import { PreviousOutcome } from '../components/previous-outcome.js';
 import { QueryView } from '../components/query-view.js';
 import { EmptyState, LoadingState, Notice } from '../components/status.js';
@@ -113,6 +115,27 @@ function TransactionView({ id }: { id: Hex }) {
           )}
         </QueryView>
       </Section>
+      {isVerified && <PlayResults {...receiptQuery.value} />}
+    </>
+  );
+}
+
+function PlayResults({ height, value: outcome, group }: VerifiedReceipt) {
+  const result = group ?? outcome;
+  const plays =
+    result.type === 'applied'
+      ? [result.created].flat().filter((created) => created.type === 'plays')
+      : [];
+  return (
+    <>
+      {plays.map(({ playIndex }, index) => (
+        <PlayResult
+          key={playIndex}
+          title={plays.length > 1 ? `Prizes of purchase ${index + 1}` : 'Prizes'}
+          height={height}
+          playIndex={playIndex}
+        />
+      ))}
     </>
   );
 }
@@ -133,6 +156,7 @@ function RequestFacts({
       </Fact>
       <Fact label="Sender">
         <IndexLink kind="address" index={body.sender} />
+        {body.scopedKey && `, with the scoped key of grant ${formatNumber(body.scopedKey.grant)}`}
       </Fact>
       {signers.length > 1 && (
         <Fact label="Also signed by">
@@ -162,7 +186,7 @@ function RequestFacts({
 function KeyFact({ operation }: { operation: StepOperation }) {
   if ('publicKey' in operation)
     return (
-      <Fact label="New key">
+      <Fact label={operation.type === 'create_grant' ? 'Scoped key' : 'New key'}>
         <HexValue hex={operation.publicKey} label="new key" />
       </Fact>
     );

@@ -31,7 +31,7 @@ export function WalletPage() {
       subtitle={
         <>
           This browser holds the key of <IndexLink kind="address" index={account} />, and clearing
-          its site data deletes it.
+          its site data deletes it. Only a passkey or a backup restores it.
           {prices && ` A transfer costs a fee of ${formatCoins(prices.spaceUnit)}.`}
         </>
       }
@@ -40,6 +40,9 @@ export function WalletPage() {
         <nav class="row" aria-label="Wallet">
           <a class="button" href="/keys">
             Backup and keys
+          </a>
+          <a class="button" href="/grants">
+            Scoped keys
           </a>
           <a class="button" href="/swap">
             Swap items

@@ -30,7 +30,17 @@ export function parseHash(text: string, byteCount = 32): string | undefined {
 
 /** The kinds of object that have a page at `/{kind}/{index}`. */
 export type IndexKind =
-  'block' | 'beacon' | 'address' | 'item' | 'draw' | 'collection' | 'group' | 'validator';
+  | 'block'
+  | 'beacon'
+  | 'address'
+  | 'item'
+  | 'draw'
+  | 'collection'
+  | 'asset'
+  | 'table'
+  | 'offer'
+  | 'group'
+  | 'validator';
 
 /** A parsed search. An index without a `kind` can match an object of each kind. */
 export type SearchQuery =
@@ -53,6 +63,9 @@ const KIND_BY_KEYWORD = new Map<string, IndexKind>([
   ['item', 'item'],
   ['draw', 'draw'],
   ['collection', 'collection'],
+  ['asset', 'asset'],
+  ['table', 'table'],
+  ['offer', 'offer'],
   ['group', 'group'],
   ['validator', 'validator'],
 ]);

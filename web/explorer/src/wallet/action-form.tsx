@@ -8,6 +8,7 @@ import { Section } from '../components/layout.js';
 import { EmptyState } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import { Confirmation, type ConfirmationProps, interruptedDraft } from './confirmation.js';
+import { PasskeyForms } from './passkey-forms.js';
 import type { Player } from './player.js';
 import { getProposalPath } from './proposal.js';
 import { readRecords, selectVersions } from './versions.js';
@@ -169,7 +170,7 @@ export function FaucetForm({ player }: { player: Player }) {
   return (
     <Form
       submitLabel={hasAccount ? 'Get more coins' : 'Get free coins'}
-      isPrimary={!hasAccount}
+      isPrimary={false}
       onSubmit={() => player.requestCoins()}
     />
   );
@@ -182,8 +183,10 @@ export function ActionSection({ title, children }: { title: string; children: Co
   if (player.account.value !== undefined) return <Section title={title}>{children}</Section>;
   return (
     <Section title={title}>
+      <PasskeyForms player={player} />
       <p class="muted">
-        This is a test network. Your browser creates a key, and the faucet funds its account.
+        Without a passkey, your browser creates a key. This is a test network, so the faucet funds
+        either account.
       </p>
       <FaucetForm player={player} />
       <p class="small">

@@ -1,4 +1,4 @@
-import { describeBody, type Quote, type Transaction } from '@dervanta/sdk';
+import { describeBody, findListing, type Quote, type Transaction } from '@dervanta/sdk';
 import { signal } from '@preact/signals';
 import type { ComponentChildren } from 'preact';
 import { useEffect, useRef } from 'preact/hooks';
@@ -8,7 +8,7 @@ import { Notice } from '../components/status.js';
 import { StepList } from '../components/step-list.js';
 import { IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { sanitizeMessage } from '../text/sanitize.js';
 import { Cost } from './cost.js';
 import type { SeenRecords } from './versions.js';
@@ -72,15 +72,17 @@ export function Confirmation({
       <strong>Check before you sign</strong>
       {isRepeat && <RepeatNotice />}
       <StepList steps={description.steps} />
-      {records.items.map(
-        ({ id, value: { price } }) =>
-          price !== null && (
+      {records.items.map(({ id, value }) => {
+        const listing = findListing(value);
+        return (
+          listing && (
             <p class="small">
-              This ends the listing of <IndexLink kind="item" index={id} /> for {formatCoins(price)}
-              .
+              This ends the listing of <IndexLink kind="item" index={id} /> for{' '}
+              {formatAmount(listing.asset, listing.price)}.
             </p>
-          ),
-      )}
+          )
+        );
+      })}
       {details}
       <Cost description={description} account={account} quote={quote} />
       {failureMessage !== undefined && (

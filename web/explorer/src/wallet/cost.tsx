@@ -1,28 +1,38 @@
-import { type BodyDescription, computeEscrow, type Quote, type StepOperation } from '@dervanta/sdk';
+import { type BodyDescription, COIN, listEscrows, type Operation, type Quote } from '@dervanta/sdk';
 
 import { Fact } from '../components/layout.js';
 import { IndexLink } from '../components/values.js';
 import { formatCoins } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 import { listOwnOperations } from './proposal.js';
 
-/** Returns the coins that `operation` takes from its signer, without a fee. */
-function getAmount(operation: StepOperation): bigint {
+/** Returns the amounts that `operation` takes from its signer, without a fee. */
+function listPayments(operation: Operation): { asset: number; amount: bigint }[] {
+  const asset = 'asset' in operation ? operation.asset : COIN;
   switch (operation.type) {
     case 'create_account':
     case 'transfer':
-      return operation.amount;
+    case 'transfer_asset':
+    case 'burn_asset':
+      return [{ asset, amount: operation.amount }];
     case 'buy_item':
-      return operation.price;
+      return [{ asset, amount: operation.price }];
     case 'buy_tickets':
+    case 'play':
       // The explorer signs no purchase without a total.
-      return operation.total ?? 0n;
+      return [{ asset, amount: operation.total ?? 0n }];
+    case 'create_offer':
+      return [{ asset, amount: operation.price * BigInt(operation.quantity) }];
     case 'create_draw':
-      return computeEscrow(
-        operation.prizes.filter((prize) => prize.type === 'coins'),
-        operation.rules ?? [],
+      return listEscrows(operation.prizes, operation.rules ?? []);
+    case 'create_table':
+      return operation.outcomes.flatMap(({ weight, prize }) =>
+        operation.kind === 'series' && prize.type === 'amount'
+          ? { asset: prize.asset, amount: prize.amount * BigInt(weight) }
+          : [],
       );
     default:
-      return 0n;
+      return [];
   }
 }
 
@@ -35,13 +45,28 @@ interface CostProps {
 /** Everything that a transaction takes from the balance of `account`. */
 export function Cost({ description, account, quote: { fee, maxFee } }: CostProps) {
   const operations = listOwnOperations(description, account);
-  const amount = operations.reduce((sum, operation) => sum + getAmount(operation), 0n);
+  // A reference in place of an asset is not the coin, and `formatAmount` accepts it.
+  const payments = (operations as Operation[]).flatMap(listPayments);
+  const amount = payments.reduce(
+    (sum, payment) => sum + (payment.asset === COIN ? payment.amount : 0n),
+    0n,
+  );
+  const units = payments
+    .filter(({ asset }) => asset !== COIN)
+    .map((payment) => formatAmount(payment.asset, payment.amount));
+  const paymentText = [...units, ...(amount > 0n ? [formatCoins(amount)] : [])].join(' and ');
   const isPayer = description.payer === account;
   return (
     <dl class="facts cost">
-      {amount > 0n && (
-        <Fact label={operations[0]?.type === 'create_draw' ? 'Prizes' : 'Payment'}>
-          {formatCoins(amount)}
+      {paymentText !== '' && (
+        <Fact
+          label={
+            ['create_draw', 'create_table'].includes(operations[0]?.type ?? '')
+              ? 'Prizes'
+              : 'Payment'
+          }
+        >
+          {paymentText}
         </Fact>
       )}
       <Fact label="Fee">
@@ -59,7 +84,7 @@ export function Cost({ description, account, quote: { fee, maxFee } }: CostProps
         )}
       </Fact>
       <Fact label="Total">
-        <strong>{formatCoins(amount + (isPayer ? fee : 0n))}</strong>
+        <strong>{[...units, formatCoins(amount + (isPayer ? fee : 0n))].join(' and ')}</strong>
       </Fact>
     </dl>
   );

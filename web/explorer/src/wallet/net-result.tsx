@@ -1,4 +1,4 @@
-import type { AccountEffect, Mint, Reference, Step } from '@dervanta/sdk';
+import { type AccountEffect, COIN, type Mint, type Reference, type Step } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 
 import { CollectionBadge, useCollectionTerms, VerifiedItem } from '../components/item.js';
@@ -6,6 +6,7 @@ import { Fact } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Name, RecordLink, SignerLabel } from '../components/values.js';
 import { formatCoins, formatCount } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
 
 /** Returns whether `effect` changes nothing. */
 export function isEmptyEffect({ coins, royalty, ...changes }: AccountEffect): boolean {
@@ -28,12 +29,24 @@ export function NetResult({ effect, steps }: { effect: AccountEffect; steps: Ste
       <RecordLink kind="draw" index={draw} />
     </p>
   ));
+  const plays = effect.plays.map(({ table, count }) => (
+    <p>
+      <strong>{formatCount(count, 'play')}</strong> of <RecordLink kind="table" index={table} />
+    </p>
+  ));
+  const renderUnits = (sign: bigint) =>
+    effect.assets
+      .filter(({ amount }) => sign * amount > 0n)
+      .map(({ asset, amount }) => <strong>{formatAmount(asset, sign * amount)}</strong>);
   return (
     <dl class="facts" aria-label="Net result">
       <Fact label="You give">
         <Holdings
           coins={-coins}
-          entries={[...effect.givenItems, ...effect.givenMints].map(renderItem)}
+          entries={[
+            ...renderUnits(-1n),
+            ...[...effect.givenItems, ...effect.givenMints].map(renderItem),
+          ]}
         />
       </Fact>
       <Fact label="You receive">
@@ -41,7 +54,9 @@ export function NetResult({ effect, steps }: { effect: AccountEffect; steps: Ste
           coins={coins}
           entries={[
             ...[...effect.receivedItems, ...effect.receivedMints].map(renderItem),
+            ...renderUnits(1n),
             ...tickets,
+            ...plays,
           ]}
         >
           {royalty > 0n && (
@@ -54,12 +69,12 @@ export function NetResult({ effect, steps }: { effect: AccountEffect; steps: Ste
           )}
         </Holdings>
       </Fact>
-      {listings.map(({ item, price, proceeds }) => (
+      {listings.map(({ item, asset = COIN, price, proceeds }) => (
         <Fact label="You list">
           <Holdings entries={[renderItem(item)]}>
             <p class="small">
-              Anybody can then buy it for {formatCoins(price)}, which pays you{' '}
-              {formatCoins(proceeds)}.
+              Anybody can then buy it for {formatAmount(asset, price)}, which pays you{' '}
+              {formatAmount(asset, proceeds)}.
             </p>
           </Holdings>
         </Fact>

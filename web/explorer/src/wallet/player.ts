@@ -89,6 +89,13 @@ export class Player {
     await this.monitor.refreshState();
   }
 
+  /** Has the faucet create an account for the new key of `wallet`, and activates it. */
+  async createAccount(wallet: Wallet): Promise<void> {
+    await this.store.storeWallet(wallet, { isActive: false });
+    const account = await this.#requestGrant(wallet);
+    await this.#activateWallet(await this.store.linkWallet(wallet, account, { isComplete: true }));
+  }
+
   /**
    * Returns the account that pays for a recovery of `recoveredAccount`. The faucet creates another if
    * the active one has lost its key, or is that account, whose thief can empty it at any time.
@@ -96,13 +103,8 @@ export class Player {
   async ensurePayer(recoveredAccount: number): Promise<number> {
     const hasCurrentKey = await this.#hasCurrentKey();
     if (!hasCurrentKey || this.account.peek() === recoveredAccount) {
-      const wallet = Wallet.generate();
-      await this.store.storeWallet(wallet, { isActive: false });
       try {
-        const account = await this.#requestGrant(wallet);
-        await this.#activateWallet(
-          await this.store.linkWallet(wallet, account, { isComplete: true }),
-        );
+        await this.createAccount(Wallet.generate());
       } catch (error) {
         // The active account may still cover the fee.
         if (!hasCurrentKey) throw error;

@@ -16,6 +16,7 @@ export const TAKEOVER_REASON = 'It would give somebody else control of your acco
 /** The operations whose whole effect the page shows: in their summaries, and in the net result. */
 const TRADE_OPERATIONS: StepOperation['type'][] = [
   'transfer',
+  'transfer_asset',
   'transfer_item',
   'list_item',
   'cancel_listing',
@@ -61,6 +62,8 @@ export function findRefusalReason(
   )
     return 'It uses up a number of one of your payment channels.';
   for (const operation of listOwnOperations(description, account)) {
+    if (description.scopedKey)
+      return 'It needs the signature of a scoped key, not that of your own.';
     if (operation.type === 'change_key' || operation.type === 'set_recovery_key') {
       return TAKEOVER_REASON;
     }

@@ -8,6 +8,7 @@
 import { ClientError, FormatError } from '../errors.js';
 import { checkArgument, convertField, U53 } from '../schema/codec.js';
 import type { Channel } from '../schema/ledger.js';
+import { COIN } from '../schema/market.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import { ACCOUNT_TABLE, CHANNEL_TABLE } from '../schema/proofs.js';
@@ -297,7 +298,8 @@ function copyOperation(signer: Signer, entry: OrderedOperation): OrderedOperatio
 
 /** Returns the highest fee of `body`, plus the coins that its operation states. */
 function estimateCost({ maxFee = 0n, operation }: TransactionBody): bigint {
+  if ('asset' in operation && operation.asset !== COIN) return maxFee;
   if (operation.type === 'buy_item') return maxFee + operation.price;
-  if (operation.type === 'buy_tickets') return maxFee + (operation.total ?? 0n);
+  if ('total' in operation) return maxFee + (operation.total ?? 0n);
   return maxFee + ('amount' in operation ? operation.amount : 0n);
 }

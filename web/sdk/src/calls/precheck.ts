@@ -1,21 +1,23 @@
 /** The check of a transaction against the verified state, before it can cost a fee. */
 
-import type { LedgerSummary } from '../schema/chain.js';
+import { findRoot, MARKET_TABLES } from '../schema/market-proofs.js';
 import type { Operation } from '../schema/operation.js';
-import { CHANNEL_TABLE, KEY_HISTORY_TABLE, type Table, TABLES } from '../schema/proofs.js';
+import { type TableRoots, TABLES } from '../schema/proofs.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
 import { type AccountEffect, computeEffect } from '../transaction/effects.js';
-import { quoteBody } from '../transaction/fees.js';
-import { type BodyDescription, describeBody } from '../transaction/group.js';
-import { isReference, listIds } from '../transaction/references.js';
+import { getMaxMeteredBytes, quoteBody } from '../transaction/fees.js';
+import { describeBody } from '../transaction/group.js';
+import { type IdKind, isReference, listIds } from '../transaction/references.js';
 import {
   findLatePurchase,
   findRefusal,
   type KeyCheck,
   type PredictedRefusal,
 } from '../transaction/refusals.js';
-import { type Records, type SimulatedFailure, Simulation } from '../transaction/simulation.js';
+import type { Records } from '../transaction/simulated-state.js';
+import { type SimulatedFailure, Simulation } from '../transaction/simulation.js';
+import { fetchRecords, fetchSimulatedRecords } from './named-records.js';
 import type { Reader } from './reader.js';
 
 /** Why a transaction would fail, or why nodes would refuse it, in the state of `height`. */
@@ -30,26 +32,32 @@ export interface PrecheckScope {
 /** They compete for tickets or items, or are the bulk of all traffic, and a failure costs the least fee. */
 const PLAIN_OPERATIONS: Operation['type'][] = [
   'transfer',
+  'transfer_asset',
   'transfer_item',
   'list_item',
   'cancel_listing',
   'buy_item',
   'buy_tickets',
+  'play',
 ];
 
-/** Returns whether the steps of `body` are worth simulating: it is not plain, or names an ID beyond `ledger`. */
-export function needsSimulation(body: TransactionBody, ledger: LedgerSummary): boolean {
+/** Returns whether the steps of `body` are worth simulating: it is not plain, or names an ID beyond `state`. */
+export function needsSimulation(body: TransactionBody, state: TableRoots): boolean {
   const { operation } = body;
   const isPlain =
     PLAIN_OPERATIONS.includes(operation.type) &&
-    !('total' in operation) &&
+    !(operation.type === 'buy_tickets' && 'total' in operation) &&
     !findExtension(body, 'group');
   return (
     !isPlain ||
-    listIds(operation).some(
-      ({ id, kind }) => !isReference(id) && id >= TABLES[kind].getCount(ledger),
-    )
+    listIds(operation).some(({ id, kind }) => !isReference(id) && id >= getNextId(state, kind))
   );
+}
+
+function getNextId(state: TableRoots, kind: IdKind): number {
+  if (kind !== 'asset' && kind !== 'table' && kind !== 'offer')
+    return TABLES[kind].getCount(state.ledger);
+  return (findRoot(state, MARKET_TABLES[kind])?.leafCount ?? 0) + Number(kind === 'asset');
 }
 
 /** Reads the records that `body` names, and checks what a node checks before it accepts a transaction. */
@@ -64,19 +72,22 @@ export async function predictFailure(
   const simulatedPart = isSimulated
     ? description
     : { ...description, steps: [], preconditions: [] };
-  const records = await fetchRecords(
-    reader,
-    isSimulated ? description : { ...simulatedPart, steps: purchases },
-    options,
-  );
+  const records = await (isSimulated
+    ? fetchSimulatedRecords(reader, description, options)
+    : fetchRecords(reader, { ...simulatedPart, steps: purchases }, options));
   const context = await reader.getRecentContext(options);
   const { view, roundIntervalMs } = reader;
   const simulation = new Simulation(simulatedPart, structuredClone(records), context);
   // A local clock that is ahead must not end the sales early.
   const timeMs = Math.min(view.nowMs, context.timestampMs + roundIntervalMs);
+  const { fee } = quoteBody(body, context, records.draw);
   const failure =
     findRefusal(body, records, context, checkKey) ??
-    simulation.findFailure(quoteBody(body, context, records.draw).fee) ??
+    simulation.findFailure({
+      fee,
+      maxFee: body.maxFee ?? fee,
+      stateBytePrice: context.prices.stateByte,
+    }) ??
     findLatePurchase(description, records, timeMs, view.keys.genesis.parameters);
   return failure && { ...failure, height: view.highestHeight };
 }
@@ -90,7 +101,7 @@ export async function predictEffect(
 ): Promise<AccountEffect | undefined> {
   const description = describeBody(body);
   const signers = [...description.signers, { type: 'account', id: account } as const];
-  const records = await fetchRecords(reader, { ...description, signers }, options);
+  const records = await fetchSimulatedRecords(reader, { ...description, signers }, options);
   return computeEffect(description, records, await reader.getRecentContext(options), account);
 }
 
@@ -106,56 +117,16 @@ export async function fetchPurchasedDraws(
   return (await fetchRecords(reader, { signers: [], steps, preconditions: [] }, options)).draw;
 }
 
-/** Returns the existing records that a simulation of the signers, steps and preconditions reads. */
-async function fetchRecords(
+/** Returns the size of the records that `body` creates only in some states. If it would fail, that is an upper bound. */
+export async function predictMeteredBytes(
   reader: Reader,
-  { signers, steps, preconditions }: Pick<BodyDescription, 'signers' | 'steps' | 'preconditions'>,
+  body: TransactionBody,
   options: CallOptions,
-): Promise<Records> {
-  const accounts = signers.flatMap((signer) => (signer.type === 'account' ? signer.id : []));
-  const ids: Record<keyof Records, number[]> = {
-    account: accounts,
-    item: [],
-    draw: [],
-    collection: [],
-    channels: [],
-    keyHistory: [],
-  };
-  for (const { signer, operation } of steps) {
-    for (const { kind, id } of listIds(operation)) if (!isReference(id)) ids[kind].push(id);
-    if (operation.type === 'change_key' && signer.type === 'account')
-      ids.keyHistory.push(signer.id);
-  }
-  for (const precondition of preconditions) {
-    if (precondition.type === 'item') ids.item.push(precondition.item);
-    else {
-      ids.account.push(precondition.account);
-      ids[precondition.type === 'channel' ? 'channels' : 'keyHistory'].push(precondition.account);
-    }
-  }
-  async function fetchTable<R>(
-    table: Table<R>,
-    tableIds: number[],
-    records = new Map<number, R>(),
-  ) {
-    const missingIds = [...new Set(tableIds)].filter((id) => !records.has(id));
-    await Promise.all(
-      missingIds.map(async (id) => {
-        const { record } = await reader.findRecord(table, id, options);
-        if (record) records.set(id, structuredClone(record));
-      }),
-    );
-    return records;
-  }
-  const [account, item, draw, collection, channels, keyHistory] = await Promise.all([
-    fetchTable(TABLES.account, ids.account),
-    fetchTable(TABLES.item, ids.item),
-    fetchTable(TABLES.draw, ids.draw),
-    fetchTable(TABLES.collection, ids.collection),
-    fetchTable(CHANNEL_TABLE, ids.channels),
-    fetchTable(KEY_HISTORY_TABLE, ids.keyHistory),
-  ]);
-  const itemCollections = [...item.values()].flatMap(({ edition }) => edition?.collection ?? []);
-  await fetchTable(TABLES.collection, itemCollections, collection);
-  return { account, item, draw, collection, channels, keyHistory };
+): Promise<number> {
+  const maxBytes = getMaxMeteredBytes(body);
+  if (maxBytes === 0) return 0;
+  const description = describeBody(body);
+  const records = await fetchSimulatedRecords(reader, description, options);
+  const simulation = new Simulation(description, records, await reader.getRecentContext(options));
+  return simulation.findFailure() ? maxBytes : simulation.meteredBytes;
 }

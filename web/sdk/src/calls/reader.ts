@@ -4,10 +4,11 @@ import type { ChainView } from '../chain-view.js';
 import { ClientError, type DervantaError, VerificationError } from '../errors.js';
 import type { Endpoints, ReadOptions } from '../network/endpoints.js';
 import type { Attempt } from '../reads/attempt.js';
-import { fetchRecord, type RecordLookup } from '../reads/records.js';
+import { fetchMarketRecord, fetchRecord, type RecordLookup } from '../reads/records.js';
 import type { CertifiedState, StateStatement, MerkleRoot } from '../schema/chain.js';
 import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
+import type { MarketTable } from '../schema/market-proofs.js';
 import type { Table } from '../schema/proofs.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { getConfirmedTimeMs } from '../trust/checkpoint.js';
@@ -42,14 +43,24 @@ export class Reader {
     );
   }
 
-  /** Repeats `read` through a pause of the chain and an outage of the endpoints, until `signal` aborts. */
-  async retryRead<T>(read: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  /**
+   * Repeats `read` through a pause of the chain and an outage of the endpoints, until `signal` aborts
+   * or the nodes answer with one of `finalCodes`.
+   */
+  async retryRead<T>(
+    read: () => Promise<T>,
+    signal: AbortSignal | undefined,
+    finalCodes: readonly string[] = [],
+  ): Promise<T> {
     for (;;) {
       try {
         return await read();
       } catch (error) {
         const isTransient =
-          error instanceof ClientError && error.code !== 'not_found' && !isPermanent(error.cause);
+          error instanceof ClientError &&
+          error.code !== 'not_found' &&
+          !isPermanent(error.cause) &&
+          !finalCodes.includes(error.cause?.code ?? '');
         if (!isTransient) throw error;
       }
       await waitUntil(performance.now() + this.roundIntervalMs / 2, signal);
@@ -93,14 +104,19 @@ export class Reader {
       roundIntervalMs: this.roundIntervalMs,
       prices: summary.ledger.prices,
       ledger: summary.ledger,
+      extension: summary.extension,
     };
   }
 
   async findRecord<R>(
-    table: Table<R>,
+    table: Table<R> | MarketTable<R>,
     id: number,
     { signal }: CallOptions,
   ): Promise<RecordLookup<R>> {
+    if ('rootKind' in table) {
+      checkArgument('id', table.idCodec, id);
+      return this.readWithFailover((attempt) => fetchMarketRecord(attempt, table, id), { signal });
+    }
     checkArgument('id', table.kind === 'account' ? U32 : U53, id);
     const lookup = await this.readWithFailover((attempt) => fetchRecord(attempt, table, id), {
       signal,
@@ -117,7 +133,7 @@ export class Reader {
    * are at least a round interval apart, which a lagging node cannot conceal.
    */
   async getRecord<R>(
-    table: Table<R>,
+    table: Table<R> | MarketTable<R>,
     id: number,
     options: CallOptions,
     isConclusive?: (record: R) => boolean,
@@ -173,7 +189,7 @@ export class Reader {
 
   /** Performs {@link getRecord}, and returns the record with its height. */
   async getValue<R>(
-    table: Table<R>,
+    table: Table<R> | MarketTable<R>,
     id: number,
     options: CallOptions,
     isConclusive?: (record: R) => boolean,

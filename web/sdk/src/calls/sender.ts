@@ -31,6 +31,7 @@ import {
   type PrecheckScope,
   type PredictedFailure,
   predictFailure,
+  predictMeteredBytes,
 } from './precheck.js';
 import type { Reader } from './reader.js';
 
@@ -84,7 +85,11 @@ export class Sender {
     options.itemVersions = addOwnListings(this.reader.view.keys.chainId, options);
     const context = await this.#getContext(options);
     const body = createBody(plan, context, options);
-    return quoteBody(body, context, await fetchPurchasedDraws(this.reader, body, options));
+    const [draws, meteredBytes] = await Promise.all([
+      fetchPurchasedDraws(this.reader, body, options),
+      predictMeteredBytes(this.reader, body, options),
+    ]);
+    return quoteBody(body, context, draws, meteredBytes);
   }
 
   /** `isReplacementChecked` ends a caller's loop that signs again after each expiry. */
@@ -215,8 +220,8 @@ export class Sender {
       );
       return !(party instanceof Signer) || party.publicKey === publicKey;
     };
-    const { ledger } = await this.reader.getRecentContext(options);
-    const scope = { checkKey, isSimulated: isSimulated ?? needsSimulation(body, ledger) };
+    const state = await this.reader.getRecentContext(options);
+    const scope = { checkKey, isSimulated: isSimulated ?? needsSimulation(body, state) };
     const findFailure = () =>
       this.#runPrecheck(body, scope, options).catch((error: unknown) => {
         // Nodes that serve no read at the moment may still admit a plain operation.

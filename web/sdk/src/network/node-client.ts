@@ -171,7 +171,7 @@ async function readJson<T>(parser: Parser<T>, response: Response, signal: AbortS
   } catch (cause) {
     if (!(cause instanceof FormatError)) throw cause;
     const prefix = isUnknownName(cause)
-      ? 'unsupported record or operation, such as one with an asset or fixed odds'
+      ? 'unsupported record or operation, which needs a later release of the SDK'
       : `invalid response with HTTP status ${response.status}`;
     throw new NodeError('invalid_response', `${prefix}: ${cause.message}`, { cause });
   }

@@ -1,4 +1,4 @@
-/** Reads of accounts, items and draws. */
+/** Reads of the state's records. */
 
 import { requireField, ResponseError, VerificationError } from '../errors.js';
 import { definePage } from '../paged-list.js';
@@ -7,8 +7,10 @@ import { defineRecord, type Hex, U32 } from '../schema/codec.js';
 import type { Draw, Purchase } from '../schema/draw.js';
 import type { Account } from '../schema/ledger.js';
 import type { WithId } from '../schema/marketplace.js';
+import { defineMarketResponse, type MarketTable } from '../schema/market-proofs.js';
 import { ACCOUNT_TABLE, type Table } from '../schema/proofs.js';
 import { defineRecordResponse, TICKET_PAGE, TICKET_PAGE_SIZE } from '../schema/responses.js';
+import { verifyMarketRecord } from '../verify/market.js';
 import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
 import { fetchFinishedDraw } from './history.js';
@@ -17,7 +19,7 @@ import { fetchFinishedDraw } from './history.js';
 const MAX_ACCOUNT_COUNT = 50;
 const ACCOUNT_ID_PAGE = definePage(defineRecord({ id: U32 }));
 
-/** A record in a verified state, or `undefined` if the state's record count excludes it. */
+/** A record in a verified state, or `undefined` if it is proven absent. */
 export interface RecordLookup<R> {
   state: CertifiedState;
   record: R | undefined;
@@ -43,6 +45,23 @@ export async function fetchRecord<R>(
     'missing_field',
     `the node denies ${table.kind} ${index}, which exists`,
   );
+}
+
+/** Performs {@link fetchRecord} for the market, whose routes prove an absence too. */
+export async function fetchMarketRecord<R>(
+  { view, node, signal }: Attempt,
+  table: MarketTable<R>,
+  id: number,
+): Promise<RecordLookup<R>> {
+  const query = { ...view.getReadQuery(), proof: true };
+  const { proof } = await node.fetchJson(
+    defineMarketResponse(table),
+    { path: table.getPath(id), query },
+    signal,
+  );
+  const { state } = proof;
+  await view.acceptCurrentState(node, state, query, signal);
+  return { state, record: verifyMarketRecord(state.summary, table, id, proof.record) };
 }
 
 /** Returns `undefined` if the node denies that the record exists. */

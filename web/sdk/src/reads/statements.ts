@@ -37,11 +37,11 @@ const [ROW_PAGE, PERIOD] = [
 export async function fetchStatementPage(
   { view, node, signal }: Attempt,
   account: number,
-  { fromHeight, toHeight, limit }: StatementPeriod & { limit?: number },
+  { fromHeight, toHeight, limit, asset }: StatementPeriod & { limit?: number; asset?: number },
   pageCursor?: string | null,
 ): Promise<Page<StatementRow>> {
   const [from = fromHeight, to = toHeight, cursor] = pageCursor?.split(':') ?? [];
-  const query = { ...view.getReadQuery(), from_height: from, to_height: to, cursor, limit };
+  const query = { ...view.getReadQuery(), from_height: from, to_height: to, cursor, limit, asset };
   const parser = {
     parse: (json: unknown) => ({ page: ROW_PAGE.parse(json), period: PERIOD.parse(json) }),
   };
@@ -63,7 +63,7 @@ export async function fetchStatementPage(
 export async function fetchStatement(
   attempt: Attempt,
   account: number,
-  period: StatementPeriod & { toHeight: number },
+  period: StatementPeriod & { toHeight: number; asset?: number },
   {
     openingBalance,
     closingBalance,

@@ -724,9 +724,11 @@ export const BALANCE_CAUSE = codec.defineOpenEnum(
 export interface StatementRow {
   /** The account. */
   account: number;
+  /** The asset of `amount` and `balance`; 0 for the coin. */
+  asset: number;
   /** Height of the block. */
   height: number;
-  /** Position among the block's rows for all accounts; 4294967295 for an opening balance. */
+  /** Position among the block's rows of coins, or among those of other assets; 4294967295 for an opening balance. */
   index: number;
   /** Timestamp of the block. */
   timestampMs: number;
@@ -752,6 +754,7 @@ export interface StatementRow {
 
 export const STATEMENT_ROW = codec.defineRecord<StatementRow>({
   account: codec.U32,
+  asset: codec.U32,
   height: codec.U53,
   index: codec.U32,
   timestampMs: codec.U53,

@@ -222,21 +222,13 @@ export const ED25519_SIGNATURE = defineByteArray(64);
 export const BLS_PUBLIC_KEY = defineByteArray(96);
 export const BLS_SIGNATURE = defineByteArray(48);
 
-/**
- * Defines a variant type without fields, whose value is one of `names`. No name has one of the
- * ascending `reservedIndices`.
- */
-export function defineEnum<const Name extends string>(
-  names: readonly Name[],
-  reservedIndices: readonly number[] = [],
-): Codec<Name> {
-  const namesByIndex: (Name | undefined)[] = [...names];
-  for (const index of reservedIndices) namesByIndex.splice(index, 0, undefined);
+/** Defines a variant type without fields, whose value is one of `names`. */
+export function defineEnum<const Name extends string>(names: readonly Name[]): Codec<Name> {
   return defineScalar<Name>(
     `${NAME_LIST_PREFIX} ${names.join(', ')}`,
     (value) => names.includes(value as Name),
-    (value, output) => writeVarint(namesByIndex.indexOf(value), output),
-    (input) => namesByIndex[input.readNumber()],
+    (value, output) => writeVarint(names.indexOf(value), output),
+    (input) => names[input.readNumber()],
   );
 }
 
@@ -265,6 +257,12 @@ export function defineOptional<T>(codec: Codec<T>): Codec<T | null> {
     },
     read: (input) => (input.readByte() === 0 ? null : codec.read(input)),
   };
+}
+
+/** Defines a value that may be `null`, and that a caller may also omit. */
+export function defineOmittable<T>(codec: Codec<T>): Codec<T | null | undefined> {
+  const optional = defineOptional(codec);
+  return { ...optional, write: (value, output) => optional.write(value ?? null, output) };
 }
 
 /** Defines the lists of `minLength` to `maxLength` elements. */
@@ -389,12 +387,9 @@ export type VariantCodecs<T extends { type: string }> = {
 };
 
 /** Defines a variant type, whose value holds the variant's name in `type`. */
-export function defineVariant<T extends { type: string }>(
-  codecs: VariantCodecs<T>,
-  reservedIndices: readonly number[] = [],
-): Codec<T> {
+export function defineVariant<T extends { type: string }>(codecs: VariantCodecs<T>): Codec<T> {
   const variants = new Map(Object.entries<Codec<object> | null>(codecs));
-  const names = defineEnum([...variants.keys()], reservedIndices);
+  const names = defineEnum([...variants.keys()]);
   return {
     parse(json) {
       const keys = typeof json === 'string' ? [json] : Object.keys(checkObject(json));

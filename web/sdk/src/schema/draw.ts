@@ -32,9 +32,16 @@ const MAX_REFUND_COUNT = 1_000_000;
 export const TICKET_COUNT = defineInteger(1, 2 ** 32 - 1);
 
 /** One prize of a draw. */
-export type Prize = { type: 'coins'; amount: bigint } | { type: 'item'; id: number };
+export type Prize =
+  | { type: 'coins'; amount: bigint }
+  | { type: 'item'; id: number }
+  | { type: 'asset'; asset: number; amount: bigint };
 
-export const PRIZE = defineVariant<Prize>({ coins: defineWrapper('amount', U64), item: ID });
+export const PRIZE = defineVariant<Prize>({
+  coins: defineWrapper('amount', U64),
+  item: ID,
+  asset: defineRecord({ asset: U32, amount: U64 }),
+});
 
 /** The terms that every draw has, fixed at its creation. */
 export interface DrawTerms {
@@ -60,7 +67,7 @@ export const DRAW_TERMS = defineRecord<DrawTerms>({
 /** Equal prizes, drawn after those of the terms and of earlier tiers. */
 export interface PrizeTier {
   winnerCount: number;
-  /** Coins from the creator's balance for each winner. */
+  /** Units of the draw's asset from the creator's balance for each winner. */
   amount: bigint;
   /** Millionths of the ticket revenue that the tier's winners also share equally. */
   revenueSharePpm: number;
@@ -75,6 +82,8 @@ export interface PrizeTier {
  * - `admission_key`: a key that must cosign each purchase.
  * - `document`: the promoter's rules.
  * - `previous_beacon`: the deciding beacon. Only a relaunch sets it, and no transaction can.
+ * - `asset`: replaces the coin in the ticket price, the tiers and refunds.
+ * - `fixed_odds`: the winners are sampled among `ticketCap` tickets, and the unsold ones are the creator's.
  */
 export type DrawRule =
   | ({ type: 'prize_tier' } & PrizeTier)
@@ -83,7 +92,9 @@ export type DrawRule =
   | { type: 'fixed_date' }
   | { type: 'admission_key'; publicKey: Hex }
   | ({ type: 'document' } & DocumentReference)
-  | ({ type: 'previous_beacon' } & PreviousBeacon);
+  | ({ type: 'previous_beacon' } & PreviousBeacon)
+  | { type: 'asset'; asset: number }
+  | { type: 'fixed_odds' };
 
 /** The beacon that decides a draw, if the chain `chainId` published it before a relaunch. */
 export interface PreviousBeacon {
@@ -91,6 +102,8 @@ export interface PreviousBeacon {
   /** Its height and its group are those of that chain. */
   beacon: Beacon;
 }
+
+export const PREVIOUS_BEACON = defineRecord<PreviousBeacon>({ chainId: HASH, beacon: BEACON });
 
 const DRAW_RULE = defineVariant<DrawRule>({
   prize_tier: defineRecord<PrizeTier>({
@@ -103,7 +116,9 @@ const DRAW_RULE = defineVariant<DrawRule>({
   fixed_date: null,
   admission_key: defineWrapper('publicKey', ED25519_PUBLIC_KEY),
   document: DOCUMENT_REFERENCE,
-  previous_beacon: defineRecord<PreviousBeacon>({ chainId: HASH, beacon: BEACON }),
+  previous_beacon: PREVIOUS_BEACON,
+  asset: defineWrapper('asset', U32),
+  fixed_odds: null,
 });
 
 export const DRAW_RULES = defineList(DRAW_RULE, MAX_RULE_COUNT);

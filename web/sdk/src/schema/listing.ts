@@ -3,6 +3,8 @@
 import { FormatError } from '../errors.js';
 import {
   type Codec,
+  defineInteger,
+  defineOmittable,
   defineOptional,
   defineRecord,
   defineVariant,
@@ -12,15 +14,27 @@ import {
   U64,
 } from './codec.js';
 
-/** The terms on which an item is for sale. This SDK cannot create or buy such a listing. */
+/** The share of a price that a marketplace receives. */
+export interface Commission {
+  recipient: number;
+  /** Millionths of the price, at least 1. */
+  sharePpm: number;
+}
+
+export const COMMISSION = defineRecord<Commission>({
+  recipient: U32,
+  sharePpm: defineInteger(1, 1_000_000),
+});
+
+/** The terms on which an item is for sale. */
 export interface Listing {
   /** Asset of the price, the royalty and the commission. The coin is 0. */
   asset: number;
   /** In the asset's smallest units. It includes the royalty and the commission. */
   price: bigint;
   /** Time from which nobody can buy. */
-  expiryTimeMs: number | null;
-  commission: { recipient: number; sharePpm: number } | null;
+  expiryTimeMs?: number | null;
+  commission?: Commission | null;
 }
 
 /** The fields of an item that state whether it is for sale. At most one is set. */
@@ -34,11 +48,11 @@ export interface AskingPrice {
 type EncodedPrice =
   { type: 'unlisted' } | { type: 'coins'; price: bigint } | { type: 'listing'; listing: Listing };
 
-const LISTING = defineRecord<Listing>({
+export const LISTING = defineRecord<Listing>({
   asset: U32,
   price: U64,
-  expiryTimeMs: defineOptional(U53),
-  commission: defineOptional(defineRecord({ recipient: U32, sharePpm: U32 })),
+  expiryTimeMs: defineOmittable(U53),
+  commission: defineOmittable(COMMISSION),
 });
 const JSON_FIELDS = defineRecord({ price: defineOptional(U64), listing: defineOptional(LISTING) });
 

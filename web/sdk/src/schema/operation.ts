@@ -33,6 +33,7 @@ import {
 import { COLLECTION_TERMS, type CollectionTerms, MAX_MINT_COUNT } from './collection.js';
 import { DRAW_RULES, DRAW_TERMS, type DrawRule, type DrawTerms, TICKET_COUNT } from './draw.js';
 import { NAME } from './ledger.js';
+import { isMarketOperation, MARKET_OPERATION, type MarketOperation } from './market-operation.js';
 
 /** A 253-byte DNS name, a colon and a port. */
 export const ADDRESS = defineString(259);
@@ -110,7 +111,10 @@ export const EVIDENCE = defineRecord<Evidence>({
 });
 
 /** The effect that a transaction requests. A purchase with `total` fails at any other cost. */
-export type Operation =
+export type Operation = PlainOperation | MarketOperation;
+
+/** An operation whose amounts are coins. */
+type PlainOperation =
   | { type: 'create_account'; publicKey: Hex; amount: bigint }
   | { type: 'transfer'; recipient: number; amount: bigint }
   | { type: 'mint_item'; name: string }
@@ -135,12 +139,10 @@ export type Operation =
 
 /** In the encoding, each optional field of an operation makes another variant. */
 type EncodedOperation =
-  | Operation
+  | PlainOperation
+  | { type: 'market'; operation: MarketOperation }
   | { type: 'create_draw_with_rules'; terms: DrawTerms; rules: DrawRule[] }
   | { type: 'buy_tickets_with_total'; draw: number; ticketCount: number; total: bigint };
-
-/** The SDK has no codec for market operations. */
-const MARKET_OPERATION_INDEX = 22;
 
 const OPERATION_CODECS: VariantCodecs<EncodedOperation> = {
   create_account: defineRecord({ publicKey: ED25519_PUBLIC_KEY, amount: U64 }),
@@ -176,24 +178,36 @@ const OPERATION_CODECS: VariantCodecs<EncodedOperation> = {
     },
   },
   buy_tickets_with_total: defineRecord({ draw: U53, ticketCount: TICKET_COUNT, total: U64 }),
+  market: {
+    ...defineWrapper('operation', MARKET_OPERATION),
+    write: ({ operation }, output) => MARKET_OPERATION.write(operation, output),
+  },
   withdraw_income: defineRecord({ validator: U32 }),
 };
-const ENCODED_OPERATION = defineVariant<EncodedOperation>(OPERATION_CODECS, [
-  MARKET_OPERATION_INDEX,
-]);
+const ENCODED_OPERATION = defineVariant<EncodedOperation>(OPERATION_CODECS);
 
 export const OPERATION = mapCodec(ENCODED_OPERATION, mergeVariants, selectVariant);
 
 function mergeVariants(encoded: EncodedOperation): Operation {
+  if (encoded.type === 'market') return encoded.operation;
   if (encoded.type === 'buy_tickets_with_total') return { ...encoded, type: 'buy_tickets' };
   if (encoded.type !== 'create_draw_with_rules') return encoded;
   return { type: 'create_draw', ...encoded.terms, rules: encoded.rules };
 }
 
 function selectVariant(operation: Operation): EncodedOperation {
+  if (isMarketOperation(operation)) return { type: 'market', operation };
   if (operation.type === 'buy_tickets' && operation.total !== undefined) {
     return { ...operation, type: 'buy_tickets_with_total', total: operation.total };
   }
   if (operation.type !== 'create_draw' || operation.rules === undefined) return operation;
   return { type: 'create_draw_with_rules', terms: operation, rules: operation.rules };
+}
+
+/** Returns the key that `operation` gives to an account. */
+export function getAssignedKey(operation: {
+  type: Operation['type'];
+  publicKey?: Hex;
+}): Hex | undefined {
+  return operation.type === 'create_grant' ? undefined : operation.publicKey;
 }

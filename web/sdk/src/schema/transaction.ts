@@ -63,12 +63,19 @@ const PRECONDITION = defineVariant<Precondition>({
   recovery: defineRecord({ account: U32, version: U64 }),
 });
 
+/** The grant under which a transaction is signed, instead of with its sender's key. */
+export interface ScopedKey {
+  grant: number;
+  publicKey: Hex;
+}
+
 /** An optional part of a transaction. A body has each at most once, in this order. Only old ones have the first. */
 export type TransactionExtension =
   | { type: 'listing_sequence'; sequence: number }
   | { type: 'memo'; text: string }
   | ({ type: 'group' } & AtomicGroup)
-  | { type: 'preconditions'; preconditions: Precondition[] };
+  | { type: 'preconditions'; preconditions: Precondition[] }
+  | ({ type: 'scoped_key' } & ScopedKey);
 
 const EXTENSION = defineVariant<TransactionExtension>({
   listing_sequence: defineWrapper('sequence', U53),
@@ -82,6 +89,7 @@ const EXTENSION = defineVariant<TransactionExtension>({
     'preconditions',
     defineList(PRECONDITION, MAX_PRECONDITION_COUNT, 1),
   ),
+  scoped_key: defineRecord<ScopedKey>({ grant: U32, publicKey: ED25519_PUBLIC_KEY }),
 });
 
 /** The part of a transaction that its ID and signature cover. */
@@ -122,7 +130,7 @@ const FORMAT_2_BODY = defineRecord({
   salt: U53,
   maxFee: U64,
   operation: OPERATION,
-  extensions: defineList(EXTENSION, 4),
+  extensions: defineList(EXTENSION, 5),
 });
 const MAX_FEE_FIELD = defineRecord({ maxFee: defineOptional(U64) });
 

@@ -54,7 +54,7 @@ export function createBody(
 ): TransactionBody {
   const { height, roundIntervalMs } = context;
   const { sender, operation, group } = packPlan(plan);
-  checkPlan(plan, group !== undefined);
+  checkPlan(plan, group !== undefined, options.channel !== undefined);
   const extensions: TransactionExtension[] = [];
   if (options.memo !== undefined)
     extensions.push({ type: 'memo', text: checkArgument('memo', MEMO, options.memo) });
@@ -64,6 +64,7 @@ export function createBody(
   const [missingKey] = listMissingPreconditions(plan.steps, group !== undefined, preconditions);
   if (missingKey) throw createMissingVersionError(missingKey);
   if (preconditions.length > 0) extensions.push({ type: 'preconditions', preconditions });
+  if (plan.scopedKey) extensions.push({ type: 'scoped_key', ...plan.scopedKey });
   const expiry = options.expiry ?? height + getExpiryDistance(roundIntervalMs, options.validForMs);
   const body = { sender, expiry, salt: options.salt ?? generateSalt(), operation, extensions };
   // The quote encodes the body, which validates each field.

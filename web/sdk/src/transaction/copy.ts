@@ -24,7 +24,10 @@ const FIELD_KEYS = Object.keys({
   rules: 0, salt: 0, sender: 0, sequence: 0, signature: 0, signerIndex: 0, sizeBytes: 0, surcharge: 0,
   startHeight: 0, supplyCap: 0, term: 0, text: 0, ticketCap: 0, ticketCount: 0, ticketPrice: 0,
   total: 0, type: 0, uri: 0, validator: 0, view: 0, voteKey: 0, winnerCount: 0,
-  channel: 0, number: 0, preconditions: 0, versions: 0, version: 0,
+  channel: 0, number: 0, preconditions: 0, versions: 0, version: 0, asset: 0, budgets: 0,
+  commission: 0, counterparties: 0, decimals: 0, expiryTimeMs: 0, grant: 0, kind: 0, minStock: 0,
+  offer: 0, outcomeIndex: 0, outcomes: 0, permissions: 0, prize: 0, proceeds: 0, quantity: 0,
+  sharePpm: 0, table: 0, target: 0, weight: 0,
 } satisfies Record<FieldKey, 0>);
 
 /**

@@ -1,11 +1,24 @@
 /** The net effect of a transaction on one account. */
 
+import { dividePrice, findListing } from '../sale.js';
 import type { Hex } from '../schema/codec.js';
-import { computeShare } from '../schema/collection.js';
 import type { Account, Item } from '../schema/ledger.js';
+import type { Operation } from '../schema/operation.js';
 import type { BodyDescription } from './group.js';
 import { isReference, type Reference } from './references.js';
-import { describeId, type FinalBlock, type Records, Simulation } from './simulation.js';
+import type { FinalBlock, Records } from './simulated-state.js';
+import { describeId, Simulation } from './simulation.js';
+
+const COMMITMENTS: Operation['type'][] = [
+  'mint_asset',
+  'create_table',
+  'close_table',
+  'create_offer',
+  'cancel_offer',
+  'create_grant',
+  'revoke_grant',
+  'revoke_all_grants',
+];
 
 /** The `count` items that the step at the index `createdBy` mints. */
 export interface Mint extends Reference {
@@ -16,7 +29,9 @@ export interface Mint extends Reference {
 export interface AccountEffect {
   /** Change of the balance, after royalties. */
   coins: bigint;
-  /** The royalties that are deducted from the account's sales. */
+  /** The same for each other asset whose balance changes. */
+  assets: { asset: number | Reference; amount: bigint }[];
+  /** The royalties that are deducted from the account's sales in coins. */
   royalty: bigint;
   /** The existing items that it owns only before, and only after. */
   givenItems: number[];
@@ -29,8 +44,23 @@ export interface AccountEffect {
   receivedMints: Mint[];
   /** Its purchases, in the order of the steps. */
   tickets: { draw: number | Reference; ticketCount: number }[];
-  /** The items that a step lists, and that it owns afterwards. `proceeds` is what a later sale pays it. */
-  listings: { item: number | Reference; price: bigint; proceeds: bigint }[];
+  /** The plays whose prizes it receives. */
+  plays: { table: number | Reference; count: number }[];
+  /**
+   * The items that a step lists, and that it owns afterwards. `proceeds` is what a later sale pays it.
+   * Without `asset`, both amounts are coins.
+   */
+  listings: {
+    item: number | Reference;
+    asset?: number | Reference;
+    price: bigint;
+    proceeds: bigint;
+  }[];
+  /**
+   * The indices of its steps that mint units, or create or end a table, an offer or a grant. They commit
+   * it to more than the other fields show, so a signer must read them.
+   */
+  commitments: number[];
   /** The items that it keeps, and that are no longer for sale. */
   unlistedItems: number[];
   /** Its key afterwards, if that differs. */
@@ -51,16 +81,17 @@ export function computeEffect(
 ): AccountEffect | undefined {
   const before = structuredClone(records);
   const simulation = new Simulation(description, records, block);
-  if (simulation.findFailure(0n) || !simulation.isComplete) return undefined;
+  if (simulation.findFailure() || !simulation.isComplete) return undefined;
   const publicSales = [...simulation.publicSellerByItem]
     .flatMap(([item, seller]) => (seller === account ? [item] : []))
     .sort(compareNumbers);
-  if (publicSales.length > 0 && simulation.requesters.has(account)) return undefined;
+  if (publicSales.length > 0 && simulation.requesters.includes(account)) return undefined;
   const getBalance = (state: Records) => state.account.get(account)?.balance ?? 0n;
   const isOwned = (item: Item | undefined) =>
     item?.owner.type === 'account' && item.owner.id === account;
   const effect: AccountEffect = {
     coins: getBalance(records) - getBalance(before),
+    assets: compareHoldings(before, records, account),
     royalty: simulation.royaltyBySeller.get(account) ?? 0n,
     givenItems: [],
     receivedItems: simulation.returnedPrizes.flatMap(({ item, creator }) =>
@@ -72,7 +103,15 @@ export function computeEffect(
     tickets: simulation.purchases.flatMap(({ buyer, draw, ticketCount }) =>
       buyer === account ? [{ draw: describeId(draw), ticketCount }] : [],
     ),
+    plays: simulation.plays.flatMap(({ recipient, table, count }) =>
+      recipient === account ? [{ table: describeId(table), count }] : [],
+    ),
     listings: [],
+    commitments: description.steps.flatMap(({ operation }, index) =>
+      simulation.requesters[index] === account && COMMITMENTS.includes(operation.type)
+        ? [index]
+        : [],
+    ),
     unlistedItems: [],
     ...compareKeys(before.account.get(account), records.account.get(account)),
   };
@@ -81,7 +120,7 @@ export function computeEffect(
     left < 0 || right < 0 ? Number(left < 0) - Number(right < 0) : left - right,
   );
   for (const [id, item] of items) {
-    const [name, oldItem, { price }] = [describeId(id), before.item.get(id), item];
+    const [name, oldItem, listing] = [describeId(id), before.item.get(id), findListing(item)];
     if (isReference(name)) {
       const mint = { ...name, count: simulation.mintCountByItem.get(id) ?? 1 };
       if (isOwned(item)) effect.receivedMints.push(mint);
@@ -90,17 +129,37 @@ export function computeEffect(
       (isOwned(item) ? effect.receivedItems : effect.givenItems).push(id);
     }
     if (!isOwned(item)) continue;
-    if (price === null) {
-      const isCancelled =
-        oldItem?.price !== null || (oldItem.listing !== undefined && !item.listing);
-      if (isOwned(oldItem) && isCancelled) effect.unlistedItems.push(id);
+    if (!listing) {
+      if (oldItem && isOwned(oldItem) && findListing(oldItem)) effect.unlistedItems.push(id);
     } else if (simulation.listedItems.has(id)) {
-      const royalty = computeShare(price, simulation.getRoyaltyPpm(item, account));
-      effect.listings.push({ item: name, price, proceeds: price - royalty });
+      const { proceeds } = dividePrice(listing, simulation.getRoyaltyPpm(item, account));
+      effect.listings.push({
+        item: name,
+        ...(item.listing && { asset: describeId(listing.asset) }),
+        price: listing.price,
+        proceeds,
+      });
     }
   }
   effect.receivedItems.sort(compareNumbers);
   return effect;
+}
+
+function compareHoldings(
+  before: Records,
+  after: Records,
+  account: number,
+): AccountEffect['assets'] {
+  const getBalance = ({ holdings }: Records, asset: number) =>
+    holdings.find((holding) => holding.account === account && holding.asset === asset)?.balance ??
+    0n;
+  return after.holdings
+    .filter((holding) => holding.account === account)
+    .map(({ asset }) => ({
+      asset: describeId(asset),
+      amount: getBalance(after, asset) - getBalance(before, asset),
+    }))
+    .filter(({ amount }) => amount !== 0n);
 }
 
 function compareNumbers(left: number, right: number): number {

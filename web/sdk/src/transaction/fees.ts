@@ -5,6 +5,8 @@ import { countPrizes, filterRules } from '../draw.js';
 import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
 import type { DrawRule } from '../schema/draw.js';
+import { MAX_PRIZE_SOURCE_COUNT } from '../schema/market.js';
+import { isMarketOperation } from '../schema/market-operation.js';
 import type { Operation } from '../schema/operation.js';
 import {
   findExtension,
@@ -13,6 +15,7 @@ import {
   type TransactionBody,
 } from '../schema/transaction.js';
 import { describeBody, listSigners } from './group.js';
+import { countSettlements } from './market-form.js';
 import { isReference } from './references.js';
 
 /** The greatest distance from a block to the expiry of a transaction of format 1. */
@@ -23,8 +26,10 @@ const [MIN_DEFAULT_EXPIRY_DISTANCE, MAX_DEFAULT_EXPIRY_DISTANCE] = [12, 120];
 /** Block space is sold in units of this size. */
 const SPACE_UNIT_BYTES = 128;
 const SIGNATURE_BYTES = 64;
+/** The weights of a purchase of plays, and of the settlement of each play. */
+const [PLAY_PURCHASE_BYTES, SETTLEMENT_BYTES] = [256, 128];
 /** Sizes in the state, without names and URIs. */
-const STATE_BYTES = {
+export const STATE_BYTES = {
   account: 48,
   key: 128,
   channel: 128,
@@ -34,8 +39,18 @@ const STATE_BYTES = {
   prize: 24,
   rule: 64,
   purchase: 10,
-  holding: 24,
+  buyer: 24,
   replayEntry: 40,
+  asset: 256,
+  holding: 64,
+  listing: 24,
+  table: 512,
+  outcome: 64,
+  offer: 192,
+  grant: 256,
+  budget: 24,
+  counterparty: 4,
+  grantStatus: 128,
 };
 /** Factors by which the prices may rise before the default maximum fee is too low. */
 const PRICE_MARGINS: Prices = { spaceUnit: 4n, stateByte: 2n };
@@ -75,8 +90,14 @@ export function getMaxExpiryDistance(roundIntervalMs: number): number {
 /**
  * Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is.
  * `draws` has the existing draws of its purchases. Without it, `fee` is an upper bound.
+ * `fee` includes `meteredBytes` of records that depend on the state, and `maxFee` the most there can be.
  */
-export function quoteBody(body: TransactionBody, context: PriceContext, draws?: DrawRules): Quote {
+export function quoteBody(
+  body: TransactionBody,
+  context: PriceContext,
+  draws?: DrawRules,
+  meteredBytes = 0,
+): Quote {
   const { prices, fixedPrices } = context;
   const maxPrices = {
     spaceUnit: PRICE_MARGINS.spaceUnit * (fixedPrices ?? prices).spaceUnit,
@@ -86,16 +107,25 @@ export function quoteBody(body: TransactionBody, context: PriceContext, draws?: 
   const maxFee = computeFee(
     { ...body, maxFee: MAX_U64 },
     { ...context, height, prices: maxPrices },
+    getMaxMeteredBytes(body),
   );
-  return { fee: computeFee({ ...body, maxFee }, context, draws), maxFee, deposit: 0n };
+  return {
+    fee: computeFee({ ...body, maxFee }, context, meteredBytes, draws),
+    maxFee,
+    deposit: 0n,
+  };
 }
 
 function computeFee(
   body: TransactionBody,
   { height, roundIntervalMs, prices }: PriceContext,
+  meteredBytes: number,
   draws?: DrawRules,
 ): bigint {
-  const sizeBytes = measureTransaction(body) + measureGroupSurcharge(body);
+  const sizeBytes =
+    measureTransaction(body) +
+    measureGroupSurcharge(body) +
+    sumOverOperations(body, measureSettlement);
   const freeDistance = Math.max(
     Math.floor((getDefaultExpiryDistance(roundIntervalMs) * 5) / 4),
     FORMAT_1_EXPIRY_DISTANCE,
@@ -105,6 +135,7 @@ function computeFee(
     BigInt(Math.ceil(sizeBytes / SPACE_UNIT_BYTES)) * prices.spaceUnit +
     BigInt(
       replayBytes +
+        meteredBytes +
         measureNewChannels(body) +
         measureTickets(body, draws) +
         sumOverOperations(body, measureNewState),
@@ -166,19 +197,78 @@ function measureNewState(operation: Operation): number {
         STATE_BYTES.draw +
         measureText(name + (document?.uri ?? '')) +
         STATE_BYTES.prize * countPrizes(prizes, rules) +
+        STATE_BYTES.holding * prizes.filter(({ type }) => type === 'asset').length +
         STATE_BYTES.rule * rules.length
       );
     }
+    case 'create_asset':
+      return STATE_BYTES.asset + measureText(operation.name);
+    case 'create_table':
+      return (
+        STATE_BYTES.table +
+        measureText(operation.name) +
+        STATE_BYTES.outcome * operation.outcomes.length
+      );
+    case 'create_offer':
+      return STATE_BYTES.offer;
+    case 'create_grant':
+      return (
+        STATE_BYTES.grant +
+        STATE_BYTES.budget * operation.budgets.length +
+        STATE_BYTES.counterparty * operation.counterparties.length
+      );
     default:
       return 0;
   }
 }
 
+function measureSettlement(operation: Operation): number {
+  return (
+    (operation.type === 'play' ? PLAY_PURCHASE_BYTES : 0) +
+    SETTLEMENT_BYTES * countSettlements(operation)
+  );
+}
+
+/** Returns an upper bound on the size of the records that `body` creates only in some states. */
+export function getMaxMeteredBytes(body: TransactionBody): number {
+  const { holding, listing, item, grantStatus } = STATE_BYTES;
+  return sumOverOperations(body, (operation) => {
+    if (operation.type === 'create_draw')
+      return holding * filterRules(operation.rules ?? [], 'asset').length;
+    if (!isMarketOperation(operation)) return 0;
+    switch (operation.type) {
+      case 'mint_asset':
+      case 'transfer_asset':
+      case 'buy_tickets':
+      case 'create_table':
+        return holding;
+      case 'list_item':
+        return listing;
+      case 'buy_item':
+      case 'accept_offer':
+        // The seller, the issuer and the recipient of the commission.
+        return 3 * holding;
+      case 'play':
+        return MAX_PRIZE_SOURCE_COUNT * holding + item * operation.count;
+      case 'create_grant':
+      case 'revoke_grant':
+      case 'revoke_all_grants':
+        return grantStatus;
+      case 'create_asset':
+      case 'burn_asset':
+      case 'close_table':
+      case 'create_offer':
+      case 'cancel_offer':
+        return 0;
+    }
+  });
+}
+
 /** Returns the size of the entries that the purchases of `body` add to ticket lists. */
 function measureTickets(body: TransactionBody, draws?: DrawRules): number {
-  const { purchase, holding } = STATE_BYTES;
+  const { purchase, buyer } = STATE_BYTES;
   if (!draws)
-    return sumOverOperations(body, ({ type }) => (type === 'buy_tickets' ? purchase + holding : 0));
+    return sumOverOperations(body, ({ type }) => (type === 'buy_tickets' ? purchase + buyer : 0));
   const operations = describeBody(body).steps.map(({ operation }) => operation);
   const newRules = operations.flatMap((operation) =>
     operation.type === 'create_draw' ? (operation.rules ?? []) : [],
@@ -187,7 +277,7 @@ function measureTickets(body: TransactionBody, draws?: DrawRules): number {
     if (operation.type !== 'buy_tickets') return sum;
     const draw = isReference(operation.draw) ? undefined : draws.get(operation.draw);
     const hasLimit = (draw?.rules ?? newRules).some(({ type }) => type === 'account_limit');
-    return sum + purchase + (hasLimit ? holding : 0);
+    return sum + purchase + (hasLimit ? buyer : 0);
   }, 0);
 }
 

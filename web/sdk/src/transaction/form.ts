@@ -1,28 +1,31 @@
 /** The checks of a new transaction that need no state. Each error names its field. */
 
 import { isWeakKey } from '../crypto/ed25519.js';
-import { countPrizes, filterRules } from '../draw.js';
-import { FormatError } from '../errors.js';
+import { countPrizes, filterRules, hasFixedOdds } from '../draw.js';
+import { checkCondition, FormatError } from '../errors.js';
 import { ByteReader } from '../schema/binary.js';
 import { convertField, encodeValue, type Hex } from '../schema/codec.js';
 import { MAX_SHARE_PPM } from '../schema/collection.js';
 import { type DrawRule, type DrawTerms, MAX_WINNER_COUNT } from '../schema/draw.js';
-import { OPERATION, type Operation } from '../schema/operation.js';
-import type { RecordKind } from '../schema/proofs.js';
+import { getAssignedKey, OPERATION, type Operation } from '../schema/operation.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import { checkEncodedKeys, checkKeys } from '../unknown-keys.js';
 import { measureTransaction } from './fees.js';
 import { describeBody, type Plan, type Step } from './group.js';
+import { checkMarketOperation, checkMarketPlan } from './market-form.js';
 import { checkPreconditionForm } from './preconditions.js';
-import { isReference, listIds, packReferences } from './references.js';
+import { type IdKind, isReference, listIds, packReferences } from './references.js';
 
 const MAX_TRANSACTION_BYTES = 4096;
-const CREATED_KIND: Partial<Record<Operation['type'], RecordKind>> = {
+const CREATED_KIND: Partial<Record<Operation['type'], IdKind>> = {
   create_account: 'account',
   mint_item: 'item',
   mint_editions: 'item',
   create_draw: 'draw',
   create_collection: 'collection',
+  create_asset: 'asset',
+  create_table: 'table',
+  create_offer: 'offer',
 };
 const REGISTRY_OPERATIONS: Operation['type'][] = [
   'bond',
@@ -33,12 +36,13 @@ const REGISTRY_OPERATIONS: Operation['type'][] = [
 ];
 
 /** Fails if the transaction of `plan` could apply in no state. */
-export function checkPlan(plan: Plan, isGroup: boolean): void {
+export function checkPlan(plan: Plan, isGroup: boolean, hasChannel: boolean): void {
   for (const [index, step] of plan.steps.entries()) {
     const checkCurrentStep = () => checkStep(plan, step, index, isGroup);
     if (plan.steps.length === 1) checkCurrentStep();
     else convertField('steps', () => convertField(index, checkCurrentStep));
   }
+  checkMarketPlan(plan, hasChannel);
 }
 
 /** Fails if `body` with its signatures exceeds the size of a transaction. */
@@ -55,7 +59,7 @@ export function findFormError(body: TransactionBody): FormatError | undefined {
   // Protocol version 1 had fewer checks, and may have executed a body of format 1.
   if (body.maxFee === undefined) return undefined;
   try {
-    const { steps, signers, preconditions } = describeBody(body);
+    const { steps, signers, preconditions, scopedKey } = describeBody(body);
     checkPreconditionForm(preconditions, signers);
     // A block can include this operation, which then fails and pays its fee.
     const hasWeakAccountKey = steps.some(
@@ -65,7 +69,11 @@ export function findFormError(body: TransactionBody): FormatError | undefined {
     const cosignerKeys = signers.flatMap((signer) =>
       signer.type === 'key' ? [signer.publicKey] : [],
     );
-    checkPlan({ steps, cosignerKeys }, findExtension(body, 'group') !== undefined);
+    checkPlan(
+      { steps, cosignerKeys, scopedKey },
+      findExtension(body, 'group') !== undefined,
+      preconditions[0]?.type === 'channel',
+    );
     checkSize(body);
     return undefined;
   } catch (error) {
@@ -82,10 +90,11 @@ function checkStep(
 ): void {
   const [{ signer }, { operation }] = [step, packReferences(step.operation)];
   convertField('operation', () => checkOperation(operation));
+  convertField('operation', () => checkMarketOperation(step.operation));
   const earlierOperations = steps.slice(0, index).map((earlier) => earlier.operation);
   if (signer.type === 'key') {
     const isAssigned = earlierOperations.some(
-      (earlier) => 'publicKey' in earlier && earlier.publicKey === signer.publicKey,
+      (earlier) => getAssignedKey(earlier) === signer.publicKey,
     );
     checkCondition(
       isAssigned,
@@ -160,6 +169,11 @@ function checkDraw({ prizes, ticketCap }: DrawTerms, rules: DrawRule[]): void {
     `revenueSharePpm sums to ${totalPpm}; expected at most ${MAX_SHARE_PPM}`,
     'rules',
   );
+  checkCondition(
+    totalPpm === 0 || !hasFixedOdds(rules),
+    'a draw with fixed_odds cannot have a tier with a revenueSharePpm',
+    'rules',
+  );
   for (const [index, rule] of rules.entries()) {
     const isFirst = rules.findIndex(({ type }) => type === rule.type) === index;
     checkCondition(
@@ -193,8 +207,4 @@ function checkKey(publicKey: Hex, ...path: (string | number)[]): void {
     'expected an Ed25519 public key: a curve point of large order',
     ...path,
   );
-}
-
-function checkCondition(isValid: boolean, reason: string, ...path: (string | number)[]): void {
-  if (!isValid) throw new FormatError(reason, path);
 }

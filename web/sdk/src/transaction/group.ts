@@ -5,6 +5,7 @@ import { checkObject, convertField, type Hex } from '../schema/codec.js';
 import {
   type AtomicGroup,
   MAX_GROUP_LENGTH,
+  type ScopedKey,
   type SignerId,
   type Transaction,
   type TransactionBody,
@@ -28,6 +29,8 @@ export interface Plan {
   sponsor?: number | undefined;
   /** Keys that must sign although they request no operation. */
   cosignerKeys?: readonly Hex[];
+  /** The key that signs for the first step's account, unless that is its own. */
+  scopedKey?: ScopedKey | undefined;
 }
 
 /** Everything that a signature on a transaction authorizes. */
@@ -41,6 +44,8 @@ export interface BodyDescription {
   memo: string | undefined;
   /** The versions and channel numbers without which the transaction fails. */
   preconditions: Precondition[];
+  /** The key that signs for the sender, unless that is its own. */
+  scopedKey?: ScopedKey | undefined;
 }
 
 export function areSignersEqual(left: SignerId, right: SignerId): boolean {
@@ -104,6 +109,7 @@ export function describeBody(body: TransactionBody): BodyDescription {
     payer: payer.id,
     memo: findExtension(body, 'memo')?.text,
     preconditions: listPreconditions(body),
+    scopedKey: findExtension(body, 'scoped_key'),
   };
 }
 

@@ -43,6 +43,7 @@ export function createPlan(
       convertField(index, () => checkKeys(step, ['signer', 'operation'])),
     );
   }
+  const sender = steps[0]?.signer;
   return {
     steps: steps.map(({ signer, operation }) => {
       convertField('operation', () => checkObject(operation));
@@ -50,6 +51,7 @@ export function createPlan(
     }),
     sponsor: sponsor === undefined ? undefined : getAccount('sponsor', sponsor),
     cosignerKeys: cosigners.map((cosigner) => getPublicKey('cosigners', cosigner)),
+    scopedKey: sender instanceof Signer ? sender.scopedKey : undefined,
   };
 }
 

@@ -14,6 +14,7 @@ import {
   U53,
   U64,
 } from '../schema/codec.js';
+import { getAssignedKey } from '../schema/operation.js';
 import {
   CHANNEL,
   MAX_ACCEPTED_VERSION_COUNT,
@@ -34,8 +35,8 @@ export type ItemVersion = { item: number; version: bigint } | { item: number; ve
 /** The state that a transaction expects. In any other, it fails. */
 export interface PreconditionOptions {
   /**
-   * A listing or a cancellation needs its item's, and a group those of the items that it gives up. For
-   * a plain transfer, burn or draw, a `Client` reads the missing ones, and an offline signer assumes 0.
+   * A listing, a cancellation, an acceptance, a table and a group need those of the items that they give
+   * up. For a plain transfer, burn or draw, a `Client` reads the missing ones, and an offline signer assumes 0.
    */
   itemVersions?: readonly ItemVersion[];
   /** A `set_recovery_key` or `recover_account` needs the `recoveryVersion` of `Client.getKeyHistory`. */
@@ -61,9 +62,9 @@ const EXACT_VERSIONS = defineRecord({
   versions: defineList(U64, MAX_ACCEPTED_VERSION_COUNT, 1),
 });
 const RECOVERY_VERSION = defineRecord({ account: U32, version: U64 });
-const LISTING_OPERATIONS = ['list_item', 'cancel_listing'];
+const VERSIONED_OPERATIONS = ['list_item', 'cancel_listing', 'accept_offer', 'create_table'];
 /** A counterparty can hold a group back, so the owner must be able to revoke these too. */
-const GROUP_OPERATIONS = [...LISTING_OPERATIONS, 'transfer_item', 'burn_item', 'create_draw'];
+const GROUP_OPERATIONS = [...VERSIONED_OPERATIONS, 'transfer_item', 'burn_item', 'create_draw'];
 
 /** Returns a validated copy of the preconditions in `options`, which the caller may change later. */
 export function copyPreconditionOptions({
@@ -162,7 +163,7 @@ export function listRequiredPreconditions(
   /** The account of each assigned key, or `undefined` for a new account. */
   const keyHolders = new Map<Hex, number | undefined>();
   for (const { signer, operation } of steps) {
-    if ((isGroup ? GROUP_OPERATIONS : LISTING_OPERATIONS).includes(operation.type)) {
+    if ((isGroup ? GROUP_OPERATIONS : VERSIONED_OPERATIONS).includes(operation.type)) {
       for (const { id, kind } of listIds(operation))
         if (kind === 'item' && !isReference(id)) items.add(id);
     }
@@ -172,7 +173,8 @@ export function listRequiredPreconditions(
       account = isReference(operation.account) ? undefined : operation.account;
     if (operation.type === 'recover_account' || operation.type === 'set_recovery_key')
       accounts.add(account);
-    if ('publicKey' in operation) keyHolders.set(operation.publicKey, account);
+    const assignedKey = getAssignedKey(operation);
+    if (assignedKey !== undefined) keyHolders.set(assignedKey, account);
   }
   return [
     ...[...items].map((item) => ({ type: 'item', item }) as const),

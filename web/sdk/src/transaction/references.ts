@@ -1,6 +1,5 @@
 /** References from an operation of a group to the records that earlier ones create. */
 
-import type { Prize } from '../schema/draw.js';
 import type { Operation } from '../schema/operation.js';
 import type { RecordKind } from '../schema/proofs.js';
 
@@ -11,35 +10,41 @@ export interface Reference {
 
 type Id = number | Reference;
 
+/** A kind of record that an operation can name by a reference. */
+export type IdKind = RecordKind | 'asset' | 'table' | 'offer';
+
+/**
+ * The fields that hold IDs, at any depth. Every operation encodes its own in this order, which is that
+ * of the bits in a reference mask. The `type` of an object is the kind of its `id`.
+ */
 const KIND_BY_FIELD = {
-  item: 'item',
+  offer: 'offer',
+  table: 'table',
   draw: 'draw',
   collection: 'collection',
+  item: 'item',
+  target: 'nested',
+  id: 'variant',
+  asset: 'asset',
   recipient: 'account',
   account: 'account',
+  commission: 'nested',
+  outcomes: 'nested',
+  prize: 'nested',
+  prizes: 'nested',
+  rules: 'nested',
 } as const;
+const ID_FIELDS = Object.entries(KIND_BY_FIELD);
 
-/** The fields that hold IDs, in the order of their bits in a reference mask. */
-const ID_FIELDS: Partial<Record<Operation['type'], (keyof typeof KIND_BY_FIELD)[]>> = {
-  transfer: ['recipient'],
-  transfer_item: ['item', 'recipient'],
-  list_item: ['item'],
-  cancel_listing: ['item'],
-  buy_item: ['item'],
-  burn_item: ['item'],
-  buy_tickets: ['draw'],
-  cancel_draw: ['draw'],
-  recover_account: ['account'],
-  mint_editions: ['collection', 'recipient'],
-};
-
-type AllowReferences<T> = {
-  [Field in keyof T]: Field extends keyof typeof KIND_BY_FIELD
-    ? Id
-    : Field extends 'prizes'
-      ? (Prize | { type: 'item'; id: Id })[]
-      : T[Field];
-};
+type AllowReferences<T> = T extends number
+  ? Id
+  : T extends (infer Element)[]
+    ? AllowReferences<Element>[]
+    : {
+        [Field in keyof T]: Field extends keyof typeof KIND_BY_FIELD
+          ? AllowReferences<T[Field]>
+          : T[Field];
+      };
 
 /** An operation in which a {@link Reference} may replace any ID. */
 export type StepOperation = AllowReferences<Operation>;
@@ -50,20 +55,24 @@ const REFERENCE_MASK_BITS = 32;
 /** Returns a copy of `operation` in which `convertId` has replaced each ID. */
 function mapIds(
   operation: StepOperation,
-  convertId: (id: Id, kind: RecordKind, position: number) => Id,
+  convertId: (id: Id, kind: IdKind, position: number) => Id,
 ): StepOperation {
   let position = 0;
-  if (operation.type === 'create_draw' && Array.isArray(operation.prizes)) {
-    const prizes = operation.prizes.map((prize) =>
-      prize.type === 'item' ? { ...prize, id: convertId(prize.id, 'item', position++) } : prize,
-    );
-    return { ...operation, prizes };
-  }
-  const copy: Record<string, unknown> = { ...operation };
-  for (const field of ID_FIELDS[operation.type] ?? []) {
-    copy[field] = convertId(copy[field] as Id, KIND_BY_FIELD[field], position++);
-  }
-  return copy as StepOperation;
+  const mapValue = (value: unknown): unknown => {
+    if (Array.isArray(value)) return value.map(mapValue);
+    if (typeof value !== 'object' || value === null) return value;
+    const copy: Record<string, unknown> = { ...value };
+    for (const [field, kind] of ID_FIELDS) {
+      const child = copy[field];
+      if (child === undefined) continue;
+      copy[field] =
+        kind === 'nested'
+          ? mapValue(child)
+          : convertId(child as Id, kind === 'variant' ? (copy.type as IdKind) : kind, position++);
+    }
+    return copy;
+  };
+  return mapValue(operation) as StepOperation;
 }
 
 export function isReference(id: unknown): id is Reference {
@@ -71,8 +80,8 @@ export function isReference(id: unknown): id is Reference {
 }
 
 /** Returns the IDs and references in `operation`, in the order of their bits. */
-export function listIds(operation: StepOperation): { id: Id; kind: RecordKind }[] {
-  const ids: { id: Id; kind: RecordKind }[] = [];
+export function listIds(operation: StepOperation): { id: Id; kind: IdKind }[] {
+  const ids: { id: Id; kind: IdKind }[] = [];
   mapIds(operation, (id, kind) => ids.push({ id, kind }));
   return ids;
 }

@@ -2,12 +2,12 @@
 
 import type { Hex } from '../schema/codec.js';
 import type { ChainParameters } from '../schema/genesis.js';
-import type { TransactionBody } from '../schema/transaction.js';
+import { findExtension, type ScopedKey, type TransactionBody } from '../schema/transaction.js';
 import { getCloseToleranceMs } from './close-times.js';
 import { getMaxExpiryDistance, type PriceContext, quoteBody } from './fees.js';
 import { type BodyDescription, formatSigner, listSigners } from './group.js';
 import { isReference } from './references.js';
-import type { Records } from './simulation.js';
+import type { Records } from './simulated-state.js';
 
 /** Why nodes would refuse a transaction. `code` is that of the HTTP API. */
 export interface PredictedRefusal {
@@ -23,7 +23,7 @@ export type KeyCheck = (signerIndex: number, publicKey: Hex) => boolean;
 export function findRefusal(
   body: TransactionBody,
   records: Records,
-  context: PriceContext,
+  context: PriceContext & { timestampMs: number },
   checkKey: KeyCheck,
 ): PredictedRefusal | undefined {
   const createRefusal = (code: PredictedRefusal['code'], message: string) => ({
@@ -31,13 +31,23 @@ export function findRefusal(
     message,
     operationIndex: null,
   });
+  const scopedKey = findExtension(body, 'scoped_key');
   for (const [index, signer] of listSigners(body).entries()) {
     const { publicKey } = (signer.type === 'key' ? signer : records.account.get(signer.id)) ?? {};
     const name = formatSigner(signer);
     if (publicKey === undefined) return createRefusal('unknown_sender', `${name} does not exist`);
-    if (!checkKey(index, publicKey)) {
+    if (!checkKey(index, index === 0 && scopedKey ? scopedKey.publicKey : publicKey)) {
       return createRefusal('invalid_signature', `the signature is not that of ${name}`);
     }
+  }
+  if (
+    scopedKey &&
+    !isGrantValid(records, body.sender, scopedKey, context.timestampMs + context.roundIntervalMs)
+  ) {
+    return createRefusal(
+      'invalid_signature',
+      `grant ${scopedKey.grant} has ended, or is not one of account ${body.sender} for the key ${scopedKey.publicKey}`,
+    );
   }
   const maxExpiry = context.height + 1 + getMaxExpiryDistance(context.roundIntervalMs);
   if (body.expiry > maxExpiry) {
@@ -47,6 +57,16 @@ export function findRefusal(
   const { fee } = quoteBody(body, context, records.draw);
   if (body.maxFee === undefined || body.maxFee >= fee) return undefined;
   return createRefusal('fee_too_low', `maxFee ${body.maxFee} is below the fee ${fee}`);
+}
+
+function isGrantValid(records: Records, sender: number, key: ScopedKey, timeMs: number): boolean {
+  const grant = records.grant.get(key.grant);
+  return (
+    grant?.account === sender &&
+    grant.terms.publicKey === key.publicKey &&
+    timeMs < grant.terms.expiryTimeMs &&
+    key.grant >= (records.grantStatus.get(sender)?.minGrant ?? 0)
+  );
 }
 
 /** Finds a purchase that no node accepts at `timeMs`. A node keeps half the tolerance for forwarding it. */

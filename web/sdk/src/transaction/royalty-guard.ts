@@ -1,4 +1,4 @@
-/** Detection of a group that exchanges an item for coins without its royalty. */
+/** Detection of a group that exchanges an item for any asset without its royalty. */
 
 /** An account, and the collection to which its sale pays a royalty, if any. */
 export interface Sale {
@@ -9,13 +9,12 @@ export interface Sale {
 export class RoyaltyGuard {
   /** The accounts that gave or sold an item with a royalty. */
   readonly #sellers = new Set<number>();
-  /** The recipients of transfers of coins. */
+  /** The recipients of transfers and mints of any asset. */
   readonly #payees = new Set<number>();
-  readonly #listedItems = new Set<number>();
-  /** The item prizes of new draws. */
+  /** The item prizes of new draws and tables. */
   readonly #prizes: Sale[] = [];
-  /** The creators of new draws with a coin prize. */
-  readonly #coinPrizeCreators = new Set<number>();
+  /** The creators of new draws and tables with an amount as a prize. */
+  readonly #amountPrizeCreators = new Set<number>();
   /** The items that left their owners on the group's own terms. */
   readonly #privateSales: Sale[] = [];
   readonly #payments: Sale[] = [];
@@ -23,11 +22,11 @@ export class RoyaltyGuard {
   recordTransfer(recipient: number, amount: bigint): void {
     if (amount === 0n) return;
     this.#payees.add(recipient);
-    this.#payments.push({ seller: recipient, collection: undefined });
+    this.recordPayment(recipient);
   }
 
-  recordListing(item: number): void {
-    this.#listedItems.add(item);
+  hasPayment(account: number): boolean {
+    return this.#payments.some(({ seller }) => seller === account);
   }
 
   recordGift(sale: Sale): void {
@@ -35,32 +34,36 @@ export class RoyaltyGuard {
     this.#privateSales.push(sale);
   }
 
-  recordPurchase(sale: Sale, buyer: number, item: number, price: bigint): void {
+  recordPurchase(sale: Sale, buyer: number, price: bigint, isPrivate: boolean): void {
     if (sale.collection !== undefined) this.#sellers.add(sale.seller);
     if (buyer === sale.seller) return;
-    if (this.#listedItems.has(item)) this.#privateSales.push(sale);
+    if (isPrivate) this.#privateSales.push(sale);
     if (price > 0n) this.#payments.push(sale);
   }
 
-  recordRoyalty({ collection }: Sale, issuer: number, buyer: number, price: bigint): void {
-    if (collection !== undefined && issuer !== buyer && price > 0n)
-      this.#payments.push({ seller: issuer, collection: undefined });
+  /** Records the royalty or the commission of a sale. */
+  recordShare(recipient: number, buyer: number, price: bigint): void {
+    if (recipient !== buyer && price > 0n) this.recordPayment(recipient);
   }
 
-  recordCoinPrize(creator: number): void {
-    this.#coinPrizeCreators.add(creator);
+  recordPayment(recipient: number): void {
+    this.#payments.push({ seller: recipient, collection: undefined });
+  }
+
+  recordAmountPrize(creator: number): void {
+    this.#amountPrizeCreators.add(creator);
   }
 
   recordPrize(sale: Sale): void {
     this.#prizes.push(sale);
   }
 
-  recordTickets(creator: number, buyer: number, cost: bigint): void {
-    if (buyer === creator) return;
+  /** Records that `payer` buys tickets or plays of `creator`, whose prizes go to `recipient`. */
+  recordEntry(creator: number, payer: number, recipient: number, cost: bigint): void {
+    this.recordShare(creator, payer, cost);
+    if (recipient === creator) return;
     this.#privateSales.push(...this.#prizes.filter(({ seller }) => seller === creator));
-    if (this.#coinPrizeCreators.has(creator))
-      this.#payments.push({ seller: buyer, collection: undefined });
-    if (cost > 0n) this.#payments.push({ seller: creator, collection: undefined });
+    if (this.#amountPrizeCreators.has(creator)) this.recordPayment(recipient);
   }
 
   /** Returns an account whose steps so far avoid a royalty. */

@@ -7,7 +7,9 @@ import { WalletError } from '../errors.js';
 import { checkArgument, convertField, encodeValue, type Hex, U32, U64 } from '../schema/codec.js';
 import type { Operation } from '../schema/operation.js';
 import {
+  findExtension,
   MISSING_SIGNATURE,
+  type ScopedKey,
   type SignerId,
   type Transaction,
   type TransactionBody,
@@ -28,17 +30,20 @@ import { PRECONDITION_OPTION_KEYS } from './preconditions.js';
 
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
 
-/** Signs for one account. `Wallet.createSigner` returns one. */
+/** Signs for one account. `Wallet.createSigner` and `Wallet.createScopedSigner` return one. */
 export class Signer {
   readonly account: number;
   readonly publicKey: Hex;
+  /** Present if it signs under a grant, and not with the account's own key. */
+  readonly scopedKey: Readonly<ScopedKey> | undefined;
   readonly #id: SignerId;
   readonly #key: SigningKey;
 
-  constructor(account: number, key: SigningKey) {
+  constructor(account: number, key: SigningKey, grant?: number) {
     this.account = checkArgument('account', U32, account);
     this.#id = { type: 'account', id: account };
     this.publicKey = key.publicKey;
+    this.scopedKey = grant === undefined ? undefined : { grant, publicKey: key.publicKey };
     this.#key = key;
   }
 
@@ -46,7 +51,8 @@ export class Signer {
    * Returns a copy of `transaction` with this account's signature, which authorizes each of its
    * steps and any fee. Check another party's transaction with `describeBody` first.
    */
-  signTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
+  async signTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
+    this.#checkScope(transaction.body);
     return addSignature(chainId, transaction, this.#id, this.#key);
   }
 
@@ -80,6 +86,7 @@ export class Signer {
   /** Signs `body`, whose sender must be this account. */
   signBody(chainId: Hex, body: TransactionBody): Transaction {
     checkBodyKeys(body);
+    this.#checkScope(body);
     recordListings(chainId, body, this.#id);
     const signature = this.#key.signMessageSync(createMessage(chainId, body, 0));
     return { ...createUnsignedTransaction(copyData(body)), signature };
@@ -98,12 +105,24 @@ export class Signer {
       memo: true,
       ...PRECONDITION_OPTION_KEYS,
     });
-    const plan = { steps: [{ signer: this.#id, operation: copyData(operation) }] };
+    const plan = {
+      steps: [{ signer: this.#id, operation: copyData(operation) }],
+      scopedKey: this.scopedKey,
+    };
     const itemVersions = addOwnListings(chainId, options);
     return this.signBody(
       chainId,
       createBody(plan, OFFLINE_CONTEXT, { ...options, expiry, itemVersions }),
     );
+  }
+
+  /** Fails if `body` needs this account's signature under another grant, or under none. */
+  #checkScope(body: TransactionBody): void {
+    const required = body.sender === this.account ? findExtension(body, 'scoped_key') : undefined;
+    if (required?.grant === this.scopedKey?.grant) return;
+    const formatKey = (key?: ScopedKey) => (key ? `the key of grant ${key.grant}` : 'its own key');
+    const message = `account ${this.account} must sign the transaction with ${formatKey(required)}, not ${formatKey(this.scopedKey)}`;
+    throw new WalletError('not_a_signer', message);
   }
 }
 

@@ -1,49 +1,47 @@
 /**
  * Predicts the failure of a transaction from copies of the records that it names. It misses those
- * that depend on a buyer's earlier tickets, on validators or on the limits of a block.
+ * that depend on a buyer's earlier tickets, on a table's reservations, on validators or on the limits of
+ * a block.
  */
 
-import { computeEscrow, filterRules, isDrawActive } from '../draw.js';
+import { filterRules, getDrawAsset, isDrawActive, listEscrows } from '../draw.js';
 import { formatCount } from '../plural.js';
-import type { StateStatement } from '../schema/chain.js';
-import { type Collection, computeShare } from '../schema/collection.js';
 import type { Hex } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import {
-  type Account,
   BURNED_ITEM,
-  type Channel,
   type Item,
-  type KeyHistory,
   MAX_KEY_CHANGE_COUNT,
   MAX_RECOVERY_COUNT,
 } from '../schema/ledger.js';
+import { COIN } from '../schema/market.js';
+import { isMarketOperation } from '../schema/market-operation.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
-import type { RecordKind } from '../schema/proofs.js';
 import type { Precondition } from '../schema/transaction.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
+import { applyMarketOperation, useGrant } from './market-simulation.js';
 import { listMissingPreconditions } from './preconditions.js';
 import { type Reference, resolveReferences } from './references.js';
-import { RoyaltyGuard, type Sale } from './royalty-guard.js';
+import {
+  checkPayment,
+  type FinalBlock,
+  type Records,
+  Rejection,
+  setPrice,
+  SimulatedState,
+} from './simulated-state.js';
 
 const RECOVERY_MARKER = '00'.repeat(8);
 
-interface RecordByKind {
-  account: Account;
-  item: Item;
-  draw: Draw;
-  collection: Collection;
-  channels: Channel[];
-  keyHistory: KeyHistory;
+/** The fee before the first step, and the terms on which each step pays for its metered bytes. */
+export interface FeeTerms {
+  fee: bigint;
+  maxFee: bigint;
+  stateBytePrice: bigint;
 }
 
-/** Records by ID. A simulation changes them, and treats an absent one as nonexistent. */
-export type Records = { [Kind in keyof RecordByKind]: Map<number, RecordByKind[Kind]> };
-
-export type FinalBlock = Pick<StateStatement, 'height' | 'timestampMs'> & {
-  confirmedTimeMs: number;
-};
+const NO_FEE: FeeTerms = { fee: 0n, maxFee: 0n, stateBytePrice: 0n };
 
 type OperationOf<Type> = Extract<Operation, { type: Type }>;
 
@@ -65,45 +63,31 @@ export function describeId(id: number): number | Reference {
   return id < 0 ? { createdBy: -1 - id } : id;
 }
 
-class Rejection extends Error {
-  constructor(
-    readonly code: Failure,
-    message: string,
-  ) {
-    super(message);
-  }
-}
-
-export class Simulation {
+export class Simulation extends SimulatedState {
   /** Whether {@link findFailure} has applied every step. */
   isComplete = false;
-  /** The accounts that request a step. */
-  readonly requesters = new Set<number>();
-  readonly royaltyBySeller = new Map<number, bigint>();
-  /** The items that a step lists. */
-  readonly listedItems = new Set<number>();
-  /** The current owner of each item that a step buys before any lists it. No signature binds this seller. */
-  readonly publicSellerByItem = new Map<number, number>();
+  /** The account that requests each step. */
+  readonly requesters: number[] = [];
   /** The number of items that each new item record represents. */
   readonly mintCountByItem = new Map<number, number>();
   /** The prizes that a cancellation returns. The transaction does not name their records. */
   readonly returnedPrizes: { item: number; creator: number }[] = [];
   readonly purchases: { buyer: number; draw: number; ticketCount: number }[] = [];
   readonly #accountByAssignedKey = new Map<Hex, number>();
-  readonly #royaltyGuard = new RoyaltyGuard();
 
-  /** `block` is the newest final one. */
   constructor(
     private readonly description: BodyDescription,
-    private readonly records: Records,
-    private readonly block: FinalBlock,
-  ) {}
+    records: Records,
+    block: FinalBlock,
+  ) {
+    super(records, block);
+  }
 
   /** Charges `fee` and applies the steps, until one fails. */
-  findFailure(fee: bigint): SimulatedFailure | undefined {
+  findFailure({ fee, maxFee, stateBytePrice } = NO_FEE): SimulatedFailure | undefined {
     let operationIndex: number | null = null;
     try {
-      this.#debitCoins(this.description.payer, fee, 'insufficient_fee');
+      this.#debitFee(fee, 'insufficient_fee');
       this.#checkPreconditions();
       for (const [index, step] of this.description.steps.entries()) {
         operationIndex = index;
@@ -112,9 +96,16 @@ export class Simulation {
             ? this.#accountByAssignedKey.get(step.signer.publicKey)
             : step.signer.id;
         if (signer === undefined) return undefined;
-        this.requesters.add(signer);
+        this.requesters.push(signer);
         const operation = resolveReferences(step.operation, getNewId);
+        const [{ scopedKey }, paidBytes] = [this.description, this.meteredBytes];
+        if (scopedKey) useGrant(this, scopedKey.grant, operation);
         if (!this.#applyOperation(signer, operation, getNewId(index))) return undefined;
+        const meteredFee = stateBytePrice * BigInt(this.meteredBytes - paidBytes);
+        fee += meteredFee;
+        if (fee > maxFee)
+          throw new Rejection('fee_below_price', `maxFee ${maxFee} is below the fee ${fee}`);
+        this.#debitFee(meteredFee, 'budget_exceeded');
         this.#checkRoyalties();
       }
       this.isComplete = true;
@@ -123,6 +114,21 @@ export class Simulation {
       if (!(error instanceof Rejection)) throw error;
       return { code: error.code, message: error.message, operationIndex };
     }
+  }
+
+  #debitFee(amount: bigint, budgetCode: Failure): void {
+    const {
+      payer,
+      scopedKey,
+      signers: [sender],
+    } = this.description;
+    this.debitAsset(payer, COIN, amount, 'insufficient_fee');
+    if (scopedKey && sender?.type === 'account' && sender.id === payer)
+      this.debitBudget(
+        scopedKey.grant,
+        { kind: { type: 'spending', asset: COIN }, amount },
+        budgetCode,
+      );
   }
 
   #checkPreconditions(): void {
@@ -151,12 +157,12 @@ export class Simulation {
 
   #checkPrecondition(precondition: Precondition): void {
     if (precondition.type === 'item') {
-      if (precondition.versions.includes(this.#getItem(precondition.item).version)) return;
+      if (precondition.versions.includes(this.getItem(precondition.item).version)) return;
       const message = `item ${precondition.item} has been listed, withdrawn or moved since the transaction was made`;
       throw new Rejection('version_conflict', message);
     }
     const { account } = precondition;
-    this.#getRecord('account', account);
+    this.getRecord('account', account);
     if (precondition.type === 'recovery') {
       if (precondition.version === this.records.keyHistory.get(account)?.recoveryVersion) return;
       const message = `the recovery key of account ${account} has been used or set since the transaction was made`;
@@ -174,11 +180,15 @@ export class Simulation {
 
   /** Returns `false` if the effect depends on the validators. A record that it creates gets `newId`. */
   #applyOperation(signer: number, operation: Operation, newId: number): boolean {
-    const account = this.#getRecord('account', signer);
+    const account = this.getRecord('account', signer);
+    if (operation.type !== 'buy_tickets' && isMarketOperation(operation)) {
+      applyMarketOperation(this, signer, operation, newId);
+      return true;
+    }
     switch (operation.type) {
       case 'create_account': {
         const { publicKey, amount } = operation;
-        this.#debitCoins(signer, amount);
+        this.debitAsset(signer, COIN, amount);
         this.records.account.set(newId, { publicKey, balance: amount, keyChange: null });
         this.#accountByAssignedKey.set(publicKey, newId);
         break;
@@ -193,28 +203,24 @@ export class Simulation {
         this.#changeKey(signer, operation);
         break;
       case 'transfer':
-        this.#getRecord('account', operation.recipient);
-        this.#debitCoins(signer, operation.amount);
-        this.#royaltyGuard.recordTransfer(operation.recipient, operation.amount);
-        this.#creditCoins(operation.recipient, operation.amount);
+        this.transferAsset(signer, operation.recipient, COIN, operation.amount);
         break;
       case 'transfer_item': {
-        const item = this.#getOwnedItem(signer, operation.item);
-        this.#royaltyGuard.recordGift(this.#describeSale(item, signer));
-        this.#moveItem(item, operation.recipient);
-        this.#getRecord('account', operation.recipient);
+        const item = this.getOwnedItem(signer, operation.item);
+        this.royaltyGuard.recordGift(this.describeSale(item, signer));
+        this.moveItem(item, { type: 'account', id: operation.recipient });
+        this.getRecord('account', operation.recipient);
         break;
       }
       case 'list_item':
-        this.#royaltyGuard.recordListing(operation.item);
         this.listedItems.add(operation.item);
-        setPrice(this.#getOwnedItem(signer, operation.item), operation.price);
+        setPrice(this.getOwnedItem(signer, operation.item), operation.price);
         break;
       case 'cancel_listing':
-        setPrice(this.#getOwnedItem(signer, operation.item), null);
+        setPrice(this.getOwnedItem(signer, operation.item), null);
         break;
       case 'burn_item':
-        this.#getOwnedItem(signer, operation.item).owner = { type: 'burned' };
+        this.getOwnedItem(signer, operation.item).owner = { type: 'burned' };
         break;
       case 'buy_item':
         this.#buyItem(signer, operation);
@@ -252,7 +258,7 @@ export class Simulation {
   }
 
   #changeKey(id: number, { type, publicKey }: OperationOf<'change_key' | 'recover_account'>): void {
-    const account = this.#getRecord('account', id);
+    const account = this.getRecord('account', id);
     if (publicKey !== account.publicKey) {
       const history = this.records.keyHistory.get(id) ?? { recoveryVersion: 0n, replacedKeys: [] };
       const prefixes = history.replacedKeys
@@ -286,47 +292,44 @@ export class Simulation {
   }
 
   #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>): void {
-    const item = this.#getItem(id);
-    if (item.price === null || item.owner.type !== 'account') {
-      throw new Rejection('item_not_listed', `item ${id} is not for sale`);
+    const item = this.getItem(id);
+    if (item.price === null) {
+      const reason = item.listing
+        ? 'has a listing with terms, so buy_item must name its asset'
+        : 'is not for sale';
+      throw new Rejection('item_not_listed', `item ${id} ${reason}`);
     }
     if (item.price !== price)
       throw new Rejection(
         'price_mismatch',
         `item ${id} costs ${formatCount(item.price, 'coin')}, not the price of ${price}`,
       );
-    const seller = item.owner.id;
-    if (!this.listedItems.has(id)) this.publicSellerByItem.set(id, seller);
-    const royalty = computeShare(price, this.getRoyaltyPpm(item, seller));
-    const sale = this.#describeSale(item, seller);
-    this.#royaltyGuard.recordPurchase(sale, buyer, id, price);
-    this.#royaltyGuard.recordRoyalty(sale, item.issuer, buyer, price);
-    this.#moveItem(item, buyer);
-    this.#debitCoins(buyer, price);
-    this.#creditCoins(item.issuer, royalty);
-    this.royaltyBySeller.set(seller, (this.royaltyBySeller.get(seller) ?? 0n) + royalty);
-    this.#creditCoins(seller, price - royalty);
+    this.buyListing(id, buyer, { asset: COIN, price });
   }
 
   #createDraw(creator: number, operation: OperationOf<'create_draw'>, id: number): void {
     const { closeTimeMs, prizes, rules = [] } = operation;
-    if (closeTimeMs <= this.block.timestampMs) {
+    if (closeTimeMs <= this.nextTimestampMs) {
       throw new Rejection(
         'close_time_passed',
         `closeTimeMs is ${closeTimeMs}; the chain's time is ${this.block.timestampMs}`,
       );
     }
     for (const prize of prizes) {
-      if (prize.type === 'coins') continue;
-      const item = this.#getOwnedItem(creator, prize.id);
-      this.#royaltyGuard.recordPrize(this.#describeSale(item, creator));
-      item.owner = { type: 'draw', id };
-      setPrice(item, null);
+      if (prize.type === 'item') this.escrowItem(creator, prize.id, { type: 'draw', id });
+      if (prize.type === 'asset') this.getRecord('asset', prize.asset);
     }
-    const escrow = computeEscrow(prizes, rules);
-    if (escrow > 0n || filterRules(rules, 'prize_tier').some((tier) => tier.revenueSharePpm > 0))
-      this.#royaltyGuard.recordCoinPrize(creator);
-    this.#debitCoins(creator, escrow);
+    for (const { asset } of filterRules(rules, 'asset')) {
+      this.getRecord('asset', asset);
+      this.openHolding(creator, asset);
+    }
+    const escrows = listEscrows(prizes, rules);
+    if (
+      escrows.length > 0 ||
+      filterRules(rules, 'prize_tier').some((tier) => tier.revenueSharePpm > 0)
+    )
+      this.royaltyGuard.recordAmountPrize(creator);
+    for (const { asset, amount } of escrows) this.debitAsset(creator, asset, amount);
     this.records.draw.set(id, {
       creator,
       terms: operation,
@@ -342,8 +345,10 @@ export class Simulation {
     });
   }
 
-  #buyTickets(buyer: number, { draw: id, ticketCount, total }: OperationOf<'buy_tickets'>): void {
-    const draw = this.#getRecord('draw', id);
+  #buyTickets(buyer: number, operation: OperationOf<'buy_tickets'>): void {
+    const { draw: id, ticketCount, total } = operation;
+    const asset = isMarketOperation(operation) ? operation.asset : COIN;
+    const draw = this.getRecord('draw', id);
     const remainingCount = draw.terms.ticketCap - draw.ticketCount;
     if (remainingCount > 0) this.#checkSale(id, draw);
     if (ticketCount > remainingCount) {
@@ -353,12 +358,11 @@ export class Simulation {
       );
     }
     const cost = draw.terms.ticketPrice * BigInt(ticketCount);
-    if (total !== undefined && total !== cost) {
-      throw new Rejection(
-        'price_mismatch',
-        `the price of ${formatCount(ticketCount, 'ticket')} of draw ${id} is ${formatCount(cost, 'coin')}, not the total of ${total}`,
-      );
-    }
+    checkPayment(
+      `the price of ${formatCount(ticketCount, 'ticket')} of draw ${id}`,
+      [asset, total ?? cost],
+      [getDrawAsset(draw.rules), cost],
+    );
     const [admission] = filterRules(draw.rules, 'admission_key');
     if (admission && !this.#isCosigner(admission.publicKey)) {
       throw new Rejection(
@@ -376,22 +380,24 @@ export class Simulation {
         `draw ${id} sells an account at most ${formatCount(limit.ticketCount, 'ticket')}`,
       );
     }
-    this.#debitCoins(buyer, cost);
+    this.debitAsset(buyer, asset, cost);
+    this.openHolding(buyer, asset);
     draw.ticketCount += ticketCount;
     this.purchases.push({ buyer, draw: id, ticketCount });
-    this.#royaltyGuard.recordTickets(draw.creator, buyer, cost);
+    this.royaltyGuard.recordEntry(draw.creator, buyer, buyer, cost);
   }
 
   #cancelDraw(signer: number, id: number): void {
-    const draw = this.#getRecord('draw', id);
+    const draw = this.getRecord('draw', id);
     if (draw.creator !== signer)
       throw new Rejection('not_draw_creator', `account ${signer} did not create draw ${id}`);
     this.#checkSale(id, draw);
     if (draw.ticketCount > 0)
       throw new Rejection('draw_has_tickets', `draw ${id} has sold tickets`);
-    this.#creditCoins(signer, computeEscrow(draw.terms.prizes, draw.rules));
+    for (const { asset, amount } of listEscrows(draw.terms.prizes, draw.rules))
+      this.creditAsset(signer, asset, amount);
     for (const prize of draw.terms.prizes) {
-      if (prize.type === 'coins') continue;
+      if (prize.type !== 'item') continue;
       const item = this.records.item.get(prize.id);
       if (item) item.owner = { type: 'account', id: signer };
       else this.returnedPrizes.push({ item: prize.id, creator: signer });
@@ -403,21 +409,9 @@ export class Simulation {
     { collection: id, count, recipient }: OperationOf<'mint_editions'>,
     newId: number,
   ): void {
-    const collection = this.#getRecord('collection', id);
-    if (collection.issuer !== signer) {
-      throw new Rejection(
-        'not_collection_issuer',
-        `account ${signer} is not the issuer of collection ${id}`,
-      );
-    }
-    const remainingCount = collection.terms.supplyCap - collection.mintedCount;
-    if (count > remainingCount) {
-      throw new Rejection(
-        'supply_cap_exceeded',
-        `collection ${id} can mint ${formatCount(remainingCount, 'more item')}, not the count of ${count}`,
-      );
-    }
-    this.#getRecord('account', recipient);
+    const collection = this.getRecord('collection', id);
+    this.checkIssuance(signer, { kind: 'collection', id }, BigInt(count));
+    this.getRecord('account', recipient);
     const edition = { collection: id, serial: collection.mintedCount };
     this.#mintItems(newId, count, recipient, { issuer: signer, edition });
     collection.mintedCount += count;
@@ -434,7 +428,7 @@ export class Simulation {
   }
 
   #checkRecoveryKey(id: number): void {
-    const key = this.#getRecord('account', id).keyChange?.recoveryKey;
+    const key = this.getRecord('account', id).keyChange?.recoveryKey;
     if (key && this.#isCosigner(key)) return;
     const message = key
       ? `account ${id} needs its recovery key ${key} as a cosigner`
@@ -443,7 +437,7 @@ export class Simulation {
   }
 
   #checkRoyalties(): void {
-    const seller = this.#royaltyGuard.findBypassingSeller();
+    const seller = this.royaltyGuard.findBypassingSeller();
     if (seller === undefined) return;
     const message = `account ${seller} gives an item with a royalty and receives another payment; use list_item and buy_item`;
     throw new Rejection('royalty_bypassed', message);
@@ -454,59 +448,4 @@ export class Simulation {
       areSignersEqual(signer, { type: 'key', publicKey }),
     );
   }
-
-  #getRecord<Kind extends RecordKind>(kind: Kind, id: number): RecordByKind[Kind] {
-    const record = this.records[kind].get(id);
-    if (record) return record;
-    throw new Rejection(`unknown_${kind}`, `${kind} ${id} does not exist`);
-  }
-
-  #getItem(id: number): Item {
-    const item = this.#getRecord('item', id);
-    if (item.owner.type !== 'burned') return item;
-    throw new Rejection('unknown_item', `item ${id} is burned`);
-  }
-
-  #getOwnedItem(owner: number, id: number): Item {
-    const item = this.#getItem(id);
-    if (item.owner.type === 'account' && item.owner.id === owner) return item;
-    throw new Rejection('not_item_owner', `account ${owner} does not own item ${id}`);
-  }
-
-  getRoyaltyPpm({ edition, issuer }: Item, seller: number): number {
-    return edition && issuer !== seller
-      ? this.#getRecord('collection', edition.collection).terms.royaltyPpm
-      : 0;
-  }
-
-  #describeSale(item: Item, seller: number): Sale {
-    const hasRoyalty = this.getRoyaltyPpm(item, seller) > 0;
-    return { seller, collection: hasRoyalty ? item.edition?.collection : undefined };
-  }
-
-  #moveItem(item: Item, recipient: number): void {
-    item.owner = { type: 'account', id: recipient };
-    setPrice(item, null);
-  }
-
-  #debitCoins(id: number, amount: bigint, code: Failure = 'insufficient_balance'): void {
-    const account = this.#getRecord('account', id);
-    if (account.balance < amount)
-      throw new Rejection(
-        code,
-        `account ${id} needs ${formatCount(amount, 'coin')}, and has ${account.balance} left`,
-      );
-    account.balance -= amount;
-  }
-
-  /** A seller or an issuer that the transaction does not name is absent, and spends nothing in it. */
-  #creditCoins(id: number, amount: bigint): void {
-    const account = this.records.account.get(id);
-    if (account) account.balance += amount;
-  }
-}
-
-function setPrice(item: Item, price: bigint | null): void {
-  item.price = price;
-  delete item.listing;
 }

@@ -1,6 +1,6 @@
 /** One account's tickets and result in a finished draw. */
 
-import { listAwardedPrizes } from '../draw.js';
+import { countSampledTickets, listAwardedPrizes } from '../draw.js';
 import { requireField, VerificationError } from '../errors.js';
 import {
   type Draw,
@@ -62,7 +62,7 @@ export function verifyAccountPurchases(
     }
   }
   const winningTickets = listWinners(draw).flatMap((winner) =>
-    winner.account === account ? winner.ticket : [],
+    winner.account === account && winner.ticket < draw.ticketCount ? winner.ticket : [],
   );
   const isComplete = leaves.length === root.leafCount;
   if (coversTickets(purchases, winningTickets)) return { purchases, isComplete };
@@ -79,7 +79,12 @@ export function verifyAccountResult(
   const { drawId, account, draw, beacon, purchases } = inputs;
   const [winners, awardedPrizes] = [listWinners(draw), listAwardedPrizes(draw, draw.ticketCount)];
   const steps = beacon
-    ? shuffleTickets(beacon.randomness, drawId, draw.ticketCount, awardedPrizes.length).steps
+    ? shuffleTickets(
+        beacon.randomness,
+        drawId,
+        countSampledTickets(draw, draw.ticketCount),
+        awardedPrizes.length,
+      ).steps
     : [];
   if (
     steps.length !== winners.length ||
@@ -90,8 +95,9 @@ export function verifyAccountResult(
       `the winning tickets of draw ${drawId} differ from the recomputed ones`,
     );
   }
+  // With fixed odds, the creator's unsold tickets return prizes, and win none.
   const prizes = winners.flatMap(({ ticket, account: winner }, prizeIndex) =>
-    winner === account
+    winner === account && ticket < draw.ticketCount
       ? [{ prizeIndex, ticket, prize: requireField(awardedPrizes[prizeIndex], 'prize') }]
       : [],
   );

@@ -2,7 +2,7 @@
 
 import { hashParts } from '../crypto/hash.js';
 import { type Sample, Sampler } from '../crypto/sampler.js';
-import { filterRules, listAwardedPrizes } from '../draw.js';
+import { countSampledTickets, filterRules, listAwardedPrizes } from '../draw.js';
 import { requireField, VerificationError } from '../errors.js';
 import type { CertifiedState } from '../schema/chain.js';
 import { encodeValue, type Hex, U53 } from '../schema/codec.js';
@@ -25,7 +25,7 @@ export interface VerifiedWinner extends Winner {
   movedByPrize: number | null;
   /** The ticket that this prize's swap moves from position `i` to `position`. */
   displacedTicket: number;
-  /** The purchase that holds the ticket. */
+  /** The purchase that holds the ticket. With fixed odds, the unsold tickets are a last one by the creator. */
   purchase: NumberedPurchase;
 }
 
@@ -121,11 +121,22 @@ export function selectWinners(
   drawId: number,
   tickets: TicketList,
   prizeCount: number,
+  unsold: Purchase = { buyer: 0, ticketCount: 0 },
 ): { seed: Hex; winners: Omit<VerifiedWinner, 'prize'>[] } {
-  const { seed, steps } = shuffleTickets(randomness, drawId, tickets.ticketCount, prizeCount);
+  const { seed, steps } = shuffleTickets(
+    randomness,
+    drawId,
+    tickets.ticketCount + unsold.ticketCount,
+    prizeCount,
+  );
+  const unsoldPurchase = {
+    ...unsold,
+    purchaseIndex: tickets.purchaseCount,
+    firstTicket: tickets.ticketCount,
+  };
   const winners = steps.map(
     ({ sample, position, element: ticket, movedByStep, displacedElement }) => {
-      const purchase = tickets.findPurchase(ticket);
+      const purchase = ticket < tickets.ticketCount ? tickets.findPurchase(ticket) : unsoldPurchase;
       const swap = { position, movedByPrize: movedByStep, displacedTicket: displacedElement };
       return { ticket, account: purchase.buyer, sample, ...swap, purchase };
     },
@@ -140,7 +151,10 @@ export function verifyWinners<
   const { drawId, draw, tickets, beacon } = inputs;
   checkHeight(getBeaconHeight(drawId, draw), beacon.height);
   const prizes = listAwardedPrizes(draw, tickets.ticketCount);
-  const result = selectWinners(beacon.randomness, drawId, tickets, prizes.length);
+  const result = selectWinners(beacon.randomness, drawId, tickets, prizes.length, {
+    buyer: draw.creator,
+    ticketCount: countSampledTickets(draw, tickets.ticketCount) - tickets.ticketCount,
+  });
   if (draw.status.type === 'settled' && !areWinnersEqual(draw.status.winners, result.winners)) {
     const message = `the settled winners of draw ${drawId} differ from the recomputed winners`;
     throw new VerificationError('winners_mismatch', message);

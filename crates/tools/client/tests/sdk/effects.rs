@@ -20,7 +20,7 @@ pub struct Case {
     pub transaction: Transaction,
     pub receipt: Receipt,
     pub before: Ledger,
-    after: Ledger,
+    pub after: Ledger,
 }
 
 /// Returns the consecutive cases of one chain.
@@ -29,7 +29,7 @@ pub fn generate_cases(seed: u64) -> impl Iterator<Item = Case> {
 }
 
 /// Returns the case of each body of `generator`, or `None` for a no-op.
-fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Option<Case>> {
+pub fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Option<Case>> {
     let parameters = Parameters { state_byte_price: Amount(1), ..build_parameters() };
     let mut fixture = Fixture::create_funded(parameters);
     std::iter::repeat_with(move || {

@@ -7,6 +7,7 @@ use dervanta_types::encoding::encode;
 use dervanta_types::*;
 use serde_json::{Value, json};
 
+use super::market;
 use crate::effects::{Case, depends_on_earlier_tickets, generate_cases, get_failure};
 
 /// The file has this many cases of each failure, and of each operation in each role.
@@ -15,7 +16,8 @@ const CASES_PER_FEATURE: usize = 2;
 /// Returns one line of JSON for each case that adds to the coverage.
 pub fn format_cases() -> String {
     let (mut counts, mut text) = (HashMap::<_, usize>::new(), String::new());
-    for case in (0..8).flat_map(|seed| generate_cases(seed).take(600)) {
+    let plain_cases = (0..8).flat_map(|seed| generate_cases(seed).take(600));
+    for case in plain_cases.chain(market::generate_market_cases()) {
         if case.receipt.outcome == Outcome::Failed(Failure::AccountLimitExceeded)
             && depends_on_earlier_tickets(&case.before, &case.transaction.body)
         {
@@ -44,6 +46,9 @@ fn list_features(case: &Case) -> Vec<String> {
     let failure =
         get_failure(&case.receipt).map(|(failure, _)| format!("{failure:?} {has_reference}"));
     let mut features = Vec::from_iter(failure);
+    if case.transaction.body.uses_market() {
+ return market::list_features(case);
+ }
     for account in iter_accounts(case) {
         let is_changed = case.observe_change(account) != AccountChange::default();
         let coverage = case.list_coverage(account).into_iter();
@@ -76,12 +81,15 @@ fn describe_case(case: &Case) -> Value {
             records.insert(format!("accounts/{id}/key-history"), json!(record));
         }
     }
-    let changes =
-        iter_accounts(case).map(|id| (id.to_string(), describe_change(case.observe_change(id))));
+    records.extend(market::list_records(case));
+    let changes = iter_accounts(case).map(|id| (id.to_string(), describe_change(case, id)));
     let LedgerSummary { height, prices, .. } = case.before.get_summary();
     json!({
         "transaction": hex::encode(encode(&case.transaction)),
+        "operation": body.operation.uses_market().then_some(&body.operation),
         "height": height,
+        "grant_count": RootKind::GRANTS.find_root(&case.before.list_roots()).leaf_count,
+        "fee": case.receipt.fee,
         "prices": [prices.space_unit, prices.state_byte],
         "records": records,
         "failure": get_failure(&case.receipt),
@@ -89,18 +97,27 @@ fn describe_case(case: &Case) -> Value {
     })
 }
 
-fn describe_change(change: AccountChange) -> Value {
+fn describe_change(case: &Case, account: AccountId) -> Value {
+    let change = case.observe_change(account);
     let format_record = |record: &EffectRecord| match record {
         EffectRecord::Existing(index) => index.to_string(),
         EffectRecord::Created { step_index, count } => format!("{count} of step {step_index}"),
     };
-    let listings = change.listings.iter().map(|(item, price)| (format_record(item), price));
+    let get_old_price = |record| {
+        let EffectRecord::Existing(index) = record else { return None };
+        case.before.get_item(ItemId(index)).filter(|item| item.owner == Owner::Account(account))?.price
+    };
+    let listings = (change.listings.iter())
+        .filter(|&&(item, price)| price != get_old_price(item))
+        .map(|(item, price)| (format_record(item), price));
     let mut tickets = Vec::from_iter(
         change.tickets.iter().map(|(draw, count)| format!("{count} in {}", format_record(draw))),
     );
     tickets.sort();
     let mut fields = json!({
         "coins": change.coins.to_string(),
+        "assets": market::observe_holdings(case, account),
+        "plays": Vec::from_iter(case.after.iter_pending_plays().filter(|play| play.recipient == account).map(|play| play.count)),
         "given": Vec::from_iter(change.given_items.iter().map(format_record)),
         "received": Vec::from_iter(change.received_items.iter().map(format_record)),
         "listings": BTreeMap::from_iter(listings),

@@ -3,6 +3,7 @@
 //! `DERVANTA_UPDATE_VECTORS=1 cargo test -p dervanta-client vectors` rewrites the file.
 
 mod ledger;
+mod market;
 mod marketplace;
 mod primitives;
 mod proofs;

@@ -1,0 +1,90 @@
+/** The fields for an asset, an amount of it, an expiry and a commission, with their readers. */
+
+import { type Client, COIN, type Commission, type Hex, parseUnits } from '@dervanta/sdk';
+
+import { getAsset } from '../chain/assets.js';
+import { formatCount } from '../text/format.js';
+import { parseInteger } from '../text/parse.js';
+import { Field } from './form.js';
+import {
+  hasValue,
+  MAX_U32,
+  readAddress,
+  readAmount,
+  readCount,
+  readShare,
+  readText,
+} from './form-values.js';
+
+const ASSET_LABEL = 'Asset number';
+export const DURATION_LABEL = 'Duration in hours';
+const HOUR_MS = 3_600_000;
+const MAX_DURATION_HOURS = 365 * 24;
+
+export function AssetField({ defaultValue }: { defaultValue?: string }) {
+  return (
+    <Field
+      label={ASSET_LABEL}
+      hint="Optional. Its units replace the coins."
+      defaultValue={defaultValue}
+      isNumeric
+    />
+  );
+}
+
+/** An empty field is the coin. */
+export function readAsset(values: FormData, label = ASSET_LABEL): number {
+  return hasValue(values, label) ? readCount(values, label, 0, MAX_U32) : COIN;
+}
+
+/** Returns a decimal amount of `asset` in its smallest units. It fails instead of rounding. */
+export async function readUnits(values: FormData, label: string, asset: number): Promise<bigint> {
+  return readDecimal(values, label, asset === COIN ? 0 : (await getAsset(asset)).terms.decimals);
+}
+
+export function readDecimal(values: FormData, label: string, decimals: number): bigint {
+  if (decimals === 0) return readAmount(values, label);
+  const text = readText(values, label).normalize('NFKC');
+  // Many keyboards offer a comma as the decimal separator.
+  if (/^[^.,]*,[^.,]*$/.test(text))
+    throw new Error(`${label} is ambiguous. Omit the comma, or use a decimal point.`);
+  try {
+    return parseUnits(
+      text.replace(/^[^.]+/, (digits) => String(parseInteger(digits) ?? digits)),
+      decimals,
+    );
+  } catch (cause) {
+    throw new Error(
+      `${label} must be a number with at most ${formatCount(decimals, 'decimal')}, and below 2^64 base units.`,
+      { cause },
+    );
+  }
+}
+
+export async function readExpiry(values: FormData, client: Client): Promise<number> {
+  return (
+    HOUR_MS * readCount(values, DURATION_LABEL, 1, MAX_DURATION_HOURS) +
+    (await client.getChainTimeMs())
+  );
+}
+
+export function CommissionFields() {
+  return (
+    <>
+      <Field
+        label="Commission address"
+        hint="Optional: a marketplace that gets a share of the price."
+      />
+      <Field label="Commission in percent" />
+    </>
+  );
+}
+
+export function readCommission(values: FormData, chainId: Hex): Commission | null {
+  const sharePpm = readShare(values, 'Commission in percent');
+  if (sharePpm > 0)
+    return { recipient: readAddress(values, 'Commission address', chainId), sharePpm };
+  if (hasValue(values, 'Commission address'))
+    throw new Error('Commission in percent must be above 0.');
+  return null;
+}

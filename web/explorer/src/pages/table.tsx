@@ -1,0 +1,264 @@
+import {
+  buildPlay,
+  computeTableOdds,
+  countUnsoldPlays,
+  MAX_PLAY_COUNT,
+  type PlayId,
+  type PrizeTable,
+  type TableStock,
+  type Verified,
+  type WithId,
+} from '@dervanta/sdk';
+import { useLocation } from 'preact-iso/router';
+
+import { useQuery } from '../chain/use-query.js';
+import { Field } from '../components/form.js';
+import { readCount } from '../components/form-values.js';
+import { VerifiedItem } from '../components/item.js';
+import { Fact, Page, Section, Tabs } from '../components/layout.js';
+import { PagedView } from '../components/paged-view.js';
+import { PlayResult, renderPlayRow, TablePrizeLabel } from '../components/plays.js';
+import { QueryView } from '../components/query-view.js';
+import { Badge, Notice } from '../components/status.js';
+import { IndexLink, Name } from '../components/values.js';
+import { useExplorer } from '../context.js';
+import { formatIdentifier, formatNumber, formatProbability } from '../text/format.js';
+import { formatAmount } from '../text/market.js';
+import {
+  ActionForm,
+  ActionSection,
+  RequestForm,
+  type TransactionRequest,
+} from '../wallet/action-form.js';
+
+/** A table is `closing` for only one block, so that status has no tab. */
+const STATUS_TABS = ['open', 'closed'] as const;
+
+export function TablesPage() {
+  const { client, player } = useExplorer();
+  const { query } = useLocation();
+  const status = STATUS_TABS.find((tab) => tab === query.status) ?? 'open';
+  const tabs = STATUS_TABS.map((tab) => ({
+    label: formatIdentifier(tab),
+    href: `/tables?status=${tab}`,
+    isCurrent: tab === status,
+  }));
+  return (
+    <Page
+      title="Boxes"
+      subtitle="Each box or card is a play of a prize table. The first beacon after your payment decides it."
+      actions={
+        player && (
+          <a class="button primary" href="/tables/new">
+            Create a table
+          </a>
+        )
+      }
+    >
+      <Section
+        title="Prize tables"
+        trust="reported"
+        action={<Tabs label="Status" tabs={tabs} />}
+        isPlain
+      >
+        <PagedView
+          listKey={status}
+          openList={(options) => client.unverified.listPrizeTables({ ...options, status })}
+          renderEntry={renderTableTile}
+          layout="tiles"
+          emptyText={`No prize table is ${status}.`}
+        />
+      </Section>
+    </Page>
+  );
+}
+
+function renderTableTile(table: WithId<PrizeTable>) {
+  const { id, creator, terms, status } = table;
+  const isSoldOut = status === 'open' && countUnsoldPlays(table) === 0;
+  return (
+    <li key={id}>
+      <a class="card tile" href={`/table/${id}`}>
+        <div class="stack narrow">
+          <p class="row spread small">
+            <span class="muted">
+              Table {formatNumber(id)} by account {formatNumber(creator)}
+            </span>
+            <Badge tone="neutral">{isSoldOut ? 'Sold out' : formatIdentifier(terms.kind)}</Badge>
+          </p>
+          <Name name={terms.name} />
+          <p class="small">{formatAmount(terms.asset, terms.price)}</p>
+        </div>
+      </a>
+    </li>
+  );
+}
+
+export function PlayPage(id: PlayId) {
+  return (
+    <Page title="Play">
+      <PlayResult title="Result" {...id} />
+    </Page>
+  );
+}
+
+export function TablePage({ index }: { index: number }) {
+  const { client, player } = useExplorer();
+  const query = useQuery((signal) => client.getPrizeTable(index, { signal }), [index], 'live');
+  const title = `Prize table ${formatNumber(index)}`;
+  const header = query.status === 'ready' && {
+    heading: <Name name={query.value.value.terms.name} />,
+    subtitle: title,
+  };
+  return (
+    <Page title={title} {...header}>
+      <QueryView query={query}>
+        {({ height, value: table, value: { terms, creator, status } }) => (
+          <div class="columns">
+            <div class="stack wide">
+              <Section title="Odds" trust="verified">
+                <TableOdds height={height} value={table} />
+              </Section>
+              <Section title="Terms" trust="verified">
+                <dl class="facts">
+                  <Fact label="Price">{formatAmount(terms.asset, terms.price)}</Fact>
+                  <Fact label="Plays sold">
+                    {formatNumber(table.settledCount + table.pendingCount)}
+                  </Fact>
+                  <Fact label="Creator">
+                    <IndexLink kind="address" index={creator} />
+                  </Fact>
+                </dl>
+                {status === 'open' && creator === player?.account.value && (
+                  <ActionForm
+                    submitLabel="Close the table"
+                    isPrimary={false}
+                    createOperation={() => ({ type: 'close_table', table: index })}
+                  />
+                )}
+              </Section>
+            </div>
+            <div class="stack wide">
+              <PlayForm index={index} height={height} value={table} />
+              <LatestResult table={index} />
+              <Section title="Recent plays" trust="reported">
+                <PagedView
+                  listKey={String(index)}
+                  openList={(options) => client.unverified.listTablePlays(index, options)}
+                  renderEntry={renderPlayRow}
+                  layout="entries"
+                  emptyText="Nobody has played yet."
+                />
+              </Section>
+            </div>
+          </div>
+        )}
+      </QueryView>
+    </Page>
+  );
+}
+
+/** The odds of one play. A table that does not exist yet has no `height`. */
+export function TableOdds({ height, value: table }: { height?: number; value: TableStock }) {
+  const isSeries = table.terms.kind === 'series';
+  return (
+    <>
+      <ul class="entries">
+        {computeTableOdds(table).map(({ prize, count, totalCount }) => (
+          <li>
+            <div class="stack narrow">
+              <p>
+                <TablePrizeLabel prize={prize} />
+              </p>
+              {prize.type === 'item' && <VerifiedItem id={prize.id} />}
+            </div>
+            <div class="statement-amount">
+              <strong>{formatProbability(count && count / totalCount)}</strong>
+              <p class="muted small">
+                {formatNumber(count)} of {formatNumber(totalCount)}
+                {isSeries && ' left'}
+              </p>
+            </div>
+          </li>
+        ))}
+      </ul>
+      <p class="muted small">
+        {height !== undefined && (
+          <>
+            As of <IndexLink kind="block" index={height} />.{' '}
+          </>
+        )}
+        {isSeries
+          ? 'Each play takes one of the remaining outcomes, so the odds change.'
+          : 'These odds never change.'}
+      </p>
+    </>
+  );
+}
+
+function PlayForm({ index, height, value: table }: Verified<PrizeTable> & { index: number }) {
+  const maxCount = Math.min(countUnsoldPlays(table), MAX_PLAY_COUNT);
+  if (maxCount === 0)
+    return (
+      <Notice
+        tone="neutral"
+        title={`The table is ${table.status === 'open' ? 'sold out' : 'closed'}`}
+      />
+    );
+
+  function createRequest(values: FormData, signer: number): TransactionRequest {
+    const operation = buildPlay(
+      index,
+      table,
+      signer,
+      readCount(values, 'Number of plays', 1, maxCount),
+    );
+    return {
+      createSteps: () => [{ signer, operation }],
+      details: (
+        <>
+          <TableOdds height={height} value={table} />
+          {operation.minStock && (
+            <p class="small">
+              If an earlier block has paid one of the rarest prizes meanwhile, you pay only the fee.
+            </p>
+          )}
+        </>
+      ),
+    };
+  }
+  return (
+    <ActionSection title="Play">
+      <RequestForm submitLabel="Play" createRequest={createRequest}>
+        <Field
+          label="Number of plays"
+          hint={`${formatAmount(table.terms.asset, table.terms.price)} each`}
+          defaultValue="1"
+          isNumeric
+        />
+      </RequestForm>
+    </ActionSection>
+  );
+}
+
+/** The result of this browser's last purchase from `table`. */
+function LatestResult({ table }: { table: number }) {
+  const { player } = useExplorer();
+  const { outcome } =
+    player?.outbox.submissions.value.findLast(
+      ({
+        transaction: {
+          body: { sender, operation },
+        },
+      }) =>
+        sender === player.account.value && operation.type === 'play' && operation.table === table,
+    ) ?? {};
+  if (outcome?.status !== 'applied' || outcome.created.type !== 'plays') return null;
+  return (
+    <PlayResult
+      title="Your last result"
+      height={outcome.height}
+      playIndex={outcome.created.playIndex}
+    />
+  );
+}
