@@ -43,6 +43,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [prize-tables](prize-tables.md): A shuffle that proves one play alone, and a settlement that cannot fail.
 - [market-clients](market-clients.md): Three sources for a play's proof, offers by proceeds, and effects as lower bounds.
 - [scoped-keys](scoped-keys.md): Budgets from signed amounts, revocation, and a queue for each grant.
+- [web-market](web-market.md): Prechecks of market operations in TypeScript, and keys from passkeys.
 
 ## Overload, chosen victims and latency
 

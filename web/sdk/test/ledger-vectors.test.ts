@@ -80,14 +80,15 @@ function createReader(ledgerCase: LedgerCase): Reader {
   } as unknown as Reader;
 }
 
-/** Returns `effect` in the form of the vectors, which have only the plain prices that differ. */
+/** Returns `effect` in the form of the vectors, which have only the listings that differ. */
 function describeEffect(effect: AccountEffect, findOwnItem: (id: unknown) => Item | undefined) {
   const listings = [
-    ...effect.listings.map(
-      ({ item, asset, price }) => [item, asset === undefined ? price : null] as const,
-    ),
+    ...effect.listings
+      .filter(({ item, asset, price }) => asset === undefined && findOwnItem(item)?.price !== price)
+      .map(({ item, price }) => [item, price] as const),
     ...effect.unlistedItems.map((item) => [item, null] as const),
-  ].filter(([item, price]) => (findOwnItem(item)?.price ?? null) !== price);
+  ];
+  const marketListings = effect.listings.filter(({ asset }) => asset !== undefined);
   const formatRecord = (id: number | { createdBy: number; count?: number }) =>
     typeof id === 'number' ? String(id) : `${id.count ?? 1} of step ${id.createdBy}`;
   return {
@@ -100,6 +101,9 @@ function describeEffect(effect: AccountEffect, findOwnItem: (id: unknown) => Ite
     received: [...effect.receivedItems, ...effect.receivedMints].map(formatRecord),
     listings: Object.fromEntries(
       listings.map(([item, price]) => [formatRecord(item), price?.toString() ?? null]),
+    ),
+    market_listings: Object.fromEntries(
+      marketListings.map(({ item, price }) => [formatRecord(item), String(price)]),
     ),
     tickets: effect.tickets
       .map(({ draw, ticketCount }) => `${ticketCount} in ${formatRecord(draw)}`)

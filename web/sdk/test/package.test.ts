@@ -53,24 +53,6 @@ test('runs the draw example', async () => {
   );
 });
 
-test('delivers the prize of each loot box, and sells none beyond the supply', async () => {
-  const countPayments = async () => {
-    const [statement] = await client.getStatements([seller.account]);
-    return statement?.rows.filter(({ cause }) => cause === 'transfer').length;
-  };
-  const output = await runPackedExample('open-loot-box.js');
-  const boxes = [
-    ...output.matchAll(/Account (\d) paid at height (\d+), and gets: (\w+), item (\d+)/g),
-  ];
-  for (const [, account, height, rarity, item] of boxes) {
-    expect(output).toContain(`Beacon ${Number(height) + 1} gives account ${account}: ${rarity}`);
-    const { value } = await vi.waitFor(() => client.getItem(Number(item)), 60_000);
-    expect(value.owner).toEqual({ type: 'account', id: Number(account) });
-  }
-  expect(output).toContain('no box is for sale');
-  expect([boxes.length, await countPayments()]).toEqual([2, 2]);
-});
-
 /** Runs the game through proxies, and kills it once a node holds only the first 300 rewards. */
 async function runGameUntilMidPayout(): Promise<string> {
   let [output, isKillScheduled] = ['', false];
@@ -134,6 +116,9 @@ test(
     console.log(`${firstOutput}SIGKILL\n${output}`);
     expect(output).toContain('selected 501 winners');
     expect(output).toContain('refunded 100 tickets');
+    expect(output).toContain('1000 verified boxes');
+    // The price of each box, and one commission.
+    expect(output).toContain('earned 2500.30 gems');
     // Each reward and each prize in coins has a row, and each refunded ticket has two.
     expect(output).toContain('1000 statements with 1700 rows are exact');
     expect(await listRewards()).toEqual(accounts.map((account) => [100n + BigInt(account % 50)]));

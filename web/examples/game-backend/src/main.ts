@@ -6,6 +6,7 @@ import { runRefundedDraw, runTieredDraw } from './draws.js';
 import { openGame } from './game.js';
 import { mintCollection, swapItems } from './items.js';
 import { onboardPlayers, recoverAccount } from './players.js';
+import { issueGems, openBoxes, sellRelic } from './shop.js';
 
 const [devnetDirectory, storePath] = process.argv.slice(2);
 if (!devnetDirectory || !storePath) {
@@ -40,5 +41,9 @@ await runStage('Swapping two items', () =>
   swapItems(game, { player: left, item: firstItem + 1 }, { player: right, item: firstItem + 2 }),
 );
 await runStage('Recovering a lost key', () => recoverAccount(game, left));
+const gems = await runStage('Issuing a currency', () => issueGems(game, players));
+const [win, otherWin] = await runStage('Opening 1,000 boxes', () => openBoxes(game, players, gems));
+assert(win && otherWin);
+await runStage('Selling a relic to an offer', () => sellRelic(game, win, otherWin.player, gems));
 await runStage('Paying the rewards', () => payRewards(game, players));
 await runStage('Reconciling the statements', () => reconcileStatements(game, players, winners));

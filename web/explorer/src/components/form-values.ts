@@ -69,16 +69,19 @@ export function readName(values: FormData, label: string, maxByteCount = MAX_NAM
 
 /** Returns the account of a checksummed address. A bare number is refused. */
 export function readAddress(values: FormData, label: string, chainId: Hex): number {
-return parseFieldAddress(readText(values, label), label, chainId);
+  return parseFieldAddress(readText(values, label), label, chainId);
 }
 
 /** Returns the accounts of addresses that commas or white space separate. */
 export function readAddresses(values: FormData, label: string, chainId: Hex): number[] {
-return readText(values, label).split(/[\s,;]+/).filter(Boolean).map((text) => parseFieldAddress(text, label, chainId));
+  return readText(values, label)
+    .split(/[\s,;]+/)
+    .filter(Boolean)
+    .map((text) => parseFieldAddress(text, label, chainId));
 }
 
 function parseFieldAddress(text: string, label: string, chainId: Hex): number {
-try {
+  try {
     return parseAddress(chainId, text);
   } catch (cause) {
     const reason = /^dv/i.test(text)

@@ -21,7 +21,6 @@ import {
   checkPayment,
   type PrizeSource,
   Rejection,
-  setPrice,
   type SimulatedState,
 } from './simulated-state.js';
 

@@ -47,8 +47,8 @@ fn list_features(case: &Case) -> Vec<String> {
         get_failure(&case.receipt).map(|(failure, _)| format!("{failure:?} {has_reference}"));
     let mut features = Vec::from_iter(failure);
     if case.transaction.body.uses_market() {
- return market::list_features(case);
- }
+        return market::list_features(case);
+    }
     for account in iter_accounts(case) {
         let is_changed = case.observe_change(account) != AccountChange::default();
         let coverage = case.list_coverage(account).into_iter();
@@ -103,13 +103,9 @@ fn describe_change(case: &Case, account: AccountId) -> Value {
         EffectRecord::Existing(index) => index.to_string(),
         EffectRecord::Created { step_index, count } => format!("{count} of step {step_index}"),
     };
-    let get_old_price = |record| {
-        let EffectRecord::Existing(index) = record else { return None };
-        case.before.get_item(ItemId(index)).filter(|item| item.owner == Owner::Account(account))?.price
-    };
-    let listings = (change.listings.iter())
-        .filter(|&&(item, price)| price != get_old_price(item))
-        .map(|(item, price)| (format_record(item), price));
+    let listings = change.listings.iter().map(|(item, price)| (format_record(item), price));
+    let market_listings =
+        change.market_listings.iter().map(|listing| (format_record(&listing.item), listing.price));
     let mut tickets = Vec::from_iter(
         change.tickets.iter().map(|(draw, count)| format!("{count} in {}", format_record(draw))),
     );
@@ -121,6 +117,7 @@ fn describe_change(case: &Case, account: AccountId) -> Value {
         "given": Vec::from_iter(change.given_items.iter().map(format_record)),
         "received": Vec::from_iter(change.received_items.iter().map(format_record)),
         "listings": BTreeMap::from_iter(listings),
+        "market_listings": BTreeMap::from_iter(market_listings),
         "tickets": tickets,
     });
     if let Some(key) = change.public_key {

@@ -13,10 +13,13 @@ pub fn generate_market_cases() -> impl Iterator<Item = Case> {
     let chains = (0..16).map(|seed| execute_bodies(BodyGenerator::with_market(seed)).take(1500));
     chains.flatten().flatten().filter(|case| {
         let is_reserved = |id| match id {
-            RecordId::Collection(id) => case.before.get_reserved_supply(PrizeSource::Collection(id)) > 0,
+            RecordId::Collection(id) => {
+                case.before.get_reserved_supply(PrizeSource::Collection(id)) > 0
+            }
             _ => false,
         };
-        case.receipt.outcome != Outcome::Failed(Failure::SupplyCapExceeded) || !list_ids(case).into_iter().any(is_reserved)
+        case.receipt.outcome != Outcome::Failed(Failure::SupplyCapExceeded)
+            || !list_ids(case).into_iter().any(is_reserved)
     })
 }
 
@@ -24,7 +27,9 @@ pub fn generate_market_cases() -> impl Iterator<Item = Case> {
 pub fn list_features(case: &Case) -> Vec<String> {
     let body = &case.transaction.body;
     let get_name = |operation: &Operation| {
-        let text = operation.get_market_operation().map_or(format!("Plain{operation:?}"), |market| format!("{market:?}"));
+        let text = operation
+            .get_market_operation()
+            .map_or(format!("Plain{operation:?}"), |market| format!("{market:?}"));
         text.chars().take_while(char::is_ascii_alphabetic).collect::<String>()
     };
     let is_scoped = body.get_scoped_key().is_some();
@@ -46,9 +51,16 @@ fn list_ids(case: &Case) -> Vec<RecordId> {
     let (ledger, mut ids) = (&case.before, case.transaction.body.list_named_ids());
     for id in ids.clone() {
         let creation: Option<Operation> = match id {
-            RecordId::Table(id) => ledger.get_table(id).map(|table| MarketOperation::CreateTable((*table.terms).clone()).into()),
-            RecordId::Offer(id) => ledger.get_offer(id).map(|offer| MarketOperation::CreateOffer(offer.terms).into()),
-            RecordId::Draw(id) => ledger.get_draw(id).map(|draw| Operation::CreateDrawWithRules { terms: draw.terms.into(), rules: draw.rules }),
+            RecordId::Table(id) => ledger
+                .get_table(id)
+                .map(|table| MarketOperation::CreateTable((*table.terms).clone()).into()),
+            RecordId::Offer(id) => {
+                ledger.get_offer(id).map(|offer| MarketOperation::CreateOffer(offer.terms).into())
+            }
+            RecordId::Draw(id) => ledger.get_draw(id).map(|draw| Operation::CreateDrawWithRules {
+                terms: draw.terms.into(),
+                rules: draw.rules,
+            }),
             _ => None,
         };
         ids.extend(creation.iter().flat_map(Operation::list_record_ids));
@@ -67,13 +79,23 @@ pub fn list_records(case: &Case) -> impl Iterator<Item = (String, Value)> {
                 records.push((format!("assets/{asset}"), json!(ledger.get_asset(asset))));
                 records.extend(accounts().map(|account| {
                     let key = HoldingKey { account, asset };
-                    let holding = ledger.get_holding(key).map(|balance| Holding { key, balance, next_key: key });
+                    let holding = ledger.get_holding(key).map(|balance| Holding {
+                        key,
+                        balance,
+                        next_key: key,
+                    });
                     (format!("accounts/{account}/holdings/{asset}"), json!(holding))
                 }));
             }
-            RecordId::Table(id) => records.push((format!("prize-tables/{id}"), json!(ledger.get_table(id)))),
-            RecordId::Offer(id) => records.push((format!("offers/{id}"), json!(ledger.get_offer(id)))),
-            RecordId::Collection(id) => records.push((format!("collections/{id}"), json!(ledger.get_collection(id)))),
+            RecordId::Table(id) => {
+                records.push((format!("prize-tables/{id}"), json!(ledger.get_table(id))))
+            }
+            RecordId::Offer(id) => {
+                records.push((format!("offers/{id}"), json!(ledger.get_offer(id))))
+            }
+            RecordId::Collection(id) => {
+                records.push((format!("collections/{id}"), json!(ledger.get_collection(id))))
+            }
             RecordId::Account(_) | RecordId::Item(_) | RecordId::Draw(_) => {}
         }
     }
@@ -83,10 +105,14 @@ pub fn list_records(case: &Case) -> impl Iterator<Item = (String, Value)> {
         if let MarketOperation::RevokeGrant { grant } = *operation {
             grants.insert(grant);
         }
-        needs_status |= matches!(operation, MarketOperation::CreateGrant { .. } | MarketOperation::RevokeAllGrants);
+        needs_status |= matches!(
+            operation,
+            MarketOperation::CreateGrant { .. } | MarketOperation::RevokeAllGrants
+        );
     }
     for id in accounts().filter(|_| needs_status || !grants.is_empty()) {
-        let status = Some(ledger.get_account_grants(id)).filter(|status| *status != AccountGrants::default());
+        let status = Some(ledger.get_account_grants(id))
+            .filter(|status| *status != AccountGrants::default());
         records.push((format!("accounts/{id}/grant-status"), json!(status)));
         // It can be a counterparty.
         records.push((format!("accounts/{id}"), json!(ledger.get_account(id))));
@@ -97,7 +123,8 @@ pub fn list_records(case: &Case) -> impl Iterator<Item = (String, Value)> {
 
 /// Returns the change of each holding of `account` whose balance differs.
 pub fn observe_holdings(case: &Case, account: AccountId) -> BTreeMap<String, String> {
-    let [old_count, new_count] = [&case.before, &case.after].map(|ledger| RootKind::ASSETS.find_root(&ledger.list_roots()).leaf_count as u32);
+    let [old_count, new_count] = [&case.before, &case.after]
+        .map(|ledger| RootKind::ASSETS.find_root(&ledger.list_roots()).leaf_count as u32);
     let operations = case.transaction.body.iter_operations().map(Operation::get_market_operation);
     let new_names = (operations.enumerate())
         .filter(|(_, operation)| matches!(operation, Some(MarketOperation::CreateAsset(_))))
@@ -105,7 +132,8 @@ pub fn observe_holdings(case: &Case, account: AccountId) -> BTreeMap<String, Str
     let names = (1..=old_count).map(|id| id.to_string()).chain(new_names);
     let changes = names.zip(1..=new_count).filter_map(|(name, id)| {
         let key = HoldingKey { account, asset: AssetId(id) };
-        let [old, new] = [&case.before, &case.after].map(|ledger| i128::from(ledger.get_holding(key).unwrap_or_default().0));
+        let [old, new] = [&case.before, &case.after]
+            .map(|ledger| i128::from(ledger.get_holding(key).unwrap_or_default().0));
         (old != new).then(|| (name, (new - old).to_string()))
     });
     changes.collect()
