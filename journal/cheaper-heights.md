@@ -43,9 +43,11 @@ With rounds of at most `D`, views 0 and 1 had `d = 0.6D`, and so a hold of 500 m
 
 The inclusion age passed its check. With `withhold-batches` and 1% loss, most of 100 nodes found 1 of 220 proposals of rank 0 incomplete, and at least one node 4.
 
-But the timers failed four fault tests of the simulator. Paused share collectors and producers gave a p99 of 5.57 s, against a limit of 5 s. Without lanes, a height ended in view 7 instead of 3. `late-body` split no view among 20 validators, and a storage schedule failed. The causes were not found, and may be changes of the random schedule: before any change of this page, the last row ranged from 3.65 to 5.91 s. The gain justifies another attempt.
+But the timers failed three fault tests of the simulator. Paused share collectors and producers gave a p99 of 5.57 s, against a limit of 5 s. Without lanes, a height ended in view 7 instead of 3. `late-body` split no view among 20 validators. The causes were not found, and may be changes of the random schedule: before any change of this page, the last row ranged from 3.65 to 5.91 s. The gain justifies another attempt.
 
 `late-body` is the worst of these four mixes, and misses the target of 4.5 s with either timers. `plans/liars.toml` runs it.
+
+**No valid run on real processes exists.** That plan ran once on `b8196983`, with phases of 45 s, 32 emulated nodes and 3,000 transactions a second, on 32 cores with a load average above 100. It had no violation, but a p99 of 21.9 s with late bodies and 12.8 s with invalid signatures. Nodes refused many submissions with 429, and 6 to 11% of the packets were late. In a concurrent comparison with `9d59d59c`, half of the packets were late, and both builds had an infinite p99.
 
 ## Earlier steps, each by itself
 
