@@ -39,6 +39,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [history-verification](history-verification.md): Verifying a store without a node, in parallel ranges.
 - [published-reads](published-reads.md): Proving pruned heights from an untrusted history store.
 - [failed-writes](failed-writes.md): A header update that fails after a prefix.
+- [late-storage-schedules](late-storage-schedules.md): Two storage bugs, and an error of the checker.
 - [market-records](market-records.md): Holdings as a sorted list, and metered fees.
 - [prize-tables](prize-tables.md): A shuffle that proves one play alone, and a settlement that cannot fail.
 - [market-clients](market-clients.md): Three sources for a play's proof, offers by proceeds, and effects as lower bounds.

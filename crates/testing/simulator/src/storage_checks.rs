@@ -31,7 +31,16 @@ impl Simulation {
             node.inventory.served_heights = read_served_heights(&chain.create_backend());
             node.height = node.inventory.served_heights.executed;
         }
-        self.check_disk(index)
+        // An interrupted repair is visible before it is durable. The node still lists it as a gap.
+        let gaps = node.get_chain().map(|chain| chain.stored.list_block_gaps()).unwrap_or_default();
+        let due_records = node.inventory.records.clone();
+        self.check_disk(index)?;
+        self.nodes[index].inventory.records.retain(|key @ (log, height)| {
+            *log != "blocks"
+                || due_records.contains(key)
+                || !gaps.iter().any(|gap| gap.contains(&height.0))
+        });
+        Ok(())
     }
 
     /// Checks a node that has just started. On an undamaged disk it serves all that it did before.

@@ -1,0 +1,9 @@
+# Five failed storage schedules
+
+The seeds from 2,000,010,500 to 2,000,019,999 ran on `b684c685` in batches of 500, of which four failed. A fifth seed failed in CI on `b8196983`.
+
+| Seed | Cause, from the trace and the code | State |
+| --- | --- | --- |
+| 2000013488, and 2000000131 in CI | Power failed during the repair of a block. The checker read the disk before it dropped unsynced writes, and so required a record that had never been durable. | The checker no longer starts to require a block that the stopping node lists as a gap. Every record that it required before stays due. |
+| 2000017280, 2000017505 | Recovery skipped an unreadable snapshot, and did not fsync the results that it recomputed below it. | Open. `recover_state` probably needs `sync_results`. |
+| 2000012596 | A staged snapshot was unreadable, and the node exited. | Open. `install_snapshot` should discard it without a ban. |
