@@ -67,7 +67,6 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [invalid-signature-search](invalid-signature-search.md): Stored share keys, suspects and bisection.
 - [roles-at-ten-thousand](roles-at-ten-thousand.md): Each consensus role's CPU time at 10,000 validators.
 - [size-or-density](size-or-density.md): Why 42 validators on a host double the wait.
-- [data-path-at-high-load](data-path-at-high-load.md): Duplicates on busy hosts, and the bounds of 55,000 tx/s.
 - [verification-on-demand](verification-on-demand.md): Larger signature batches, and where a validator's CPU time goes.
 - [restart-time](restart-time.md): Where a restart's time goes, and a replay that defers state roots.
 - [large-state](large-state.md): Memory, start-up and disk writes with 200 million items.

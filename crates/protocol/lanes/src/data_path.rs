@@ -99,8 +99,8 @@ impl DataPath {
                     mempool.record_batch(env, &batch);
                     LaneEvent::BatchVerified(id, batch)
                 }
-                Report::Announced(batch) => {
-                    mempool.record_announcement(env, &batch);
+                Report::Announced(term) => {
+                    mempool.record_activity(env, term);
                     continue;
                 }
                 Report::BranchEnded(term) => {

@@ -18,7 +18,7 @@ const UPLOAD_FRACTION: f64 = 0.84;
 const MIN_PREFERRED_PARENT_COUNT: usize = 3;
 /// The part of the upload budget for the duties of a producer and a gateway, and then for the mesh's
 /// subscriptions.
-const PUSH_FRACTION: f64 = 76.0 / 84.0;
+pub(crate) const PUSH_FRACTION: f64 = 76.0 / 84.0;
 
 /// Standby terms continue for a round and this many network delays after the last request.
 const STANDBY_DELAY_COUNT: u32 = 20;
@@ -218,11 +218,6 @@ impl Environment {
     /// Returns the upload budget: the most that the data path sends.
     pub fn get_upload_bytes_per_second(&self) -> f64 {
         UPLOAD_FRACTION * self.uplink_bytes_per_second as f64
-    }
-
-    /// Returns the part of the upload budget for duties and subscriptions.
-    pub fn get_push_bytes_per_second(&self) -> f64 {
-        PUSH_FRACTION * self.get_upload_bytes_per_second()
     }
 
     pub fn may_upload(&self, class: UploadClass) -> bool {

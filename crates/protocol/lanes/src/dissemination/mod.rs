@@ -52,7 +52,7 @@ pub(crate) enum Report {
         batch: Arc<LaneBatch>,
     },
     /// A batch has extended the term's main branch. Its verification may be much later.
-    Announced(Arc<LaneBatch>),
+    Announced(TermId),
     /// The term's batches are not one chain. Other nodes may not know that.
     BranchEnded(TermId),
     /// The node has passed on a proof.
@@ -358,7 +358,7 @@ impl Dissemination {
     ) {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
-            self.reports.push(Report::Announced(batch.clone()));
+            self.reports.push(Report::Announced(term));
             let mut subscribers = self.subscribers.route_batch(env, &batch.header);
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);

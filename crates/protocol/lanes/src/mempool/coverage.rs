@@ -21,10 +21,6 @@ const STABLE_DELAY_COUNT: u32 = 5;
 const LOAD_DELAY_COUNT: u32 = 4;
 /// A lane may spend its rate divided by this on entries that another lane has.
 const DUPLICATE_RATE_DIVISOR: u32 = 32;
-/// A term is redundant if over this part of its recent entries were in another lane first.
-const MAX_DUPLICATE_SHARE: f64 = 0.2;
-/// The number of recent entries over which that part is averaged.
-const DUPLICATE_WINDOW_COUNT: f64 = 1000.0;
 
 /// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
 type IdPrefix = [u8; 16];
@@ -55,7 +51,6 @@ struct Progress {
     has_backlog: bool,
     last_batch_bytes: usize,
     duplicate_bucket: TokenBucket,
-    duplicate_share: f64,
     has_equivocated: bool,
 }
 
@@ -123,10 +118,7 @@ impl Coverage {
         }
         let duplicate_bytes = header.get_weight() as usize * duplicate_count / ids.len().max(1);
         let cost = DUPLICATE_RATE_DIVISOR * env.limits.compute_lane_time(duplicate_bytes);
-        let Progress { duplicate_bucket: bucket, duplicate_share: share, .. } =
-            self.terms.entry(term).or_default();
-        *share = (*share * DUPLICATE_WINDOW_COUNT + duplicate_count as f64)
-            / (DUPLICATE_WINDOW_COUNT + ids.len() as f64);
+        let bucket = &mut self.terms.entry(term).or_default().duplicate_bucket;
         if bucket.has_tokens(4 * env.limits.delay, env.get_time()) {
             bucket.charge_cost(cost.min(env.limits.delay), env.get_time());
         }
@@ -169,18 +161,6 @@ impl Coverage {
     /// Returns the part of its rate that the scheduled lane of `term` has lately used.
     pub fn get_lane_load(&self, term: TermId) -> f64 {
         self.loads[term.lane as usize].0
-    }
-
-    /// Returns what the mean scheduled lane has lately carried in a batch interval.
-    pub fn get_mean_batch_bytes(&self, env: &Environment) -> usize {
-        let load = self.loads.iter().map(|&(load, _)| load).sum::<f64>() / LANE_COUNT as f64;
-        env.limits.compute_lane_bytes(env.limits.batch_interval.mul_f64(load))
-    }
-
-    /// Returns whether most lanes are redundant, so that timeouts are mostly of entries that arrive.
-    pub fn has_many_duplicates(&self, env: &Environment) -> bool {
-        let shares = self.iter_active_terms(env).map(|(_, progress)| progress.duplicate_share);
-        shares.filter(|&share| share > MAX_DUPLICATE_SHARE).count() > LANE_COUNT / 2
     }
 
     /// Starts the silence timeout of every lane, because its producer may only now get its fence.

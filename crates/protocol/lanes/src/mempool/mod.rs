@@ -125,14 +125,10 @@ impl Mempool {
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
-    /// Records a signed `batch` whose entries may not be verified yet.
-    pub fn record_announcement(&mut self, env: &mut Environment, batch: &LaneBatch) {
-        self.coverage.record_activity(env, batch.header.term);
-        self.router.record_announcement(env, &batch.payload);
-        // Among thousands of entry nodes, a few always retry through a standby term.
-        if batch.header.term.is_standby()
-            && 2 * batch.header.get_weight() as usize >= self.coverage.get_mean_batch_bytes(env)
-        {
+    pub fn record_activity(&mut self, env: &mut Environment, term: TermId) {
+        self.coverage.record_activity(env, term);
+        // Entry nodes use a standby term only if the scheduled lanes fail them.
+        if term.is_standby() {
             env.request_standby_terms();
         }
     }
@@ -245,7 +241,7 @@ impl Mempool {
             }
             self.pass_to_successor(env);
         }
-        self.intake.start_check(env, |id| self.candidates.contains_entry(id));
+        self.intake.start_check(env);
         self.candidates.start_verification(env);
         self.outbox.send_entries(env, self.execution_height.max(env.tip.height));
     }

@@ -3,7 +3,6 @@
 //! The model shares wire types with the node but no execution or sampling code, so a defect in
 //! either implementation appears as a difference between the two.
 
-mod block_download;
 mod block_source;
 mod closing;
 mod fees;
