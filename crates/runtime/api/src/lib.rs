@@ -17,6 +17,7 @@ mod queue_delays;
 mod quota;
 mod response_budget;
 mod response_pacer;
+mod result_cache;
 mod routes;
 mod server;
 mod shedding;

@@ -2,9 +2,8 @@
 //! filter for an applied one.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Query, Request, State};
+use axum::extract::{MatchedPath, Query, Request};
 use axum::http::Method;
 use dervanta_types::api::ErrorCode;
 use serde_json::{Value, json};
@@ -40,10 +39,11 @@ fn list_names(parameters: &Value) -> Vec<String> {
     names
 }
 
-pub(super) async fn reject_unknown_parameters(
-    State((context, known)): State<(Arc<Context>, Arc<KnownParameters>)>,
-    request: Request,
-) -> HttpResult<Request> {
+pub(super) fn reject_unknown_parameters(
+    context: &Context,
+    known: &KnownParameters,
+    request: &Request,
+) -> HttpResult<()> {
     let reject = |message| context.create_error(ErrorCode::InvalidRequest, message);
     if request.uri().query().is_some()
         && let Some(path) = request.extensions().get::<MatchedPath>()
@@ -59,5 +59,5 @@ pub(super) async fn reject_unknown_parameters(
             )));
         }
     }
-    Ok(request)
+    Ok(())
 }

@@ -67,17 +67,14 @@ async fn get_readiness(State(context): ContextState) -> JsonResult<StatusRespons
 
 /// Fails `OPTIONS /ready` like `GET`, unless it is a browser's preflight. HAProxy probes with that
 /// method, which the CORS layer would always answer with 200.
-pub(super) async fn check_options_probe(
-    State(context): ContextState,
-    request: Request,
-) -> HttpResult<Request> {
+pub(super) fn check_options_probe(context: &Context, request: &Request) -> HttpResult<()> {
     if request.method() == Method::OPTIONS
         && request.uri().path() == "/ready"
         && !request.headers().contains_key(header::ACCESS_CONTROL_REQUEST_METHOD)
     {
         context.check_synced()?;
     }
-    Ok(request)
+    Ok(())
 }
 
 impl Context {

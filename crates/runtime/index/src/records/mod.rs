@@ -5,6 +5,7 @@
 
 mod items;
 mod market;
+mod owners;
 mod sets;
 
 use std::collections::BTreeSet;
