@@ -154,8 +154,6 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [openapi](openapi.md): Keeping the OpenAPI document exact.
 - [api-quotas](api-quotas.md): Sharing a node's resources between clients.
 - [read-path](read-path.md): The cost of a read.
-- [draw-results](draw-results.md): All players of a draw share one cacheable proof.
-- [index-compaction](index-compaction.md): The index merges its tables on its own threads, and compresses its owners.
 - [receipt-lookup](receipt-lookup.md): Finding a transaction's receipt.
 - [event-stream](event-stream.md): Events that resume on any node.
 - [marketplace-index](marketplace-index.md): The store and layout of the index.

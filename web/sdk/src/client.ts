@@ -12,7 +12,6 @@ import {
   verifyPlayerProofOnline,
   waitForDraw,
 } from './calls/draws.js';
-import { getPrizes } from './calls/prizes.js';
 import type { SignedSendOptions } from './calls/expiries.js';
 import {
   type Acceptance,
@@ -85,7 +84,7 @@ import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
 import { checkOptions, copyOptions } from './unknown-keys.js';
 import { UnverifiedReader } from './unverified.js';
-import type { VerifiedPrizes, VerifiedTickets } from './verify/account-tickets.js';
+import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
 import type { DrawOptions, VerifiedDraw } from './verify/draw.js';
 import type { VerifiedHeader } from './verify/header.js';
@@ -498,18 +497,6 @@ export class Client {
     checkArgument('drawId', U53, drawId);
     checkArgument('account', U32, account);
     return verifyAccountTickets(this.#reader, drawId, account, options);
-  }
-
-  /** Proves whether `account` won in a finished draw, and what, with one request that a cache can answer. */
-  async getPrizes(
-    drawId: number,
-    account: number,
-    options: CallOptions = {},
-  ): Promise<VerifiedPrizes> {
-    checkOptions(options, {});
-    checkArgument('drawId', U53, drawId);
-    checkArgument('account', U32, account);
-    return getPrizes(this.#reader, drawId, account, options);
   }
 
   /** Returns the text of a file that proves the tickets and the result of `account` in a settled draw. */

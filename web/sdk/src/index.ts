@@ -211,7 +211,7 @@ export type { TrustOptions } from './trust/trust-root.js';
 export { formatUnits, parseUnits } from './units.js';
 export type { ListingFilter, NodeOptions, UnverifiedReader } from './unverified.js';
 export { PreviousChain, type PreviousChainOptions } from './previous-chain.js';
-export type { VerifiedPrizes, VerifiedTickets } from './verify/account-tickets.js';
+export type { VerifiedTickets } from './verify/account-tickets.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
 export { type DrawProofOptions, verifyDrawProof, verifyPlayerProof } from './verify/draw-proof.js';

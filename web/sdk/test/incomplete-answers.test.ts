@@ -56,16 +56,6 @@ test('omitted leaves hide no loss, and give no empty proof', async () => {
   await expect(client.verifyPlayerProof(text)).rejects.toThrow('proves no result');
 });
 
-test('neither an omitted winner nor a false refusal hides a win', async () => {
-  expect(await client.getPrizes(drawId, loser)).toMatchObject({ hasWon: false, prizes: [] });
-  const { prizes } = await client.verifyTickets(drawId, 1 - loser);
-  const omitWinners = changeField('/proof/record/leaf/draw/status/settled/winners', () => []);
-  const omitting = await connectProxy(/result/, omitWinners);
-  await expect(omitting.getPrizes(drawId, 1 - loser)).rejects.toThrow('Merkle path');
-  const refusing = await connectProxy(/result/, answerWithError(404, 'not_final'));
-  expect(await refusing.getPrizes(drawId, 1 - loser)).toMatchObject({ hasWon: true, prizes });
-});
-
 test('an omitted leaf does not shrink a refund', async () => {
   const closeTimeMs = BigInt((await client.getChainTimeMs()) + 15_000);
   const rules = [{ type: 'min_ticket_count', ticketCount: 100 } as const];

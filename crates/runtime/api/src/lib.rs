@@ -17,7 +17,6 @@ mod queue_delays;
 mod quota;
 mod response_budget;
 mod response_pacer;
-mod result_cache;
 mod routes;
 mod server;
 mod shedding;

@@ -1,12 +1,13 @@
 //! Charges a response's bytes to its client until the kernel has taken them.
 
 use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use dervanta_types::api::ErrorCode;
 use futures::StreamExt;
 
-use crate::context::Context;
+use crate::context::ContextState;
 use crate::error::HttpResult;
 use crate::limits::UNCHARGED_BYTES;
 use crate::quota::{Connection, Permit, QuotaError, Resource};
@@ -24,7 +25,10 @@ impl AsRef<[u8]> for ChargedBytes {
 }
 
 /// Replaces a response that exceeds the budget with a 429, and ends such a stream.
-pub(crate) async fn charge_response(context: &Context, response: Response) -> HttpResult<Response> {
+pub(crate) async fn charge_response(
+    State(context): ContextState,
+    response: Response,
+) -> HttpResult<Response> {
     let size_bytes = response.body().size_hint().exact();
     if size_bytes.is_some_and(|size_bytes| size_bytes <= UNCHARGED_BYTES as u64) {
         return Ok(response);

@@ -72,8 +72,8 @@ pub use config::ClientConfig;
 pub use dervanta_ledger::Records;
 pub use draw::{
     ClosedDrawAnchor, DrawAnchor, DrawProgress, DrawProof, DrawStage, LowestOdds, Odds,
-    PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedPrizes, VerifiedTickets,
-    Version1Draw, WonPrize, compute_lowest_odds, compute_odds_at_cap,
+    PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw,
+    WonPrize, compute_lowest_odds, compute_odds_at_cap,
 };
 pub use effects::{AccountChange, AccountEffect, EffectRecord, ListingEffect, compute_effects};
 pub use endpoint_url::{EndpointError, EndpointUrl};

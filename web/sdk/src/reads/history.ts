@@ -88,12 +88,12 @@ async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<Hist
 }
 
 /** Returns the final record of the finished draw `drawId`, and the state that proves it. */
-export async function fetchFinishedDraw(
-  attempt: Attempt,
-  drawId: number,
-  path = `history/draws/${drawId}`,
-) {
-  const { state, proof } = await fetchHistoryProof(attempt, FINISHED_DRAW_PROOF, path);
+export async function fetchFinishedDraw(attempt: Attempt, drawId: number) {
+  const { state, proof } = await fetchHistoryProof(
+    attempt,
+    FINISHED_DRAW_PROOF,
+    `history/draws/${drawId}`,
+  );
   return { state, record: verifyFinishedDraw(state.summary.history, drawId, proof) };
 }
 

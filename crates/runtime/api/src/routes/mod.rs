@@ -27,7 +27,7 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::{Json, Router, middleware};
 use dervanta_types::Height;
 use dervanta_types::api::{ErrorCode, ReadOptions};
@@ -47,16 +47,16 @@ pub(crate) type JsonResult<T> = HttpResult<Json<T>>;
 
 pub(crate) fn build_router(context: Arc<Context>) -> Router {
     let (router, document) = build_described_router(&context).split_for_parts();
-    let route_state = Arc::new((context.clone(), KnownParameters::new(&document)));
-    // axum boxes the stack at each layer, and clones all that is below a layer for each request.
+    let parameters = (context.clone(), Arc::new(KnownParameters::new(&document)));
     router
-        .route_layer(middleware::from_fn_with_state(route_state, serve_route))
+        .route_layer(middleware::map_request_with_state(parameters, reject_unknown_parameters))
+        .route_layer(middleware::map_response_with_state(context.clone(), charge_response))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
-        .layer((
-            middleware::from_fn_with_state(context.clone(), serve_request),
-            CorsLayer::permissive(),
-        ))
+        .layer(CorsLayer::permissive())
+        .layer(middleware::map_request_with_state(context.clone(), status::check_options_probe))
+        .layer(middleware::map_response(forbid_caching_by_default))
+        .layer(middleware::map_response_with_state(context.pacer.clone(), pace_response))
         .with_state(context)
 }
 
@@ -130,26 +130,10 @@ async fn allow_caching(mut response: Response) -> Response {
     response
 }
 
-/// The steps of every request.
-async fn serve_request(State(context): ContextState, request: Request, next: Next) -> Response {
-    let mut response = match status::check_options_probe(&context, &request) {
-        Ok(()) => next.run(request).await,
-        Err(error) => error.into_response(),
-    };
+async fn forbid_caching_by_default(mut response: Response) -> Response {
     let value = HeaderValue::from_static("no-store");
     response.headers_mut().entry(header::CACHE_CONTROL).or_insert(value);
-    pace_response(State(context.pacer.clone()), response).await
-}
-
-/// The steps of every request that has a route.
-async fn serve_route(
-    State(state): State<Arc<(Arc<Context>, KnownParameters)>>,
-    request: Request,
-    next: Next,
-) -> HttpResult<Response> {
-    let (context, parameters) = &*state;
-    reject_unknown_parameters(context, parameters, &request)?;
-    charge_response(context, next.run(request).await).await
+    response
 }
 
 async fn reject_route(State(context): ContextState, uri: Uri) -> HttpError {

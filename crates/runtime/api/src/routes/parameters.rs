@@ -2,8 +2,9 @@
 //! filter for an applied one.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Query, Request};
+use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::Method;
 use dervanta_types::api::ErrorCode;
 use serde_json::{Value, json};
@@ -39,11 +40,10 @@ fn list_names(parameters: &Value) -> Vec<String> {
     names
 }
 
-pub(super) fn reject_unknown_parameters(
-    context: &Context,
-    known: &KnownParameters,
-    request: &Request,
-) -> HttpResult<()> {
+pub(super) async fn reject_unknown_parameters(
+    State((context, known)): State<(Arc<Context>, Arc<KnownParameters>)>,
+    request: Request,
+) -> HttpResult<Request> {
     let reject = |message| context.create_error(ErrorCode::InvalidRequest, message);
     if request.uri().query().is_some()
         && let Some(path) = request.extensions().get::<MatchedPath>()
@@ -59,5 +59,5 @@ pub(super) fn reject_unknown_parameters(
             )));
         }
     }
-    Ok(())
+    Ok(request)
 }

@@ -67,14 +67,17 @@ async fn get_readiness(State(context): ContextState) -> JsonResult<StatusRespons
 
 /// Fails `OPTIONS /ready` like `GET`, unless it is a browser's preflight. HAProxy probes with that
 /// method, which the CORS layer would always answer with 200.
-pub(super) fn check_options_probe(context: &Context, request: &Request) -> HttpResult<()> {
+pub(super) async fn check_options_probe(
+    State(context): ContextState,
+    request: Request,
+) -> HttpResult<Request> {
     if request.method() == Method::OPTIONS
         && request.uri().path() == "/ready"
         && !request.headers().contains_key(header::ACCESS_CONTROL_REQUEST_METHOD)
     {
         context.check_synced()?;
     }
-    Ok(())
+    Ok(request)
 }
 
 impl Context {

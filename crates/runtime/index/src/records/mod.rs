@@ -5,7 +5,6 @@
 
 mod items;
 mod market;
-mod owners;
 mod sets;
 
 use std::collections::BTreeSet;

@@ -155,12 +155,6 @@ impl Model {
         model
     }
 
-    /// Returns the finished draws that are still in the state, oldest first.
-    pub fn iter_finished_draws(&self) -> impl Iterator<Item = (DrawId, &Draw)> {
-        (self.finished_draws.iter())
-            .filter_map(|&(_, id)| Some((id, self.draws.get_record(id.0 as usize)?)))
-    }
-
     /// Returns the height of the last replayed block.
     pub fn get_height(&self) -> Height {
         self.timeline.get_height()
