@@ -55,7 +55,7 @@ impl Notary {
         }) else {
             return;
         };
-        let delay = if index == 0 { schedule.share_interval } else { schedule.next_share_interval };
+        let delay = if index == 0 { schedule.share_interval } else { schedule.hold_duration };
         // A view that has outlasted a pause must not notarize a block with a timestamp before it.
         if self.last_signing_time.is_none_or(|time| clock.has_reached(time + delay))
             && !clock.has_reached(schedule.skip_deadline)

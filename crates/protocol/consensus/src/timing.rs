@@ -7,8 +7,6 @@ use dervanta_types::{Parameters, View};
 use crate::ranks::{PUBLIC_RANK_COUNT, RANK_COUNT};
 
 const RECOVERY_VIEW_PERIOD: u32 = 4;
-/// With rounds of at most one network delay, the views up to this one have a shorter rank delay.
-const LAST_SHORT_VIEW: u32 = 1;
 /// The rank delay grows only after this view, since faulty proposers can split the first few.
 const LAST_FAST_VIEW: u32 = 3;
 /// A snapshot's anchor is proven by a survey, whose timeouts do not shrink with the round.
@@ -94,8 +92,6 @@ pub struct ViewSchedule {
     pub hold_duration: Duration,
     /// Time after a share from which a member also signs a better proposal.
     pub share_interval: Duration,
-    /// Time after a share from which a member also signs the next proposal in order.
-    pub next_share_interval: Duration,
     /// A fresh proposal whose timestamp is older than this is backdated.
     pub max_proposal_age: Duration,
     /// No validator signs or prepares a fresh proposal that is older than this. It exceeds the time
@@ -109,10 +105,6 @@ pub struct ViewSchedule {
     pub skip_deadline: Duration,
     /// When rank 0 proposes.
     seal_time: Duration,
-    /// When the other public ranks propose.
-    second_proposal_time: Duration,
-    /// Time from a proposal until its notarization has normally reached every node.
-    precedence_duration: Duration,
     /// The turn of rank 0.
     first_turn_time: Duration,
 }
@@ -125,10 +117,8 @@ impl ViewSchedule {
         round_end: Duration,
         delay: ViewDelay,
     ) -> Self {
-        let full_delay =
+        let rank_delay =
             timing.network_delay * (2 + view.0.saturating_sub(LAST_FAST_VIEW).min(4)) / 2;
-        let is_short = view.0 <= LAST_SHORT_VIEW && timing.round_interval <= timing.network_delay;
-        let rank_delay = if is_short { full_delay * 3 / 5 } else { full_delay };
         let is_carried = matches!(delay, ViewDelay::CarriedBlock);
         let delay = match delay {
             ViewDelay::None => Duration::ZERO,
@@ -142,19 +132,17 @@ impl ViewSchedule {
         // With short rounds the group is not known in time to give a batch to its members alone.
         let inclusion_age =
             if is_recovery_view(view) { Duration::MAX } else { hold_duration.max(2 * rank_delay) };
-        let view_delay_count = count_rank_delays(RANK_COUNT - 1) + 10;
+        let last_turn_time = seal_time + count_rank_delays(RANK_COUNT - 1) * rank_delay;
+        let skip_deadline = last_turn_time + 10 * rank_delay;
         Self {
             rank_delay,
             hold_duration,
             share_interval: rank_delay * 3 / 5,
-            next_share_interval: if is_short { 2 * rank_delay } else { hold_duration },
-            precedence_duration: hold_duration.max(full_delay * 3 / 2),
-            second_proposal_time: seal_time + full_delay * 2 / 5,
-            max_proposal_age: timing.clock_tolerance + 6 * full_delay,
-            max_signable_age: view_delay_count * full_delay + 2 * timing.clock_tolerance,
+            max_proposal_age: timing.clock_tolerance + 6 * rank_delay,
+            max_signable_age: skip_deadline - seal_time + 2 * timing.clock_tolerance,
             inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
             notarization_relay_time: seal_time + timing.network_delay,
-            skip_deadline: seal_time + view_delay_count * rank_delay,
+            skip_deadline,
             seal_time,
             first_turn_time: if is_carried { seal_time } else { Duration::ZERO },
         }
@@ -170,13 +158,7 @@ impl ViewSchedule {
 
     /// Returns when `rank` proposes, so that its proposal is everywhere at its turn.
     pub fn get_proposal_time(&self, rank: usize) -> Duration {
-        let earliest_time = if rank == 0 { self.seal_time } else { self.second_proposal_time };
-        self.get_turn_time(rank).saturating_sub(self.rank_delay * 3 / 5).max(earliest_time)
-    }
-
-    /// Returns until when an eligible, complete proposal of `rank` makes worse ones unnecessary.
-    pub(crate) fn get_precedence_deadline(&self, rank: usize) -> Duration {
-        self.get_proposal_time(rank) + self.precedence_duration
+        self.get_turn_time(rank).saturating_sub(self.rank_delay * 3 / 5).max(self.seal_time)
     }
 
     /// Returns until when a complete proposal of `rank` holds back worse ones, which is also the

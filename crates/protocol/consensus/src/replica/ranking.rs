@@ -50,10 +50,7 @@ impl Replica {
         ranking.eligible_candidates.first().is_some_and(|best| {
             best.is_preferred()
                 && best.rank < rank
-                && !self
-                    .env
-                    .clock
-                    .has_reached(slots.schedule.get_precedence_deadline(best.rank.index))
+                && !self.env.clock.has_reached(slots.schedule.get_hold_deadline(best.rank.index))
         })
     }
 

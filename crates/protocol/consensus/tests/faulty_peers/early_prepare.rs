@@ -56,29 +56,3 @@ fn prepare_certificate_of_view_0_counts_only_with_the_notarization_of_its_block(
         assert_eq!(host.poll_votes(Duration::ZERO), expected);
     }
 }
-
-#[test]
-fn short_rounds_shorten_the_turns_but_not_the_ages_of_timestamps() {
-    for (round_interval_ms, expected_ms) in
-        [(500, [200, 300, 500, 5400]), (501, [200, 500, 750, 9000])]
-    {
-        let host = Host::start_with(find_plain_voter(), |context| {
-            context.parameters.round_interval_ms = round_interval_ms
-        });
-        let schedule = host.replica.get_view_schedule().unwrap();
-        let times = [
-            schedule.get_proposal_time(1),
-            schedule.get_turn_time(1),
-            schedule.get_hold_deadline(0),
-            schedule.skip_deadline,
-        ];
-        assert_eq!(
-            times.map(|time| (time - schedule.get_proposal_time(0)).as_millis()),
-            expected_ms
-        );
-        assert_eq!(
-            [schedule.max_proposal_age, schedule.max_signable_age],
-            [4, 11].map(Duration::from_secs)
-        );
-    }
-}
