@@ -23,6 +23,8 @@ pub(crate) struct JobPools {
     /// Runs only work that a vote may wait for.
     pub consensus: JobPool,
     pub verification: JobPool,
+    /// Each hop of a transaction waits for its check, which takes far less than that of the batches.
+    pub forwarding: JobPool,
     /// One thread of low priority, because senders can keep it busy without paying.
     pub candidates: JobPool,
 }
@@ -111,7 +113,8 @@ impl ThreadHost {
             Job::VerifyProposerBatch(..) | Job::CombineShares(_) | Job::SearchAggregates(_) => {
                 &self.pools.consensus
             }
-            Job::VerifyLaneBatches(_) | Job::CheckEntries(..) => &self.pools.verification,
+            Job::VerifyLaneBatches(_) => &self.pools.verification,
+            Job::CheckEntries(..) => &self.pools.forwarding,
             Job::VerifyCandidate(_) => &self.pools.candidates,
         };
         let (chain, mailbox, lanes) =

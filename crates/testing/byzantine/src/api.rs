@@ -335,8 +335,9 @@ impl HistorySource for FaultyBackend {
         id: DrawId,
         root_height: Option<Height>,
         query: TicketProofQuery,
+        access: Access,
     ) -> ReadResult<HistoryResponse<TicketProof>> {
-        self.backend.history.read_ticket_proof(id, root_height, query)
+        self.backend.history.read_ticket_proof(id, root_height, query, access)
     }
 
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {

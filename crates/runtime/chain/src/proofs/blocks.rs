@@ -34,8 +34,9 @@ impl HistorySource for ProofService {
         id: DrawId,
         root_height: Option<Height>,
         query: TicketProofQuery,
+        access: Access,
     ) -> ReadResult<HistoryResponse<TicketProof>> {
-        self.prove_account_tickets(id, root_height, query)
+        self.prove_account_tickets(id, root_height, query, access)
     }
 
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {
