@@ -31,8 +31,6 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [durability-as-an-input](durability-as-an-input.md): Why the consensus thread waits for no fsync.
 - [node-core](node-core.md): One core for the node and the simulator, and what the storage schedules found.
 - [version-4-promise-audit](version-4-promise-audit.md): An independent check of the promises, from clients' records under faults.
-- [market-audit](market-audit.md): The independent audit of the market, and why its scenarios wait for their cases.
-- [release-promise-check](release-promise-check.md): Every fault schedule, power loss and the upgrade under load, and a review of changed checks.
 - [cost-of-version-4](cost-of-version-4.md): The latency and CPU time before and after these changes.
 - [distant-dual-stack-hosts](distant-dual-stack-hosts.md): Node.js 20 could not reach a distant host with two addresses.
 - [unversioned-transfers](unversioned-transfers.md): A transfer without a version means version 0.
@@ -46,13 +44,11 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [prize-tables](prize-tables.md): A shuffle that proves one play alone, and a settlement that cannot fail.
 - [market-clients](market-clients.md): Three sources for a play's proof, offers by proceeds, and effects as lower bounds.
 - [scoped-keys](scoped-keys.md): Budgets from signed amounts, revocation, and a queue for each grant.
-- [market-review](market-review.md): What a second model found in the market's clients.
 - [web-market](web-market.md): Prechecks of market operations in TypeScript, and keys from passkeys.
 
 ## Overload, chosen victims and latency
 
 - [admission-priorities](admission-priorities.md): New transactions and closing purchases before the retries of a backlog.
-- [retry-rate](retry-rate.md): The retries of a backlog take only the CPU time that new transactions leave.
 - [overload-feedback](overload-feedback.md): Where the uplink and the CPU went in an overload, and what each change gained.
 - [private-roles](private-roles.md): Roles that an attacker cannot predict, and the search for its best strategy.
 - [standby-lanes](standby-lanes.md): Privately selected producers carry the load while the scheduled ones fail.
@@ -71,15 +67,9 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [invalid-signature-search](invalid-signature-search.md): Stored share keys, suspects and bisection.
 - [roles-at-ten-thousand](roles-at-ten-thousand.md): Each consensus role's CPU time at 10,000 validators.
 - [size-or-density](size-or-density.md): Why 42 validators on a host double the wait.
-- [lanes-on-busy-hosts](lanes-on-busy-hosts.md): Why regional lanes, standby terms and retries prolong a shortage of CPU time.
-- [full-size-run-of-version-4](full-size-run-of-version-4.md): The questions and results of the runs on many machines.
-- [data-path-at-high-load](data-path-at-high-load.md): Duplicates on busy hosts, and the bounds of 55,000 tx/s.
-- [cost-on-shared-hosts](cost-on-shared-hosts.md): A height among 10,000, deferral at entry nodes, and thread priorities that failed.
 - [verification-on-demand](verification-on-demand.md): Larger signature batches, and where a validator's CPU time goes.
 - [restart-time](restart-time.md): Where a restart's time goes, and a replay that defers state roots.
 - [large-state](large-state.md): Memory, start-up and disk writes with 200 million items.
-- [pull-starvation](pull-starvation.md): Batches that no node held kept a node from fetching a notarized block.
-- [replaced-victims](replaced-victims.md): Why chosen victims miss the target on 24 nodes.
 - [catch-up-after-a-pause](catch-up-after-a-pause.md): Five reasons why a resumed node voted late.
 - [restart-time](restart-time.md): Where a restart's time goes.
 
@@ -164,8 +154,6 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [openapi](openapi.md): Keeping the OpenAPI document exact.
 - [api-quotas](api-quotas.md): Sharing a node's resources between clients.
 - [read-path](read-path.md): The cost of a read.
-- [draw-results](draw-results.md): All players of a draw share one cacheable proof.
-- [index-compaction](index-compaction.md): The index merges its tables on its own threads, and compresses its owners.
 - [receipt-lookup](receipt-lookup.md): Finding a transaction's receipt.
 - [event-stream](event-stream.md): Events that resume on any node.
 - [marketplace-index](marketplace-index.md): The store and layout of the index.
@@ -493,5 +481,3 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [old-transaction-behind-a-proxy](old-transaction-behind-a-proxy.md): A shorter index's `not_found` was not repeated.
 - [history-truncated-beside-an-unresponsive-node](history-truncated-beside-an-unresponsive-node.md): One failed request to a proxy ended the search for older entries.
 - [search-stalled-at-an-unresponsive-node](search-stalled-at-an-unresponsive-node.md): Open: skipping the node with a short timeout broke healthy ones.
-- [market-replay](market-replay.md): The market in the replay and the extended mix, and its most expensive block.
-- [survey-outlasted-its-offers](survey-outlasted-its-offers.md): A node that reached few peers always asked for a deleted snapshot.

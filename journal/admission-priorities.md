@@ -32,6 +32,6 @@ The third variant showed no clear gain, and was dropped. On a busy machine, the 
 
 ## What remains
 
-The p99 was normal within 10 s in only two of those four runs, and goodput in the burst was 2 to 22% lower than without the priorities. The ordinary load already takes most of these nodes' CPU. The retries' minimum of 2,500 tx/s over ten nodes, and their refusals, probably exceed the rest. A lower minimum would starve retries on a machine whose requests always wait. [Retries now share that minimum](retry-rate.md).
+The p99 was normal within 10 s in only two of those four runs, and goodput in the burst was 2 to 22% lower than without the priorities. The ordinary load already takes most of these nodes' CPU. The retries' minimum of 2,500 tx/s over ten nodes, and their refusals, probably exceed the rest. A lower minimum would starve retries on a machine whose requests always wait.
 
 Where the CPU suffices, recovery is on time. After 10 of 24 nodes were paused for 30 s at 3,000 tx/s, all 1,332 closing purchases of the pause counted, and the p99 was 1.30 s from 10 s after it (one run on the idle machine).

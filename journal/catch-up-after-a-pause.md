@@ -30,4 +30,4 @@ The first timeout rule applied to peers that had not just answered. Victims are 
 
 ## What remains
 
-One emulation on an idle machine with 32 cores, after `19513c56`, had a p99 of **8.4 s**: 24 nodes, 7 victims, 3,000 tx/s and 0.25% late packets. The quorum there is all 17 running nodes, so each height waits for the slowest. The run's logs were not kept, and [later runs](replaced-victims.md) found the cause. All 3,655 closing purchases counted.
+One emulation on an idle machine with 32 cores, after `19513c56`, had a p99 of **8.4 s**: 24 nodes, 7 victims, 3,000 tx/s and 0.25% late packets. The quorum there is all 17 running nodes, so each height waits for the slowest. The run's logs were not kept, so that explanation is unconfirmed. All 3,655 closing purchases counted.

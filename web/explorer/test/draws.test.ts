@@ -384,22 +384,7 @@ test('a loss in a ticket list of several pages does not claim that omitted ticke
   await client.waitForDraw(draw);
 
   const visitor = await Visitor.create(site, PHONE);
-  const urls: string[] = [];
-  visitor.page.on('request', (request) => urls.push(request.url()));
-  for (const [account, expected] of [
-    [2, 'Account 2 won'],
-    [1, 'Account 1 did not win'],
-  ] as const) {
-    await visitor.page.goto(`/draw/${draw}?account=${account}`);
-    await visitor.expectSection(`Tickets of account ${account}`, 'Verified', expected);
-  }
-  await visitor.checkPage('large-draw');
-  // Only the first page of the table of purchases is read.
-  for (const url of urls.filter((url) => url.includes(`/draws/${draw}/ticket`)))
-    expect(url).toContain('tickets?cursor=0&limit=25&');
-  await visitor.clickButton('Recompute the winners');
-  await visitor.expectSection('Proof of the result', 'Your browser recomputed');
-  await visitor.clickButton('Show the tickets');
+  await visitor.page.goto(`/draw/${draw}?account=1`);
   await visitor.expectSection('Tickets of account 1', 'did not win', 'Ticket 0 Ticket 10,017');
   for (const [leafCount, expected] of [
     [1, /Ticket 0 The account may have further tickets/],
@@ -411,7 +396,6 @@ test('a loss in a ticket list of several pages does not claim that omitted ticke
       await route.fulfill({ json });
     });
     await visitor.page.reload();
-    await visitor.clickButton('Show the tickets');
     await visitor.expectSection('Tickets of account 1', 'did not win', expected);
   }
 });

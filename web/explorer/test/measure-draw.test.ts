@@ -17,9 +17,6 @@ test.runIf(DRAW_URL).each(SLOWDOWN_FACTORS)(
     const session = await page.context().newCDPSession(page);
     await session.send('Emulation.setCPUThrottlingRate', { rate });
     await page.goto(DRAW_URL ?? '');
-    const button = page.getByRole('button', { name: 'Recompute the winners' });
-    await button.or(page.getByText('Proof of the result')).waitFor();
-    if (await button.isVisible()) await button.click();
     const text = await page.getByText('Your browser recomputed').innerText({ timeout: 0 });
     const figures = await page.evaluate(() => {
       const observer = new PerformanceObserver(() => undefined);

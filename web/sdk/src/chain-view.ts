@@ -2,7 +2,7 @@
 
 import { VerificationError } from './errors.js';
 import { type NodeClient, requireNodeFault } from './network/node-client.js';
-import { AncestorIds } from './version1/ancestor-ids.js';
+import { AncestorIds } from './reads/ancestor-ids.js';
 import type { PrefetchedState } from './reads/genesis.js';
 import type { CertifiedState, StateStatement } from './schema/chain.js';
 import { checkArgument, U53 } from './schema/codec.js';

@@ -12,7 +12,6 @@ import {
   verifyPlayerProofOnline,
   waitForDraw,
 } from './calls/draws.js';
-import { getPrizes } from './calls/prizes.js';
 import type { SignedSendOptions } from './calls/expiries.js';
 import {
   type Acceptance,
@@ -85,13 +84,13 @@ import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
 import { checkOptions, copyOptions } from './unknown-keys.js';
 import { UnverifiedReader } from './unverified.js';
-import type { VerifiedPrizes, VerifiedTickets } from './verify/account-tickets.js';
+import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
 import type { DrawOptions, VerifiedDraw } from './verify/draw.js';
 import type { VerifiedHeader } from './verify/header.js';
 import type { VerifiedPlay } from './verify/play.js';
 import type { Verified, VerifiedReceipt } from './verify/proofs.js';
-import type { PublicWallet } from './wallet.js';
+import type { Wallet } from './wallet.js';
 
 const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
 /** The coin has no record. */
@@ -227,10 +226,7 @@ export class Client {
    * Returns the account of `wallet`, and fails if it has another key, as after a key change. It sees
    * every change that was final before the call, and may wait for a block to be sure of that.
    */
-  async getWalletAccount(
-    wallet: PublicWallet,
-    options: CallOptions = {},
-  ): Promise<Verified<Account>> {
+  async getWalletAccount(wallet: Wallet, options: CallOptions = {}): Promise<Verified<Account>> {
     checkOptions(options, {});
     return getWalletAccount(this.#reader, wallet, options);
   }
@@ -501,18 +497,6 @@ export class Client {
     checkArgument('drawId', U53, drawId);
     checkArgument('account', U32, account);
     return verifyAccountTickets(this.#reader, drawId, account, options);
-  }
-
-  /** Proves whether `account` won in a finished draw, and what, with one request that a cache can answer. */
-  async getPrizes(
-    drawId: number,
-    account: number,
-    options: CallOptions = {},
-  ): Promise<VerifiedPrizes> {
-    checkOptions(options, {});
-    checkArgument('drawId', U53, drawId);
-    checkArgument('account', U32, account);
-    return getPrizes(this.#reader, drawId, account, options);
   }
 
   /** Returns the text of a file that proves the tickets and the result of `account` in a settled draw. */

@@ -3,7 +3,7 @@
 import { assert, expect, test } from 'vitest';
 import { type Client, verifyPlayerProof } from '../src/index.js';
 import { BEACON } from '../src/schema/chain.js';
-import { verifyBeaconByHeader } from '../src/version1/beacon.js';
+import { verifyBeaconByHeader } from '../src/verify/beacon.js';
 import { collectElements, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
 
@@ -54,16 +54,6 @@ test('omitted leaves hide no loss, and give no empty proof', async () => {
   );
   await expect(verifyPlayerProof(text, { chainId })).rejects.toThrow('proves no result');
   await expect(client.verifyPlayerProof(text)).rejects.toThrow('proves no result');
-});
-
-test('neither an omitted winner nor a false refusal hides a win', async () => {
-  expect(await client.getPrizes(drawId, loser)).toMatchObject({ hasWon: false, prizes: [] });
-  const { prizes } = await client.verifyTickets(drawId, 1 - loser);
-  const omitWinners = changeField('/proof/record/leaf/draw/status/settled/winners', () => []);
-  const omitting = await connectProxy(/result/, omitWinners);
-  await expect(omitting.getPrizes(drawId, 1 - loser)).rejects.toThrow('Merkle path');
-  const refusing = await connectProxy(/result/, answerWithError(404, 'not_final'));
-  expect(await refusing.getPrizes(drawId, 1 - loser)).toMatchObject({ hasWon: true, prizes });
 });
 
 test('an omitted leaf does not shrink a refund', async () => {

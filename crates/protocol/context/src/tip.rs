@@ -70,11 +70,9 @@ impl TipBuilder {
     /// Returns the tip of `state`.
     pub fn build_tip(&mut self, state: &State) -> ChainTip {
         let State { tip, membership, .. } = state;
+        let members: Vec<_> = membership.iter_routing_regions().collect();
         let candidates = membership.get_role_candidates();
-        if !membership.iter_routing_regions().eq(self.topology.get_members().iter().copied())
-            || candidates != *self.topology.get_candidates()
-        {
-            let members = membership.iter_routing_regions().collect();
+        if members != self.topology.get_members() || candidates != *self.topology.get_candidates() {
             self.topology = Arc::new(Topology::with_candidates(members, candidates));
         }
         let schedule = membership.get_lane_schedule().clone();

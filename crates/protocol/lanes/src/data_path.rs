@@ -67,7 +67,7 @@ impl DataPath {
                 mempool.remove_peer(peer);
             }
             Input::Request(request) => self.handle_request(request),
-            Input::BatchesVerified(verdicts) => dissemination.finish_verification(env, &verdicts),
+            Input::BatchesVerified(verdicts) => dissemination.finish_verification(&verdicts),
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
             Input::ExecutionStarted(height) => {
@@ -95,12 +95,12 @@ impl DataPath {
         }
         for report in dissemination.poll_reports(env) {
             let event = match report {
-                Report::Verified { id, batch, height } => {
-                    mempool.record_batch(env, &batch, height);
+                Report::Verified { id, batch } => {
+                    mempool.record_batch(env, &batch);
                     LaneEvent::BatchVerified(id, batch)
                 }
-                Report::Announced(batch) => {
-                    mempool.record_announcement(env, &batch);
+                Report::Announced(term) => {
+                    mempool.record_activity(env, term);
                     continue;
                 }
                 Report::BranchEnded(term) => {
@@ -112,7 +112,7 @@ impl DataPath {
             env.actions.push(Action::Notify(event));
         }
         let is_blocking =
-            dissemination.poll_verification(env, mempool.get_verification_demand(env));
+            dissemination.poll_verification(env, |env, batch| mempool.awaits_batch(env, batch));
         let previous_relays = env.fallback_relays.peers.clone();
         mempool.move_entries(env, !is_blocking);
         if env.fallback_relays.peers != previous_relays {
@@ -147,6 +147,7 @@ impl DataPath {
             LaneRequest::Submit(entries) => mempool.submit_entries(env, entries),
             LaneRequest::Withdraw(ids) => mempool.withdraw_entries(env, &ids),
             LaneRequest::FetchSegments { segments, holders, is_chosen } => {
+                dissemination.verifier.start_assembly();
                 for segment in segments {
                     dissemination.fetch_segment(env, segment, &holders, is_chosen);
                 }

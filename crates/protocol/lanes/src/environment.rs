@@ -18,14 +18,10 @@ const UPLOAD_FRACTION: f64 = 0.84;
 const MIN_PREFERRED_PARENT_COUNT: usize = 3;
 /// The part of the upload budget for the duties of a producer and a gateway, and then for the mesh's
 /// subscriptions.
-const PUSH_FRACTION: f64 = 76.0 / 84.0;
+pub(crate) const PUSH_FRACTION: f64 = 76.0 / 84.0;
 
 /// Standby terms continue for a round and this many network delays after the last request.
 const STANDBY_DELAY_COUNT: u32 = 20;
-/// A shortage of CPU time outlasts its evidence by this many network delays, since work comes in bursts.
-const CPU_SHORTAGE_DELAY_COUNT: u32 = 20;
-/// Busy nodes would otherwise see different lanes as silent, and send a player's copies to each.
-const CPU_SHORTAGE_SILENCE_FACTOR: u32 = 4;
 
 /// Uploads that the node may omit, each with its burst in milliseconds. All draw on one bucket, so
 /// a class with a larger burst has priority.
@@ -56,16 +52,12 @@ pub(crate) struct Environment {
     pub fallback_relays: FallbackRelays,
     /// Until when the lanes count as carrying more than the node can verify.
     pub verification_overload_end: Duration,
-    /// Until when each of the last two late verifications counts as evidence, oldest first.
-    late_verification_ends: [Duration; 2],
     /// The host's estimate.
     pub uplink_bytes_per_second: u64,
     /// When the host reported `tip`.
     pub tip_time: Duration,
     /// Time between the reports of the previous tip and of `tip`.
     pub parent_duration: Duration,
-    /// Moving average of the time between the timestamps of final blocks. All nodes agree on it.
-    mean_block_interval: Duration,
     /// When the node got the ticket of each standby term.
     pub ticket_times: BTreeMap<TermId, Duration>,
     /// By epoch. It outlives the tip, since a ticket can arrive after its epoch has ended.
@@ -92,11 +84,9 @@ impl Environment {
             sources: Vec::new(),
             fallback_relays: FallbackRelays::default(),
             verification_overload_end: Duration::ZERO,
-            late_verification_ends: [Duration::ZERO; 2],
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
             parent_duration: Duration::ZERO,
-            mean_block_interval: Duration::ZERO,
             ticket_times: BTreeMap::new(),
             standby_end_time: Duration::ZERO,
             sampler: Sampler::new(seed),
@@ -118,38 +108,7 @@ impl Environment {
         }
         self.limits = Limits::new(&tip.parameters);
         self.parent_duration = self.get_time() - self.tip_time;
-        if tip.height == self.tip.height.get_next() {
-            let interval =
-                Duration::from_millis(tip.timestamp_ms.saturating_sub(self.tip.timestamp_ms));
-            let interval = interval.min(self.limits.round_interval + 2 * self.limits.delay);
-            self.mean_block_interval = (7 * self.mean_block_interval + interval) / 8;
-        }
         (self.tip, self.tip_time) = (tip, self.get_time());
-    }
-
-    /// Returns whether most receipts arrive before clients submit their transactions in other regions.
-    pub fn are_blocks_timely(&self) -> bool {
-        self.mean_block_interval <= self.limits.round_interval + self.limits.delay / 4
-    }
-
-    /// Returns whether two recent verifications were late, counting one in progress.
-    /// Late batches are then no
-    /// evidence against a producer, and further lanes and copies would only cost more CPU time.
-    pub fn is_short_of_cpu(&self) -> bool {
-        let is_late_now = self.get_time() < self.verification_overload_end;
-        self.get_time() < self.late_verification_ends[usize::from(is_late_now)]
-    }
-
-    /// Records a verification that has ended late. A single one is no evidence of a shortage.
-    pub fn record_late_verification(&mut self) {
-        let end_time = self.get_time() + CPU_SHORTAGE_DELAY_COUNT * self.limits.delay;
-        self.late_verification_ends = [self.late_verification_ends[1], end_time];
-    }
-
-    /// Returns the time without a batch after which a lane is not live.
-    pub fn get_silence_timeout(&self) -> Duration {
-        let factor = if self.is_short_of_cpu() { CPU_SHORTAGE_SILENCE_FACTOR } else { 1 };
-        factor * self.limits.silence_timeout
     }
 
     /// Records evidence that the scheduled lanes do not carry every entry.
@@ -158,20 +117,13 @@ impl Environment {
         self.standby_end_time = self.get_time() + duration;
     }
 
-    /// Returns whether the node got the ticket of the term `id` less than `max_age` ago, and the ticket
-    /// can be that recent.
-    ///
-    /// A timely ticket precedes the timestamp of the second block after its height. Only nodes that
-    /// catch up accept a later one, so no proposer would name the entries that they send to its term.
+    /// Returns whether the node got the ticket of the term `id` less than `max_age` ago.
     pub fn has_recent_ticket(&self, id: TermId, max_age: Duration) -> bool {
-        let is_outdated = self.tip.height.0 >= id.start_height.0.saturating_add(2)
-            && self.clock.get_time_since(self.tip.timestamp_ms) >= max_age;
-        !is_outdated
-            && self.ticket_times.get(&id).is_some_and(|&time| self.get_time() < time + max_age)
+        self.ticket_times.get(&id).is_some_and(|&time| self.get_time() < time + max_age)
     }
 
     pub fn needs_standby_terms(&self) -> bool {
-        self.get_time() < self.standby_end_time && !self.is_short_of_cpu()
+        self.get_time() < self.standby_end_time
     }
 
     /// Returns the time by which the wait for the next block exceeds two slow heights.
@@ -266,11 +218,6 @@ impl Environment {
     /// Returns the upload budget: the most that the data path sends.
     pub fn get_upload_bytes_per_second(&self) -> f64 {
         UPLOAD_FRACTION * self.uplink_bytes_per_second as f64
-    }
-
-    /// Returns the part of the upload budget for duties and subscriptions.
-    pub fn get_push_bytes_per_second(&self) -> f64 {
-        PUSH_FRACTION * self.get_upload_bytes_per_second()
     }
 
     pub fn may_upload(&self, class: UploadClass) -> bool {

@@ -7,7 +7,7 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     Account, AccountChannels, AccountId, Amount, AssetId, BondTotals, Collection, CollectionId,
     Draw, DrawId, ExtensionRoot, Height, Item, ItemId, KEY_STATE_BYTES, KeyHistory, LedgerSummary,
-    Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, RootKind, TransactionId,
+    Owner, Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, RootKind, TransactionId,
 };
 
 use crate::TraceEvent;
@@ -15,7 +15,7 @@ use crate::accounts::AccountTable;
 use crate::closing::Queue;
 use crate::collections::CollectionTable;
 use crate::draws::Draws;
-use crate::items::{ItemHolding, ItemTable};
+use crate::items::ItemTable;
 use crate::market::Market;
 use crate::replay_set::ReplaySet;
 use crate::sparse_table::SparseTable;
@@ -153,9 +153,10 @@ impl Ledger {
         self.items.get_item(id)
     }
 
-    /// Describes each item that is not burned, ascending. It builds no [`Item`].
-    pub fn iter_item_holdings(&self) -> impl Iterator<Item = ItemHolding> {
-        self.items.iter_holdings()
+    /// Returns the ID and the owner of each item that is not burned, and whether it is listed.
+    pub fn iter_item_holdings(&self) -> impl Iterator<Item = (ItemId, Owner, bool)> {
+        let rows = self.items.iter_rows().filter(|(_, row)| row.owner != Owner::Burned);
+        rows.map(|(index, row)| (ItemId(index), row.owner, row.price.is_some()))
     }
 
     /// Returns the collection `id`, if it exists.

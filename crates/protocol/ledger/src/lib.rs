@@ -54,7 +54,6 @@ pub use builder::LedgerBuilder;
 pub use diff::RecordChange;
 pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::InvariantError;
-pub use items::ItemHolding;
 pub use keys::KeyRecords;
 pub use ledger::Ledger;
 pub use market_rules::SettledPlays;

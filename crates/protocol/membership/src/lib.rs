@@ -33,7 +33,6 @@ mod status;
 mod table;
 mod upgrade;
 mod validator;
-mod version1;
 
 pub use dervanta_types::{
     DkgPhase as Phase, MAX_ADDRESS_BYTES, NetworkKey, ValidatorStage, ValidatorStatus,

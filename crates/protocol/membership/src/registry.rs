@@ -127,13 +127,8 @@ impl Registry {
         row_indices
     }
 
-    /// A row's index is its ID less the removals below it, so the search covers only as many rows as
-    /// were removed. Each block looks up every signer.
     pub fn find_row_index(&self, id: ValidatorId) -> Option<usize> {
-        let removed_count = self.next_id.to_index().saturating_sub(self.ids.len());
-        let first_index = id.to_index().saturating_sub(removed_count);
-        let ids = self.ids.get(first_index..self.ids.len().min(id.to_index().saturating_add(1)))?;
-        Some(first_index + ids.binary_search(&id).ok()?)
+        self.ids.binary_search(&id).ok()
     }
 
     pub fn get_row_index(&self, id: ValidatorId) -> usize {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
+use dervanta_crypto::bls::VoteScheme;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     GroupId, Height, LaneSchedule, LaneSilences, Parameters, ProtocolVersion, Region,
@@ -186,6 +187,19 @@ impl State {
 
     pub fn find_key_setup(&self, group_id: GroupId) -> Option<&KeySetup> {
         Some(&self.key_setups[self.find_key_setup_index(group_id)?])
+    }
+
+    pub fn get_vote_scheme(&self, height: Height) -> VoteScheme {
+        VoteScheme::from_parent_version(if height <= self.version_2_height { 1 } else { 2 })
+    }
+
+    /// Returns whether version 1 activated the group of `entry`. Its sample could be steered.
+    pub fn is_from_version_1(&self, entry: &GroupEntry) -> bool {
+        entry.status.activation_height < self.version_2_height
+    }
+
+    pub fn count_version_1_groups(&self) -> usize {
+        self.groups.active.iter().filter(|entry| self.is_from_version_1(entry)).count()
     }
 
     pub fn compute_hash(&self) -> Hash {

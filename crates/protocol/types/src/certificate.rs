@@ -1,7 +1,5 @@
 //! What validators and groups sign with BLS, and the exact bytes that they sign.
 
-use std::num::NonZeroU8;
-
 use dervanta_crypto::{BlsSignature, Hash, hash_bytes};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -89,14 +87,7 @@ impl Bitmap {
 
     /// Returns the positions in ascending order.
     pub fn iter_positions(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().enumerate().flat_map(|(index, &byte)| {
-            let mut bits = byte;
-            std::iter::from_fn(move || {
-                let bit_index = NonZeroU8::new(bits)?.trailing_zeros() as usize;
-                bits &= bits - 1;
-                Some(8 * index + bit_index)
-            })
-        })
+        (0..8 * self.0.len()).filter(|&position| self.contains(position))
     }
 }
 

@@ -243,14 +243,13 @@ pub trait HistorySource: Send + Sync {
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>>;
 
-    /// Performs [`Self::read_finished_draw`], and proves tickets of that draw. The first call hashes
-    /// the whole ticket list, and so requires access to the disk.
+    /// Performs [`Self::read_finished_draw`], and proves tickets of that draw. It may use the disk, and
+    /// hashes the whole ticket list.
     fn read_ticket_proof(
         &self,
         id: DrawId,
         root_height: Option<Height>,
         query: TicketProofQuery,
-        access: Access,
     ) -> ReadResult<HistoryResponse<TicketProof>>;
 
     /// Reads the beacon of a final height, or of the next height if it is known.

@@ -14,7 +14,6 @@ use crate::error::{HttpError, HttpResult};
 use crate::event_source::EventSource;
 use crate::quota::{Connection, Permit, Pool, QuotaError, Resource};
 use crate::response_pacer::ResponsePacer;
-use crate::result_cache::ResultCache;
 use crate::submission_filter::SubmissionFilter;
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
@@ -35,7 +34,6 @@ pub(crate) struct Context {
     pub index: Option<Arc<dyn IndexBackend>>,
     pub limits: ApiLimits,
     pub events: EventSource,
-    pub draw_results: ResultCache,
     /// The OpenAPI document, from its first request.
     pub document: OnceLock<Bytes>,
     pub pacer: Option<Arc<ResponsePacer>>,
@@ -51,7 +49,6 @@ impl Context {
     ) -> std::io::Result<Self> {
         Ok(Self {
             events: EventSource::default(),
-            draw_results: ResultCache::default(),
             document: OnceLock::new(),
             pacer: limits.uplink.clone().map(ResponsePacer::new),
             pools: BlockingPools::new(limits.max_replay_read_count)?,

@@ -1,4 +1,4 @@
-//! Refuses submissions while the node is short of CPU or upload, and reads of results before them.
+//! Refuses submissions while the node is short of CPU or upload.
 //!
 //! Each admitted transaction causes more work than its submission: polls, and a receipt. A node that
 //! queued submissions would finish that work only for clients that have timed out and sent again.
@@ -19,20 +19,6 @@ const READ_DELAY_FACTOR: u32 = 2;
 const RESPONSE_DELAY_FACTOR: u32 = 5;
 
 impl Context {
-    /// Refuses a request that all players of a draw make at once, at a fraction of the uplink's
-    /// delay from which submissions are refused. Such requests then delay receipts by little.
-    pub fn check_spare_uplink(&self) -> HttpResult<()> {
-        let delay = self.estimate_response_delay();
-        if delay <= self.limits.max_queue_delay {
-            return Ok(());
-        }
-        Err(self.create_error(ErrorCode::Overloaded, describe_uplink_delay(delay)))
-    }
-
-    fn estimate_response_delay(&self) -> Duration {
-        self.pacer.as_ref().map(|pacer| pacer.estimate_delay()).unwrap_or_default()
-    }
-
     /// Submits those of `transactions` for which the node has capacity, and refuses the others.
     pub async fn submit_within_capacity(
         &self,
@@ -41,7 +27,8 @@ impl Context {
     ) -> HttpResult<SubmitResponse> {
         let [check_delay, read_delay] =
             [Pool::Admission, Pool::MemoryRead].map(|pool| self.pools.get_queue_delay(pool));
-        let response_delay = self.estimate_response_delay();
+        let response_delay =
+            self.pacer.as_ref().map(|pacer| pacer.estimate_delay()).unwrap_or_default();
         let compute_pressure =
             |delay: Duration| delay.div_duration_f64(self.limits.max_queue_delay);
         let pressure = Pressure {
@@ -60,7 +47,7 @@ impl Context {
             return self.submit_transactions(transactions.into()).await;
         }
         let message = if pressure.uplink > 1.0 {
-            describe_uplink_delay(response_delay)
+            format!("earlier requests wait {} ms for the uplink", response_delay.as_millis())
         } else if is_retry {
             "retries exceed the node's spare capacity".to_owned()
         } else {
@@ -97,8 +84,4 @@ impl Context {
         });
         Ok(SubmitResponse { height, results: results.collect() })
     }
-}
-
-fn describe_uplink_delay(delay: Duration) -> String {
-    format!("earlier requests wait {} ms for the uplink", delay.as_millis())
 }

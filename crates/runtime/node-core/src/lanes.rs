@@ -51,7 +51,7 @@ impl LaneDriver {
         deadline
     }
 
-    /// Returns the time from admission to a signed batch of each entry that the last poll found.
+    /// Returns the time from admission to a verified batch of each entry that the last poll found.
     pub fn get_batch_delays(&self) -> &[Duration] {
         &self.batch_delays
     }

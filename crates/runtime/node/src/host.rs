@@ -23,8 +23,6 @@ pub(crate) struct JobPools {
     /// Runs only work that a vote may wait for.
     pub consensus: JobPool,
     pub verification: JobPool,
-    /// Each hop of a transaction waits for its check, which takes far less than that of the batches.
-    pub forwarding: JobPool,
     /// One thread of low priority, because senders can keep it busy without paying.
     pub candidates: JobPool,
 }
@@ -113,8 +111,7 @@ impl ThreadHost {
             Job::VerifyProposerBatch(..) | Job::CombineShares(_) | Job::SearchAggregates(_) => {
                 &self.pools.consensus
             }
-            Job::VerifyLaneBatches(_) => &self.pools.verification,
-            Job::CheckEntries(..) => &self.pools.forwarding,
+            Job::VerifyLaneBatches(_) | Job::CheckEntries(..) => &self.pools.verification,
             Job::VerifyCandidate(_) => &self.pools.candidates,
         };
         let (chain, mailbox, lanes) =

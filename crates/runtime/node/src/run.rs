@@ -153,7 +153,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         pools: JobPools {
             consensus: JobPool::start_threads("consensus", pool_sizes.consensus, 0)?,
             verification: JobPool::start_threads("verification", pool_sizes.consensus, 0)?,
-            forwarding: JobPool::start_threads("forwarding", 1, 0)?,
             candidates: JobPool::start_threads("candidates", 1, CLIENT_NICE_INCREMENT)?,
         },
     });

@@ -335,9 +335,8 @@ impl HistorySource for FaultyBackend {
         id: DrawId,
         root_height: Option<Height>,
         query: TicketProofQuery,
-        access: Access,
     ) -> ReadResult<HistoryResponse<TicketProof>> {
-        self.backend.history.read_ticket_proof(id, root_height, query, access)
+        self.backend.history.read_ticket_proof(id, root_height, query)
     }
 
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {

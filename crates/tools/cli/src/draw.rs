@@ -51,14 +51,6 @@ pub enum DrawCommand {
         /// Index of the draw
         draw: DrawId,
     },
-    /// Prove whether an account won in a finished draw, and what
-    Result {
-        /// Index of the draw
-        draw: DrawId,
-        /// Index or address of the account; the default is the wallet's
-        #[arg(long)]
-        account: Option<AccountArgument>,
-    },
     /// Prove an account's tickets in a settled or refunded draw, and their result
     Tickets {
         /// Index of the draw
@@ -123,13 +115,6 @@ impl DrawCommand {
                 return options
                     .print_market_record(&client, ("draw", draw.0), &Verified { height, value })
                     .await;
-            }
-            Self::Result { draw, account } => {
-                let client = options.connect_client().await?;
-                let account = select_account(options, &client, account).await?;
-                let prizes = client.get_prizes(draw, account).await;
-                return options
-                    .print_result(&prizes.map_err(|error| add_state_height(&client, error))?);
             }
             Self::Tickets { file: Some(path), .. } => {
                 return verify_player_proof(options, &path).await;

@@ -38,7 +38,6 @@ mod height_store;
 mod history;
 mod item_versions;
 mod keys;
-mod known_tables;
 mod market;
 mod marketplace;
 mod node;
@@ -73,8 +72,8 @@ pub use config::ClientConfig;
 pub use dervanta_ledger::Records;
 pub use draw::{
     ClosedDrawAnchor, DrawAnchor, DrawProgress, DrawProof, DrawStage, LowestOdds, Odds,
-    PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedPrizes, VerifiedTickets,
-    Version1Draw, WonPrize, compute_lowest_odds, compute_odds_at_cap,
+    PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw,
+    WonPrize, compute_lowest_odds, compute_odds_at_cap,
 };
 pub use effects::{AccountChange, AccountEffect, EffectRecord, ListingEffect, compute_effects};
 pub use endpoint_url::{EndpointError, EndpointUrl};
@@ -82,7 +81,6 @@ pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
-pub use known_tables::KnownTables;
 pub use market::{
     AmountError, AssetUnit, PlayExecution, PlayProofFile, PlayStage, VerifiedPlay,
     compute_table_odds, create_play_request, find_top_prize, list_plays,

@@ -157,7 +157,6 @@ impl Run<'_> {
             seed: Some(self.seed),
             history: self.options.keep.then(|| self.directory.join("history.jsonl")),
             trace: None,
-            read_rate: None,
             rush: None,
             latency_limit: None,
             players: Default::default(),

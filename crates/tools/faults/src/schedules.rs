@@ -165,7 +165,6 @@ fn read_plan(path: &Path) -> Result<Plan> {
     for phase in &plan.phases {
         for (key, is_set) in [
             ("rate", phase.rate.is_some()),
-            ("read_rate", phase.read_rate.is_some()),
             ("flood", phase.flood.is_some()),
             ("churn_per_hour", phase.churn_per_hour > 0),
             ("loss_percent", phase.loss_percent.is_some()),

@@ -41,7 +41,7 @@ pub enum Observation {
     /// A beacon.
     Beacon(BeaconResponse),
     /// A certified state.
-    State(StateStatement, Box<StateSummary>),
+    State(StateStatement, Box<LedgerSummary>),
     /// An account at a height.
     Account(Height, AccountId, Account),
     /// An item at a height.
@@ -92,7 +92,7 @@ pub struct TransactionTags {
 /// The answers of the nodes that did not accept a transaction, before its outcome.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejections {
-    /// The code of the last one, except that `not_synced` and `overloaded` do not replace `draw_closed`.
+    /// The code of the last one, except that `not_synced` does not replace `draw_closed`.
     pub last_code: Option<ErrorCode>,
     /// Whether any was `overloaded`.
     pub has_overload: bool,

@@ -25,9 +25,6 @@ pub struct BenchOptions {
     /// Transactions to offer each second
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..=MAX_RATE.into()))]
     pub rate: u32,
-    /// Verified reads of the largest settled draw's result to offer each second
-    #[arg(long, conflicts_with = "trace", value_parser = clap::value_parser!(u32).range(1..=MAX_RATE.into()))]
-    pub read_rate: Option<u32>,
     /// Time for which to offer load; a trace runs to its end instead
     #[arg(long, default_value = "30s", value_parser = dervanta_devnet::parse_duration)]
     pub duration: Duration,

@@ -53,9 +53,8 @@ impl RecordLog {
     /// Records that a node rejected the transaction at `index` with `code`.
     pub fn record_rejection(&self, index: usize, code: ErrorCode) {
         let rejections = &mut self.0.lock().records[index].rejections;
-        // `draw_closed` is permanent, and these two codes describe only the state of a node.
-        let is_node_condition = matches!(code, ErrorCode::NotSynced | ErrorCode::Overloaded);
-        if !is_node_condition || rejections.last_code != Some(ErrorCode::DrawClosed) {
+        // A node that is not synced answers a late purchase with `not_synced`, which names no new cause.
+        if (rejections.last_code, code) != (Some(ErrorCode::DrawClosed), ErrorCode::NotSynced) {
             rejections.last_code = Some(code);
         }
         rejections.has_overload |= code == ErrorCode::Overloaded;
@@ -101,8 +100,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn node_condition_replaces_every_cause_except_draw_closed() {
-        use ErrorCode::{DrawClosed, FeeTooLow, NotSynced, Overloaded};
+    fn not_synced_replaces_every_cause_except_draw_closed() {
+        use ErrorCode::{DrawClosed, NotSynced, Overloaded};
         let log = RecordLog::default();
         log.append_records(vec![TransactionRecord {
             id: dervanta_types::TransactionId([0; 32]),
@@ -113,15 +112,10 @@ mod tests {
             tags: Default::default(),
             rejections: Default::default(),
         }]);
-        let codes =
-            [Overloaded, NotSynced, DrawClosed, NotSynced, Overloaded, FeeTooLow, Overloaded];
-        let causes = codes.map(|code| {
+        let causes = [Overloaded, NotSynced, DrawClosed, NotSynced, Overloaded].map(|code| {
             log.record_rejection(0, code);
             log.read_records(|records| records[0].rejections.last_code.unwrap())
         });
-        assert_eq!(
-            causes,
-            [Overloaded, NotSynced, DrawClosed, DrawClosed, DrawClosed, FeeTooLow, Overloaded]
-        );
+        assert_eq!(causes, [Overloaded, NotSynced, DrawClosed, DrawClosed, Overloaded]);
     }
 }

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{
     BlockSummary, CriticalPath, Intervals, LatencyPercentiles, NodeStatistic, OutcomeCounts,
-    ReadFigures, Recovery, ResourceUsage, SendFigures, Traffic,
+    Recovery, ResourceUsage, SendFigures, Traffic,
 };
 
 /// The result of a run whose checks were all completed.
@@ -44,8 +44,6 @@ pub struct BenchReport {
     pub intervals: Intervals,
     /// `None` without a rush.
     pub rush_recovery: Option<Recovery>,
-    /// `None` without `--read-rate`.
-    pub reads: Option<ReadFigures>,
     /// Number of transactions that were sent before the clock started.
     pub setup_transaction_count: u64,
     /// Number of raw and verified answers that were checked.
@@ -74,6 +72,9 @@ pub(super) fn compute_finalized_rate(records: &[TransactionRecord]) -> f64 {
 
 impl fmt::Display for BenchReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let LatencyPercentiles { p50, p99, max } = self.latency_ms;
+        let [p50, p99, max] = [p50, p99, max]
+            .map(|latency| latency.map_or("infinite".to_owned(), |ms| format!("{ms} ms")));
         let BlockSummary { count, mean_bytes, view_zero_count, .. } = self.blocks;
         for warning in &self.generator_warnings {
             writeln!(formatter, "The latencies are not valid: {warning}\n")?;
@@ -88,10 +89,7 @@ impl fmt::Display for BenchReport {
             formatter,
             "Overloaded      {overloaded_count} transactions, {overload_response_count} responses"
         )?;
-        writeln!(formatter, "Latency         {}", self.latency_ms)?;
-        if let Some(reads) = self.reads {
-            writeln!(formatter, "Reads           {reads}")?;
-        }
+        writeln!(formatter, "Latency         p50 {p50}, p99 {p99}, max {max}")?;
         if let Some(recovery) = self.rush_recovery {
             writeln!(formatter, "Recovery        {recovery}")?;
         }

@@ -9,7 +9,6 @@ use dervanta_client::Client;
 use dervanta_devnet::files::read_text_file;
 use dervanta_history::{ExchangeLog, History, Timeline};
 use dervanta_types::clock::get_unix_time_ms;
-use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -126,16 +125,10 @@ impl Run {
         self.monitor_tasks.spawn(print_progress(history.clone(), session.load_records.clone()));
         let load_start_ms = get_unix_time_ms();
         control.load_started.cancel();
-        let transactions = async {
-            let sender = session
-                .offer_load(client, self.options.players, schedule, &control.stop_load)
-                .await;
-            sender.drain_batches(self.options.drain_timeout).await;
-        };
-        let reads =
-            self.options.read_rate.map(|rate| session.offer_reads(rate, self.options.duration));
-        let ((), reads) = tokio::join!(transactions, OptionFuture::from(reads));
-        let reads = ReadFigures::summarize_records(&reads.transpose()?);
+        let sender =
+            session.offer_load(client, self.options.players, schedule, &control.stop_load).await;
+
+        sender.drain_batches(self.options.drain_timeout).await;
         let end_height = history.get_replayed_height().max(client.get_highest_height());
         let end_snapshot = ResourceSnapshot::scrape_nodes(&metrics_urls).await;
         self.monitor_tasks.shutdown().await;
@@ -173,7 +166,6 @@ impl Run {
             stages,
             intervals,
             rush_recovery,
-            reads,
             setup_transaction_count: session.setup_records.get_counts().offered,
             checked_answer_count: checker.get_sample_count(),
             violation_details: checker.get_violations().to_vec(),

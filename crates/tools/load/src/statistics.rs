@@ -64,14 +64,6 @@ pub struct LatencyPercentiles {
     pub max: Option<u64>,
 }
 
-impl fmt::Display for LatencyPercentiles {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [p50, p99, max] = [self.p50, self.p99, self.max]
-            .map(|latency| latency.map_or("infinite".to_owned(), |ms| format!("{ms} ms")));
-        write!(formatter, "p50 {p50}, p99 {p99}, max {max}")
-    }
-}
-
 impl LatencyPercentiles {
     /// Computes the percentiles of `records`.
     pub fn compute_percentiles(records: &[impl Summarize]) -> Self {

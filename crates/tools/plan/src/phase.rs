@@ -14,7 +14,6 @@ const MAX_PHASE_NAME_BYTES: usize = 40;
 const PHASE_DURATION_RANGE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(86_400);
 const MAX_CHURN_PER_HOUR: u32 = 36_000;
 const MAX_FLOOD_RATE: u32 = 100_000;
-const MAX_READ_RATE: u32 = 1_000_000;
 const MIN_RANDOM_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A period with constant conditions.
@@ -53,9 +52,6 @@ pub struct Phase {
     /// Further transactions during this phase, which the latencies omit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flood: Option<Flood>,
-    /// Reads of a draw's result a second during this phase, over all load machines.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub read_rate: Option<u32>,
 }
 
 /// Failing transactions of 3 kB from a few accounts.
@@ -116,12 +112,6 @@ impl Phase {
     pub(crate) fn check_values(&self) -> Result<()> {
         let Self { name, duration, churn_per_hour, .. } = self;
         self.resolve_link(LinkSettings::DEFAULT).check_values()?;
-        if let Some(rate) = self.read_rate {
-            ensure!(
-                (1..=MAX_READ_RATE).contains(&rate),
-                "read_rate is {rate}; expected 1 to {MAX_READ_RATE}"
-            );
-        }
         if let Some(Flood { account_count, rate }) = self.flood {
             ensure!(account_count > 0, "the flood's account_count is 0; expected at least 1");
             ensure!(

@@ -11,7 +11,6 @@ import { scanPurchases } from '../chain/purchase-scan.js';
 import { readLongestHistory } from '../chain/history.js';
 import { useQuery } from '../chain/use-query.js';
 import { Form } from '../components/form.js';
-import { LargeDrawGate } from '../components/large-draw-gate.js';
 import { Section } from '../components/layout.js';
 import { LocalPages } from '../components/local-pages.js';
 import { QueryView } from '../components/query-view.js';
@@ -75,36 +74,8 @@ export function DrawTickets({ index, draw }: { index: number; draw: Draw }) {
     account === ownAccount ? 'Your tickets' : `Tickets of account ${formatNumber(account)}`;
   const hasProof =
     ['settled', 'refunded'].includes(draw.status.type) && draw.ticketListFormat === 'tree';
-  const props = { title, index, account };
-  if (!hasProof) return <ReportedTickets {...props} />;
-  return (
-    <LargeDrawGate
-      draw={draw}
-      label="Show the tickets"
-      summary={draw.status.type === 'settled' && <ProvenPrizes {...props} />}
-    >
-      <ProvenTickets {...props} />
-    </LargeDrawGate>
-  );
-}
-
-function ProvenPrizes({ title, index, account }: TicketsProps) {
-  const { client } = useExplorer();
-  const query = useQuery(
-    (signal) => client.getPrizes(index, account, { signal }),
-    [index, account],
-  );
-  return (
-    <Section title={title} trust={query.status === 'ready' ? 'verified' : undefined}>
-      <QueryView query={query}>
-        {(prizes) => (
-          <div role="status">
-            <ResultNotice {...prizes} purchases={[]} result={prizes.hasWon ? 'won' : 'lost'} />
-          </div>
-        )}
-      </QueryView>
-    </Section>
-  );
+  const Tickets = hasProof ? ProvenTickets : ReportedTickets;
+  return <Tickets title={title} index={index} account={account} />;
 }
 
 function ReportedTickets({ title, index, account }: TicketsProps) {
@@ -188,13 +159,7 @@ export function TicketResult({ tickets }: { tickets: VerifiedTickets }) {
   );
 }
 
-function ResultNotice({
-  account,
-  draw,
-  purchases,
-  prizes,
-  result,
-}: Omit<VerifiedTickets, 'beacon' | 'isComplete'>) {
+function ResultNotice({ account, draw, purchases, prizes, result }: VerifiedTickets) {
   const subject =
     account === useExplorer().player?.account.value ? 'You' : `Account ${formatNumber(account)}`;
   switch (result) {

@@ -5,7 +5,6 @@ import { classifyFailure } from '../chain/failure.js';
 import { useQuery } from '../chain/use-query.js';
 import { DocumentSection } from '../components/document.js';
 import { SaleRuleFacts } from '../components/draw-rules.js';
-import { LargeDrawGate } from '../components/large-draw-gate.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { DrawStatusBadge } from '../components/tiles.js';
@@ -63,9 +62,7 @@ export function DrawPage({ index }: { index: number }) {
             <div class="stack wide">
               {draw.status.type === 'open' && <DrawActions index={index} draw={draw} />}
               {draw.status.type === 'settled' && (
-                <LargeDrawGate draw={draw} label="Recompute the winners">
-                  <DrawProof index={index} previousChain={previousChain} />
-                </LargeDrawGate>
+                <DrawProof index={index} previousChain={previousChain} />
               )}
               {(draw.status.type === 'open' || draw.status.type === 'closed') && <Explanation />}
               {filterRules(draw.rules, 'document').map(({ uri, hash }) => (

@@ -30,17 +30,8 @@ export function WalletPage() {
       title="Wallet"
       subtitle={
         <>
-          {player.hasPasskey.value ? (
-            <>
-              Your passkey holds the key of <IndexLink kind="address" index={account} />. This
-              browser forgets the key when you close the page.
-            </>
-          ) : (
-            <>
-              This browser holds the key of <IndexLink kind="address" index={account} />, and
-              clearing its site data deletes it. Only a backup restores it.
-            </>
-          )}
+          This browser holds the key of <IndexLink kind="address" index={account} />, and clearing
+          its site data deletes it. Only a passkey or a backup restores it.
           {prices && ` A transfer costs a fee of ${formatCoins(prices.spaceUnit)}.`}
         </>
       }

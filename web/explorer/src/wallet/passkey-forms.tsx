@@ -7,7 +7,6 @@ import { useExplorer } from '../context.js';
 import { formatTimestamp } from '../text/format.js';
 import { getErrorMessage } from '../text/sanitize.js';
 import type { Player } from './player.js';
-import { StoredWallet } from './stored-wallet.js';
 
 /** Creates an account for a new passkey, or finds that of an existing one. */
 export function PasskeyForms({ player }: { player: Player }) {
@@ -21,18 +20,16 @@ export function PasskeyForms({ player }: { player: Player }) {
 
   async function createAccount() {
     await player.createAccount(
-      StoredWallet.fromPasskey(
-        await createPasskeyWallet(`Dervanta, ${formatTimestamp(Date.now())}`),
-      ),
+      await createPasskeyWallet(`Dervanta, ${formatTimestamp(Date.now())}`),
     );
   }
 
   async function findAccount() {
-    const wallet = StoredWallet.fromPasskey(await openPasskeyWallet());
+    const wallet = await openPasskeyWallet();
     // Anybody can create further accounts for a key, but only once the first has published it.
     const [account] = await client.findAccounts(wallet.publicKey);
     if (!account) throw new Error('No account on this network has the key of this passkey.');
-    await player.importWallet(wallet.withAccount(account.id));
+    await player.importWallet(Object.assign(wallet, { account: account.id }));
   }
 
   if (unsupportedReason !== undefined) {

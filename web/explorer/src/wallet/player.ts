@@ -15,7 +15,6 @@ import { waitForDelay } from '../timing.js';
 import { fetchGrant, type Grant } from './faucet.js';
 import { loadOtherChains, type OtherChain } from './other-chains.js';
 import { Outbox } from './outbox.js';
-import { StoredWallet } from './stored-wallet.js';
 import { WalletStore } from './wallet-store.js';
 
 const VERIFICATION_TIMEOUT_MS = 60_000;
@@ -29,11 +28,10 @@ const ADOPTION_RETRY_INTERVAL_MS = 5000;
 
 /** The visitor's key and account. */
 export class Player {
-  readonly #wallet = signal<StoredWallet | undefined>(undefined);
+  readonly #wallet = signal<Wallet | undefined>(undefined);
   /** Index of the visitor's account, once the faucet has created it or a wallet is imported. */
   readonly account = computed(() => this.#wallet.value?.account ?? undefined);
   readonly publicKey = computed(() => this.#wallet.value?.publicKey);
-  readonly hasPasskey = computed(() => this.#wallet.value?.isPasskey ?? false);
   /** The other accounts for which this browser has stored a key. */
   readonly otherAccounts = signal<number[]>([]);
   /** Every key in this browser. One that an account has replaced can still be a draw's admission key. */
@@ -74,7 +72,7 @@ export class Player {
         'This browser holds a wallet of an earlier chain, and no node has proven yet whether its account still exists. Try again later.',
       );
     }
-    const newWallet = StoredWallet.fromWallet(Wallet.generate());
+    const newWallet = Wallet.generate();
     // The key is stored before it can own anything.
     const isNew = await this.store.storeFirstWallet(newWallet);
     const wallet = (await this.store.loadActiveWallet()) ?? newWallet;
@@ -92,7 +90,7 @@ export class Player {
   }
 
   /** Has the faucet create an account for the new key of `wallet`, and activates it. */
-  async createAccount(wallet: StoredWallet): Promise<void> {
+  async createAccount(wallet: Wallet): Promise<void> {
     await this.store.storeWallet(wallet, { isActive: false });
     const account = await this.#requestGrant(wallet);
     await this.#activateWallet(await this.store.linkWallet(wallet, account, { isComplete: true }));
@@ -106,16 +104,16 @@ export class Player {
     const hasCurrentKey = await this.#hasCurrentKey();
     if (!hasCurrentKey || this.account.peek() === recoveredAccount) {
       try {
-        await this.createAccount(StoredWallet.fromWallet(Wallet.generate()));
+        await this.createAccount(Wallet.generate());
       } catch (error) {
         // The active account may still cover the fee.
         if (!hasCurrentKey) throw error;
       }
     }
-    return this.getWallet().getAccount();
+    return this.getWallet().createSigner().account;
   }
 
-  getWallet(): StoredWallet {
+  getWallet(): Wallet {
     const wallet = this.#wallet.peek();
     if (!wallet) throw new Error('the browser has no wallet');
     return wallet;
@@ -124,7 +122,7 @@ export class Player {
   /** Reads the visitor's account. After a key change that this browser prepared, it activates the new key. */
   async refreshAccount(signal?: AbortSignal): Promise<Account> {
     const wallet = this.getWallet();
-    const account = wallet.getAccount();
+    const { account } = wallet.createSigner();
     let { value } = await this.monitor.client.getAccount(account, { signal });
     // A lagging node still proves the key that another tab has replaced.
     if (value.publicKey !== wallet.publicKey) value = await this.#getCurrentAccount(wallet, signal);
@@ -145,7 +143,7 @@ export class Player {
 
   /** Returns the wallet that has the account's key, and fails while that key may be replaced. */
   async getExportableWallet(): Promise<Wallet> {
-    if (this.outbox.hasPendingKeyChange(this.getWallet().getAccount())) {
+    if (this.outbox.hasPendingKeyChange(this.getWallet().createSigner().account)) {
       throw new Error(
         'A key change is pending, and the file would stop working. Export the wallet once it is final.',
       );
@@ -153,17 +151,17 @@ export class Player {
     // No later read accepts a lower state than this one.
     await this.#getCurrentAccount(this.getWallet());
     await this.checkKey();
-    return this.getWallet().openWallet();
+    return this.getWallet();
   }
 
   /** Stores the key that a transaction is about to give to `wallet.account`. */
-  async storeFutureWallet(wallet: StoredWallet): Promise<void> {
+  async storeFutureWallet(wallet: Wallet): Promise<void> {
     await this.store.storeWallet(wallet, { isActive: false });
     await this.#loadWallet();
   }
 
   /** Activates `wallet` if it has the current key of its account. The previous wallet stays stored. */
-  async importWallet(wallet: StoredWallet): Promise<void> {
+  async importWallet(wallet: Wallet): Promise<void> {
     await this.monitor.client.getWalletAccount(wallet);
     await this.#activateWallet(wallet);
     void this.#linkStoredKeys();
@@ -179,8 +177,8 @@ export class Player {
   }
 
   /** Adds the signature of the visitor's account to `transaction`, without sending it. */
-  async signTransaction(transaction: Transaction): Promise<Transaction> {
-    return (await this.getWallet().openWallet())
+  signTransaction(transaction: Transaction): Promise<Transaction> {
+    return this.getWallet()
       .createSigner()
       .signTransaction(this.monitor.client.chainId, transaction);
   }
@@ -191,18 +189,18 @@ export class Player {
       (wallet) => wallet.publicKey === publicKey,
     );
     if (!wallet) throw new Error(`this browser does not hold the key ${publicKey}`);
-    return (await wallet.openWallet()).cosignTransaction(this.monitor.client.chainId, transaction);
+    return wallet.cosignTransaction(this.monitor.client.chainId, transaction);
   }
 
   /** Returns the account of `wallet` after every block that was final before the call, whatever its key. */
-  async #getCurrentAccount(wallet: StoredWallet, signal?: AbortSignal): Promise<Account> {
+  async #getCurrentAccount(wallet: Wallet, signal?: AbortSignal): Promise<Account> {
     const { client } = this.monitor;
     // The client accepts stale states during a stall, but another tab may have verified a later one.
     const minHeight = loadVerifiedHeight(client.chainId);
     const readAccount = () =>
       client.getWalletAccount(wallet, { signal }).catch((error: unknown) => {
         if (!(error instanceof WalletError)) throw error;
-        return client.getAccount(wallet.getAccount(), { signal });
+        return client.getAccount(wallet.createSigner().account, { signal });
       });
     const deadlineMs = performance.now() + VERIFICATION_TIMEOUT_MS;
     while (performance.now() < deadlineMs) {
@@ -223,7 +221,7 @@ export class Player {
   }
 
   /** Returns the account of `wallet` that the faucet has paid. */
-  async #requestGrant(wallet: StoredWallet): Promise<number> {
+  async #requestGrant(wallet: Wallet): Promise<number> {
     const grant = await fetchGrant(this.faucetUrl, wallet);
     await this.#verifyGrant(grant, wallet);
     return grant.account;
@@ -276,7 +274,7 @@ export class Player {
   }
 
   /** Stores `wallet` for each account with its key. Returns their number, or `undefined` if no node tells. */
-  async #linkAccounts(wallet: StoredWallet): Promise<number | undefined> {
+  async #linkAccounts(wallet: Wallet): Promise<number | undefined> {
     const accounts = await this.monitor.client
       .findAccounts(wallet.publicKey, { signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MS) })
       .catch(() => undefined);
@@ -286,7 +284,7 @@ export class Player {
     return accounts?.length;
   }
 
-  async #verifyGrant({ account, height }: Grant, wallet: StoredWallet): Promise<void> {
+  async #verifyGrant({ account, height }: Grant, wallet: Wallet): Promise<void> {
     const [{ client }, signal] = [this.monitor, AbortSignal.timeout(VERIFICATION_TIMEOUT_MS)];
     try {
       while ((await client.getState({ signal })).height < height)
@@ -315,7 +313,7 @@ export class Player {
       .filter((account) => account !== wallet?.account);
   }
 
-  async #activateWallet(wallet: StoredWallet): Promise<void> {
+  async #activateWallet(wallet: Wallet): Promise<void> {
     await this.store.storeWallet(wallet, { isActive: true });
     await this.#loadWallet();
   }

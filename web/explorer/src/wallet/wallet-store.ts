@@ -1,7 +1,6 @@
-import type { Hex, PublicWallet } from '@dervanta/sdk';
+import { type Hex, Wallet } from '@dervanta/sdk';
 
 import { DurableStore, listLocalEntries } from './durable-store.js';
-import { StoredWallet } from './stored-wallet.js';
 
 const NAME_PREFIX = 'dervanta/wallet/';
 /** Its value is the key of the active wallet's entry. */
@@ -10,7 +9,7 @@ const ACTIVE_KEY = 'active';
 const NO_ACCOUNT = 'none';
 
 /**
- * The visitor's wallets. Besides the active one, it keeps every key that controlled
+ * The visitor's unencrypted wallet files. Besides the active one, it keeps every key that controlled
  * an account or may come to, so that no import or key change loses one. A write is on disk when it resolves.
  */
 export class WalletStore {
@@ -21,7 +20,7 @@ export class WalletStore {
     const name = NAME_PREFIX + chainId;
     const [store, oldEntries] = [await DurableStore.open(name), listLocalEntries(name)];
     const activeFile = new Map(oldEntries).get(name);
-    const activeKey = activeFile && getEntryKey(await StoredWallet.parseEntry(activeFile));
+    const activeKey = activeFile && getEntryKey(await Wallet.importFile(activeFile));
     await store.updateEntries((entries) => {
       for (const [oldKey, file] of oldEntries) {
         const key = oldKey === name ? activeKey : oldKey.slice(name.length + 1);
@@ -43,11 +42,11 @@ export class WalletStore {
   }
 
   /** Returns every wallet, the active one first. */
-  loadWallets(): Promise<StoredWallet[]> {
+  loadWallets(): Promise<Wallet[]> {
     const entries = this.store.entries.peek();
     const keys = new Set([entries.get(ACTIVE_KEY) ?? ACTIVE_KEY, ...entries.keys()]);
     keys.delete(ACTIVE_KEY);
-    return Promise.all([...keys].map((key) => StoredWallet.parseEntry(entries.get(key) ?? '')));
+    return Promise.all([...keys].map((key) => Wallet.importFile(entries.get(key) ?? '')));
   }
 
   /** Calls `listener` now, and whenever any tab changes a wallet. */
@@ -55,16 +54,16 @@ export class WalletStore {
     this.store.entries.subscribe(listener);
   }
 
-  async loadActiveWallet(): Promise<StoredWallet | undefined> {
+  async loadActiveWallet(): Promise<Wallet | undefined> {
     const entries = await this.store.loadEntries();
     return parseWallet(entries.get(entries.get(ACTIVE_KEY) ?? ''));
   }
 
-  async loadWallet(account: number, publicKey: Hex): Promise<StoredWallet | undefined> {
+  async loadWallet(account: number, publicKey: Hex): Promise<Wallet | undefined> {
     return parseWallet((await this.store.loadEntries()).get(getEntryKey({ account, publicKey })));
   }
 
-  hasWallet(wallet: StoredWallet): boolean {
+  hasWallet(wallet: Wallet): boolean {
     return this.store.entries.peek().has(getEntryKey(wallet));
   }
 
@@ -73,9 +72,9 @@ export class WalletStore {
   }
 
   /** Returns the keys that may have an account which this browser does not know. */
-  loadUnlinkedWallets(): Promise<StoredWallet[]> {
+  loadUnlinkedWallets(): Promise<Wallet[]> {
     const entries = [...this.store.entries.peek()].filter(([key]) => key.startsWith(NO_ACCOUNT));
-    return Promise.all(entries.map(([, file]) => StoredWallet.parseEntry(file)));
+    return Promise.all(entries.map(([, file]) => Wallet.importFile(file)));
   }
 
   /** Returns the accounts of all wallets, ascending. */
@@ -84,8 +83,8 @@ export class WalletStore {
     return [...new Set(accounts.filter(Number.isInteger))].sort((left, right) => left - right);
   }
 
-  async storeWallet(wallet: StoredWallet, { isActive }: { isActive: boolean }): Promise<void> {
-    const [key, file] = [getEntryKey(wallet), await wallet.formatEntry()];
+  async storeWallet(wallet: Wallet, { isActive }: { isActive: boolean }): Promise<void> {
+    const [key, file] = [getEntryKey(wallet), await wallet.exportFile()];
     requestPersistence();
     await this.store.updateEntries((entries) => {
       entries.set(key, file);
@@ -94,8 +93,8 @@ export class WalletStore {
   }
 
   /** Stores and activates `wallet` unless a wallet is active, and returns whether it did. */
-  async storeFirstWallet(wallet: StoredWallet): Promise<boolean> {
-    const [key, file] = [getEntryKey(wallet), await wallet.formatEntry()];
+  async storeFirstWallet(wallet: Wallet): Promise<boolean> {
+    const [key, file] = [getEntryKey(wallet), await wallet.exportFile()];
     requestPersistence();
     return this.store.updateEntries((entries) => {
       if (entries.has(ACTIVE_KEY)) return false;
@@ -109,13 +108,13 @@ export class WalletStore {
    * `isComplete`, the key has no unknown account, and is no longer listed as unlinked.
    */
   async linkWallet(
-    wallet: StoredWallet,
+    wallet: Wallet,
     account: number,
     { isComplete }: { isComplete: boolean },
-  ): Promise<StoredWallet> {
-    const linkedWallet = wallet.withAccount(account);
+  ): Promise<Wallet> {
+    const linkedWallet = Wallet.importSeed(wallet.exportSeed(), account);
     const [oldKey, key] = [getEntryKey(wallet), getEntryKey(linkedWallet)];
-    const file = await linkedWallet.formatEntry();
+    const file = await linkedWallet.exportFile();
     await this.store.updateEntries((entries) => {
       entries.set(key, file);
       if (entries.get(ACTIVE_KEY) === oldKey) entries.set(ACTIVE_KEY, key);
@@ -125,12 +124,12 @@ export class WalletStore {
   }
 }
 
-function getEntryKey({ account, publicKey }: PublicWallet): string {
+function getEntryKey({ account, publicKey }: Pick<Wallet, 'account' | 'publicKey'>): string {
   return `${account ?? NO_ACCOUNT}/${publicKey}`;
 }
 
-async function parseWallet(file: string | undefined): Promise<StoredWallet | undefined> {
-  return file === undefined ? undefined : StoredWallet.parseEntry(file);
+async function parseWallet(file: string | undefined): Promise<Wallet | undefined> {
+  return file === undefined ? undefined : Wallet.importFile(file);
 }
 
 /** Asks the browser not to evict the site's data. It may ask the visitor, so nothing waits for it. */

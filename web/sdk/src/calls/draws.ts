@@ -129,7 +129,7 @@ export async function verifyPlayerProofOnline(
   return verifyAccountResult(claims);
 }
 
-export function isFinished({ status }: Draw): boolean {
+function isFinished({ status }: Draw): boolean {
   return status.type !== 'open' && status.type !== 'closed';
 }
 

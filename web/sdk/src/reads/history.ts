@@ -17,7 +17,12 @@ import type { LeafProof } from '../schema/proofs.js';
 import { defineHistoryResponse } from '../schema/responses.js';
 import { BLOCK } from '../schema/api.js';
 import { verifyAccountPurchases } from '../verify/account-tickets.js';
-import { type VerifiedBeacon, verifyBeacon, verifyFirstBeacon } from '../verify/beacon.js';
+import {
+  type VerifiedBeacon,
+  verifyBeacon,
+  verifyBeaconByHeader,
+  verifyFirstBeacon,
+} from '../verify/beacon.js';
 import { type VerifiedHeader, verifyHeader } from '../verify/header.js';
 import {
   checkEntryCount,
@@ -25,8 +30,7 @@ import {
   verifyFinishedDraw,
   verifyHistory,
 } from '../verify/proofs.js';
-import type { BlockReference } from '../version1/ancestor-ids.js';
-import { verifyBeaconByHeader } from '../version1/beacon.js';
+import type { BlockReference } from './ancestor-ids.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
 
 /** Returns an unverified proof with its verified state. History never changes, so any state does. */
@@ -84,12 +88,12 @@ async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<Hist
 }
 
 /** Returns the final record of the finished draw `drawId`, and the state that proves it. */
-export async function fetchFinishedDraw(
-  attempt: Attempt,
-  drawId: number,
-  path = `history/draws/${drawId}`,
-) {
-  const { state, proof } = await fetchHistoryProof(attempt, FINISHED_DRAW_PROOF, path);
+export async function fetchFinishedDraw(attempt: Attempt, drawId: number) {
+  const { state, proof } = await fetchHistoryProof(
+    attempt,
+    FINISHED_DRAW_PROOF,
+    `history/draws/${drawId}`,
+  );
   return { state, record: verifyFinishedDraw(state.summary.history, drawId, proof) };
 }
 

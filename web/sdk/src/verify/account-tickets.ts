@@ -32,14 +32,6 @@ export interface VerifiedTickets {
   result: 'won' | 'lost' | 'refunded' | 'no_tickets';
 }
 
-/** All that one account won in a finished draw. The account may have bought no ticket. */
-export interface VerifiedPrizes extends Pick<
-  VerifiedTickets,
-  'drawId' | 'account' | 'draw' | 'prizes'
-> {
-  hasWon: boolean;
-}
-
 /** Returns the purchases of `account` in `leaves`, which must be ascending leaves of the draw's list. */
 export function verifyAccountPurchases(
   draw: Draw,
@@ -103,21 +95,15 @@ export function verifyAccountResult(
       `the winning tickets of draw ${drawId} differ from the recomputed ones`,
     );
   }
-  const prizes = listAccountPrizes(draw, account);
-  if (purchases.length === 0) return { ...inputs, prizes, result: 'no_tickets' };
-  if (!beacon) return { ...inputs, prizes, result: 'refunded' };
-  return { ...inputs, prizes, result: prizes.length > 0 ? 'won' : 'lost' };
-}
-
-/** Returns all that `account` won in the verified `draw`, in prize order. */
-export function listAccountPrizes(draw: Draw, account: number): VerifiedTickets['prizes'] {
-  const awardedPrizes = listAwardedPrizes(draw, draw.ticketCount);
   // With fixed odds, the creator's unsold tickets return prizes, and win none.
-  return listWinners(draw).flatMap(({ ticket, account: winner }, prizeIndex) =>
+  const prizes = winners.flatMap(({ ticket, account: winner }, prizeIndex) =>
     winner === account && ticket < draw.ticketCount
       ? [{ prizeIndex, ticket, prize: requireField(awardedPrizes[prizeIndex], 'prize') }]
       : [],
   );
+  if (purchases.length === 0) return { ...inputs, prizes, result: 'no_tickets' };
+  if (!beacon) return { ...inputs, prizes, result: 'refunded' };
+  return { ...inputs, prizes, result: prizes.length > 0 ? 'won' : 'lost' };
 }
 
 function listWinners({ status }: Draw) {

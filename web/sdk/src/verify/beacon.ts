@@ -3,16 +3,16 @@
  * both, so a beacon stays verifiable however long ago its group retired.
  */
 
-import { hashBytes, hashParts } from '../crypto/hash.js';
+import { isSignatureValid } from '../crypto/bls.js';
+import { encodeBigEndian, hashBytes, hashParts } from '../crypto/hash.js';
 import { Sampler } from '../crypto/sampler.js';
 import { filterRules } from '../draw.js';
 import { requireField, VerificationError } from '../errors.js';
-import type { Beacon, GroupKey, MerkleRoot } from '../schema/chain.js';
+import type { Beacon, GroupKey, Header, MerkleRoot } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import type { BeaconProof, BlockRecord } from '../schema/history.js';
-import { verifyAncestors, verifyBeaconByHeader } from '../version1/beacon.js';
-import { checkField, verifySignature } from './beacon-signature.js';
+import { verifyHeader } from './header.js';
 import { checkHeight, verifyHistory } from './proofs.js';
 
 /** How the previous beacon selects the group that signs a beacon. */
@@ -79,6 +79,22 @@ export function verifyBeacon(chainId: Hex, previous: BeaconInputs, beacon: Beaco
 }
 
 /**
+ * Checks a `beacon` of protocol version 1 against the proven `header` of its height. Nobody can find
+ * a second key or message under which the true signature verifies.
+ */
+export function verifyBeaconByHeader(chainId: Hex, header: Header, beacon: Beacon): VerifiedBeacon {
+  checkVersion1(header);
+  checkHeight(beacon.height, header.height);
+  checkField(beacon, 'signature', beacon.signature === header.beacon);
+  return {
+    ...beacon,
+    selection: null,
+    previousTimestampMs: null,
+    message: verifySignature(chainId, beacon),
+  };
+}
+
+/**
  * Checks and returns the beacon that the verified `draw` holds, if any. No proof links two chains,
  * so its group is the one that the relaunch's ceremony verified.
  */
@@ -104,8 +120,16 @@ export function verifyBeaconProof(
     checkHeight(beacon.height, entryHeight + 1);
     return verifyBeacon(chainId, record, beacon);
   }
-  verifyAncestors(record.blockId, headers);
+  headers.forEach(checkVersion1);
+  headers.reduceRight((blockId, header) => verifyHeader(blockId, header).parentId, record.blockId);
   return verifyBeaconByHeader(chainId, firstHeader, beacon);
+}
+
+/** The history proves the group of every later beacon, which a header does not. */
+function checkVersion1({ version, height }: Header): void {
+  if (version === 1) return;
+  const message = `the header of block ${height} has version ${version}; expected 1`;
+  throw new VerificationError('wrong_block', message);
 }
 
 function selectGroup(previousBeacon: Hex, activeGroupCount: number): GroupSelection {
@@ -113,4 +137,22 @@ function selectGroup(previousBeacon: Hex, activeGroupCount: number): GroupSelect
   const seed = hashParts('dervanta/group-selection', previousRandomness);
   const groupIndex = Number(new Sampler(seed).sampleBelow(BigInt(activeGroupCount || 1)).value);
   return { previousRandomness, seed, activeGroupCount, groupIndex };
+}
+
+/** Checks that the fields of `beacon` are consistent, and returns the signed message. */
+function verifySignature(chainId: Hex, beacon: Beacon): Hex {
+  checkField(beacon, 'randomness', beacon.randomness === hashBytes(beacon.signature));
+  const message = hashBytes(chainId, encodeBigEndian(beacon.height), beacon.previousSignature);
+  checkField(
+    beacon,
+    'signature',
+    isSignatureValid(beacon.groupPublicKey, message, beacon.signature),
+  );
+  return message;
+}
+
+function checkField({ height }: Beacon, field: string, isValid: boolean): void {
+  if (isValid) return;
+  const message = `the beacon at height ${height} has an invalid ${field}`;
+  throw new VerificationError('invalid_beacon', message);
 }

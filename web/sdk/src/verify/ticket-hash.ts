@@ -1,11 +1,15 @@
-/** The commitment to a ticket list. It allocates little, since a list can have millions of entries. */
+/** The two commitments to a ticket list. They allocate little, since a list can have millions of entries. */
 
-import { concatBytes } from '@noble/hashes/utils.js';
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex, concatBytes } from '@noble/hashes/utils.js';
+import { encodeDomain } from '../crypto/hash.js';
 import { hashLeaf, MerkleFrontier } from '../crypto/merkle.js';
 import { definePair, encodeValue, type Hex, U53 } from '../schema/codec.js';
 import { type Purchase, PURCHASES_PER_LEAF } from '../schema/draw.js';
 
-export const MAX_PURCHASE_BYTES = 10;
+const CHAIN_DOMAIN = encodeDomain('dervanta/ticket-list');
+const PURCHASE_OFFSET = CHAIN_DOMAIN.length + sha256.outputLen;
+const MAX_PURCHASE_BYTES = 10;
 /** The first ticket of a leaf, and its number of purchases. */
 const LEAF_HEADER = definePair(U53, U53);
 
@@ -13,6 +17,25 @@ const LEAF_HEADER = definePair(U53, U53);
 export interface TicketHasher {
   appendPurchase(purchase: Purchase, firstTicket: number): void;
   computeHash(): Hex;
+}
+
+/** The hash chain of protocol version 1. */
+export class ChainHasher implements TicketHasher {
+  /** The next link of the chain: the domain, the current hash, and space for a purchase. */
+  readonly #preimage = new Uint8Array(PURCHASE_OFFSET + MAX_PURCHASE_BYTES);
+
+  constructor() {
+    this.#preimage.set(CHAIN_DOMAIN);
+  }
+
+  appendPurchase(purchase: Purchase): void {
+    const length = writePurchase(this.#preimage, PURCHASE_OFFSET, purchase);
+    this.#preimage.set(sha256(this.#preimage.subarray(0, length)), CHAIN_DOMAIN.length);
+  }
+
+  computeHash(): Hex {
+    return bytesToHex(this.#preimage.subarray(CHAIN_DOMAIN.length, PURCHASE_OFFSET));
+  }
 }
 
 /** The Merkle tree whose leaves hold 64 purchases each. */
@@ -43,8 +66,7 @@ export class TreeHasher implements TicketHasher {
   }
 }
 
-/** Writes `purchase` at `offset`, and returns the next offset. */
-export function writePurchase(buffer: Uint8Array, offset: number, purchase: Purchase): number {
+function writePurchase(buffer: Uint8Array, offset: number, purchase: Purchase): number {
   return writeVarint(buffer, writeVarint(buffer, offset, purchase.buyer), purchase.ticketCount);
 }
 

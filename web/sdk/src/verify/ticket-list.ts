@@ -2,8 +2,7 @@
 
 import type { Hex } from '../schema/codec.js';
 import type { Purchase, TicketListFormat } from '../schema/draw.js';
-import { ChainHasher } from '../version1/ticket-chain.js';
-import { type TicketHasher, TreeHasher } from './ticket-hash.js';
+import { ChainHasher, type TicketHasher, TreeHasher } from './ticket-hash.js';
 
 /** A purchase with its position in the ticket list. */
 export interface NumberedPurchase extends Purchase {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_overlay::{BanCause, is_guest};
-use dervanta_types::{Height, LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
 use self::deferred_responses::DeferredResponses;
@@ -29,7 +29,6 @@ use self::subscribers::Subscribers;
 use self::term_log::TermLog;
 use self::tree::Trees;
 use self::upload_budget::UploadBudget;
-pub(crate) use self::verifier::VerificationDemand;
 use self::verifier::Verifier;
 use crate::environment::{Environment, UploadClass};
 use crate::limits::INCLUSION_DELAY_COUNT;
@@ -51,11 +50,9 @@ pub(crate) enum Report {
     Verified {
         id: LaneBatchId,
         batch: Arc<LaneBatch>,
-        /// The tip's height at which it would have been verified without a deferral.
-        height: Height,
     },
     /// A batch has extended the term's main branch. Its verification may be much later.
-    Announced(Arc<LaneBatch>),
+    Announced(TermId),
     /// The term's batches are not one chain. Other nodes may not know that.
     BranchEnded(TermId),
     /// The node has passed on a proof.
@@ -111,7 +108,7 @@ impl Dissemination {
     pub fn follow_tip(&mut self, env: &mut Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
-        self.verifier.follow_tip(&mut self.logs);
+        self.verifier.follow_tip();
         self.budget.follow_tip(env);
         self.subscribers.follow_tip(env);
         for &term in env.tip.schedule.get_terms() {
@@ -146,13 +143,17 @@ impl Dissemination {
     }
 
     /// Starts the verification that is due, and returns whether new entries should wait for it.
-    pub fn poll_verification(&mut self, env: &mut Environment, demand: VerificationDemand) -> bool {
-        self.verifier.start_verification(env, &self.logs, demand);
+    pub fn poll_verification(
+        &mut self,
+        env: &mut Environment,
+        is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
+    ) -> bool {
+        self.verifier.start_verification(env, &self.logs, is_awaited);
         self.verifier.is_blocking(env)
     }
 
-    pub fn finish_verification(&mut self, env: &mut Environment, verdicts: &[bool]) {
-        self.verifier.finish_verification(env, &mut self.logs, verdicts);
+    pub fn finish_verification(&mut self, verdicts: &[bool]) {
+        self.verifier.finish_verification(&mut self.logs, verdicts);
     }
 
     pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {
@@ -357,7 +358,7 @@ impl Dissemination {
     ) {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
-            self.reports.push(Report::Announced(batch.clone()));
+            self.reports.push(Report::Announced(term));
             let mut subscribers = self.subscribers.route_batch(env, &batch.header);
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);

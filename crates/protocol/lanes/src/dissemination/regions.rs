@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use dervanta_types::{LANE_COUNT, LaneBatch, LaneBatchHeader, TermId, ValidatorId};
+use dervanta_types::{LANE_COUNT, LaneBatch, TermId, ValidatorId};
 
 use super::stripes::{DATA_STRIPE_COUNT, encode_stripes, is_well_formed};
 use super::{Delivery, Dissemination, MAX_LOOKAHEAD_COUNT};
@@ -17,47 +17,27 @@ use crate::{Content, Stripe};
 
 /// With 30% faulty, 97% of regions have a correct root. The others pull from another region.
 const ROOT_COUNT: usize = 3;
-/// The stripes that each region gets if the uplink cannot carry all. With 30% faulty gateways, 81% of
-/// regions can then decode the batch.
-const MIN_STRIPE_COUNT: usize = 8;
-
-/// Returns the roots that get a whole batch. A producer that omits stripes also omits one root, and 91%
-/// of regions then have a correct one.
-fn count_served_roots(stripe_count: usize) -> usize {
-    ROOT_COUNT - usize::from(stripe_count < GATEWAY_COUNT)
-}
 
 /// Each sender skips the gateways that it cannot reach, so a crashed root is replaced at once.
 fn filter_reachable(env: &Environment, gateways: &[ValidatorId]) -> Vec<ValidatorId> {
     gateways.iter().copied().filter(|&gateway| env.is_reachable(gateway)).collect()
 }
 
-/// Returns the upload in stripes for one batch of the local producer's `term`, of which a region gets
-/// `stripe_count`.
-fn count_produced_stripes(env: &Environment, term: TermId, stripe_count: usize) -> usize {
+/// Returns the upload for one batch of the local producer's `term`, in stripes.
+fn count_produced_stripes(env: &Environment, term: TermId) -> usize {
     let count_stripes = |gateways: &Vec<ValidatorId>| {
-        if gets_stripes(env, gateways, stripe_count) {
-            return stripe_count;
+        if gets_stripes(env, gateways) {
+            return GATEWAY_COUNT;
         }
-        let roots = gateways.iter().take(count_served_roots(stripe_count));
+        let roots = gateways.iter().take(ROOT_COUNT);
         DATA_STRIPE_COUNT * roots.filter(|&&root| root != env.tip.local_id).count()
     };
     env.tip.topology.get_gateways(term.get_tree_index()).values().map(count_stripes).sum()
 }
 
-/// Returns the fewest copies of each batch of `term` that the local producer sends.
+/// Returns how many copies of each batch of `term` the local producer sends.
 pub(crate) fn count_produced_copies(env: &Environment, term: TermId) -> usize {
-    count_produced_stripes(env, term, MIN_STRIPE_COUNT).div_ceil(DATA_STRIPE_COUNT)
-}
-
-/// Returns the most stripes for each region with which the batch of `header` leaves before the next.
-fn select_stripe_count(env: &Environment, header: &LaneBatchHeader) -> usize {
-    let stripe_bytes = f64::from(header.get_size_bytes()) / DATA_STRIPE_COUNT as f64;
-    let fits_interval = |&stripe_count: &usize| {
-        count_produced_stripes(env, header.term, stripe_count) as f64 * stripe_bytes
-            <= env.get_push_bytes_per_second() * env.limits.batch_interval.as_secs_f64()
-    };
-    (MIN_STRIPE_COUNT..=GATEWAY_COUNT).rfind(fits_interval).unwrap_or(MIN_STRIPE_COUNT)
+    count_produced_stripes(env, term).div_ceil(DATA_STRIPE_COUNT)
 }
 
 /// Returns how many copies of a striped lane the node sends as a producer and as a gateway.
@@ -65,7 +45,7 @@ pub(super) fn count_duty_copies(env: &Environment) -> u32 {
     let (topology, local_id) = (&env.tip.topology, env.tip.local_id);
     let produced_count: usize = (env.tip.schedule.get_scheduled_terms().iter())
         .filter(|term| term.producer == local_id && env.tip.height < term.end_height)
-        .map(|term| count_produced_stripes(env, term.id, GATEWAY_COUNT))
+        .map(|term| count_produced_stripes(env, term.id))
         .sum();
     let relayed_count: usize = (0..LANE_COUNT as u8)
         .map(|lane| topology.get_regional_gateways(lane, local_id))
@@ -79,10 +59,9 @@ pub(super) fn count_duty_copies(env: &Environment) -> u32 {
     (produced_count + relayed_count).div_ceil(DATA_STRIPE_COUNT) as u32
 }
 
-/// Returns whether the region of `gateways` gets the local producer's large batches as stripes. Its own
-/// does only to save upload.
-fn gets_stripes(env: &Environment, gateways: &[ValidatorId], stripe_count: usize) -> bool {
-    gateways.len() > ROOT_COUNT && (env.is_remote(gateways[0]) || stripe_count < GATEWAY_COUNT)
+/// Returns whether the region of `gateways` gets the local producer's large batches as stripes.
+fn gets_stripes(env: &Environment, gateways: &[ValidatorId]) -> bool {
+    gateways.len() > ROOT_COUNT && env.is_remote(gateways[0])
 }
 
 impl Dissemination {
@@ -94,18 +73,17 @@ impl Dissemination {
         mut recipients: Vec<ValidatorId>,
     ) {
         let (topology, lane) = (env.tip.topology.clone(), batch.header.term.get_tree_index());
-        let (stripe_count, mut stripes) = (select_stripe_count(env, &batch.header), None);
+        let mut stripes = None;
         for gateways in topology.get_gateways(lane).values() {
-            let mut gateways = filter_reachable(env, gateways);
+            let gateways = filter_reachable(env, gateways);
             if batch.header.get_size_bytes() <= MAX_WHOLE_BATCH_BYTES
-                || !gets_stripes(env, &gateways, stripe_count)
+                || !gets_stripes(env, &gateways)
             {
-                recipients.extend(gateways.into_iter().take(count_served_roots(stripe_count)));
+                recipients.extend(gateways.into_iter().take(ROOT_COUNT));
                 continue;
             }
             let stripes = stripes.get_or_insert_with(|| encode_stripes(env, batch));
-            gateways.retain(|&gateway| gateway != env.tip.local_id);
-            for (stripe, &gateway) in stripes[..stripe_count].iter().zip(gateways.iter().cycle()) {
+            for (stripe, &gateway) in stripes.iter().zip(gateways.iter().cycle()) {
                 env.send_message(&[gateway], Vec::new(), Content::Stripe(stripe.clone()));
             }
         }

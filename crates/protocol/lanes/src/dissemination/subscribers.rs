@@ -6,7 +6,7 @@ use dervanta_overlay::is_guest;
 use dervanta_types::{LaneBatchHeader, ValidatorId};
 
 use super::regions::count_duty_copies;
-use crate::environment::{Environment, UploadClass};
+use crate::environment::{Environment, PUSH_FRACTION, UploadClass};
 
 /// Bounds on the lanes that all mesh peers together may subscribe to. The mean need is 8.
 const MIN_MESH_SUBSCRIPTION_COUNT: u32 = 1;
@@ -77,7 +77,8 @@ impl Subscribers {
         let (interval, [new_bytes, old_bytes]) = (env.limits.batch_interval, self.peak_batch_bytes);
         let lane_bytes =
             env.limits.compute_lane_bytes(interval).min(new_bytes.max(old_bytes) as usize);
-        let upload_bytes = env.get_push_bytes_per_second() * interval.as_secs_f64();
+        let upload_bytes =
+            PUSH_FRACTION * env.get_upload_bytes_per_second() * interval.as_secs_f64();
         self.max_mesh_count = ((upload_bytes / lane_bytes.max(1) as f64) as u32)
             .saturating_sub(count_duty_copies(env))
             .clamp(MIN_MESH_SUBSCRIPTION_COUNT, MAX_MESH_SUBSCRIPTION_COUNT);

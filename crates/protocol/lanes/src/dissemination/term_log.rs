@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dervanta_overlay::TokenBucket;
-use dervanta_types::{Height, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term};
+use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term};
 use foldhash::HashMap;
 
 use super::{MAX_LOOKAHEAD_COUNT, Report};
@@ -32,8 +32,6 @@ enum Verification {
 struct StoredBatch {
     batch: Arc<LaneBatch>,
     verification: Verification,
-    /// The blocks that were executed while the node chose to defer its verification.
-    deferred_height_count: u64,
 }
 
 /// What [`TermLog::trace_segment`] finds.
@@ -164,7 +162,7 @@ impl TermLog {
             self.pending_bytes += batch.header.get_weight() as usize;
             self.total_bytes += batch.header.get_weight() as usize;
             let verification = if is_verified { Verification::Passed } else { Verification::Due };
-            self.batches.insert(id, StoredBatch { batch, verification, deferred_height_count: 0 });
+            self.batches.insert(id, StoredBatch { batch, verification });
         }
     }
 
@@ -221,11 +219,6 @@ impl TermLog {
         }
     }
 
-    /// Records that a block was executed while the verification of the batch `id` was deferred.
-    pub fn record_deferral(&mut self, id: LaneBatchId) {
-        self.batches.entry(id).and_modify(|stored| stored.deferred_height_count += 1);
-    }
-
     /// If `has_tip_advanced` during the verification, a failure can stem from the earlier state.
     pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool, has_tip_advanced: bool) {
         if let Some(stored) = self.batches.get_mut(&id)
@@ -244,7 +237,7 @@ impl TermLog {
     pub fn list_due_batches(&self, env: &Environment) -> Vec<(LaneBatchId, Arc<LaneBatch>)> {
         let (mut due_batches, mut previous_id) = (Vec::new(), None);
         for &id in &self.unreported_ids {
-            let StoredBatch { batch, verification, .. } = &self.batches[&id];
+            let StoredBatch { batch, verification } = &self.batches[&id];
             if !matches!(verification, Verification::Failed)
                 && batch.header.check_height <= env.tip.height
                 && (previous_id == Some(batch.header.previous_id) || self.is_next(&batch.header))
@@ -260,15 +253,13 @@ impl TermLog {
     pub fn poll_reports(&mut self, env: &Environment, reports: &mut Vec<Report>) {
         let mut unreported_ids = std::mem::take(&mut self.unreported_ids);
         unreported_ids.retain(|&id| {
-            let StoredBatch { ref batch, ref verification, deferred_height_count } =
-                self.batches[&id];
+            let StoredBatch { batch, verification } = &self.batches[&id];
             let is_ready = (matches!(verification, Verification::Passed)
                 || batch.payload.is_empty())
                 && batch.header.check_height <= env.tip.height
                 && self.is_next(&batch.header);
             if is_ready {
-                let height = Height(env.tip.height.0.saturating_sub(deferred_height_count));
-                reports.push(Report::Verified { id, batch: batch.clone(), height });
+                reports.push(Report::Verified { id, batch: batch.clone() });
                 self.batches
                     .entry(id)
                     .and_modify(|stored| stored.verification = Verification::Reported);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId};
+use dervanta_types::{LaneBatch, LaneBatchId, TermId};
 
 use super::term_log::TermLog;
 use crate::environment::Environment;
@@ -14,56 +14,51 @@ use crate::{Action, LaneEvent};
 /// More signatures in one verification save nothing.
 const TARGET_ENTRY_COUNT: usize = 4096;
 
-/// What the mempool needs verified batches for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum VerificationDemand {
-    None,
-    /// To stop holding its entries. A signed batch has already stopped their attempts.
-    OwnEntries,
-    /// To decide what it publishes or admits.
-    EveryBatch,
+/// How soon the replica needs verified batches.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum RoundPhase {
+    /// By the round's end.
+    #[default]
+    Waiting,
+    /// At once, because a proposal names them.
+    Assembling,
+    /// When the votes are over.
+    Voting,
 }
 
 #[derive(Default)]
 pub(crate) struct Verifier {
     /// The batches of the verification in progress.
     active_ids: Vec<(TermId, LaneBatchId)>,
-    /// The time of the last poll.
-    poll_time: Duration,
-    /// Whether the process was paused during the verification in progress.
-    has_paused: bool,
     /// Whether the tip has advanced since the start of the verification in progress.
     has_tip_advanced: bool,
-    /// Whether the size of the verification in progress has left batches due.
-    has_backlog: bool,
+    /// When the oldest of the batches that await a verification became due.
+    due_time: Option<Duration>,
     /// The start of the verification in progress, or of the first of those that left batches due.
     busy_time: Option<Duration>,
     /// Until when the verification in progress holds back the entries that the node forwards.
     blocking_deadline: Duration,
-    /// Whether the replica holds the likely block, and needs no batch until the votes are over.
-    is_voting: bool,
-    /// For each term, the end of the sequence numbers that the proposals of this height name.
-    named_end_sequences: BTreeMap<TermId, u32>,
+    phase: RoundPhase,
     /// Whether the node is known to have no public rank in the current view.
     is_unranked: bool,
     /// Whether the tip has advanced since the last poll that could start a verification.
     has_height_started: bool,
     /// The value of the newest [`LaneEvent::VerificationDeferred`].
     is_deferring: bool,
-    /// When each batch that awaits a verification became due.
-    due_times: BTreeMap<LaneBatchId, Duration>,
+    /// Whether the mempool awaits each due batch, as far as it has been asked.
+    awaited_batches: BTreeMap<LaneBatchId, bool>,
 }
 
 impl Verifier {
-    /// Starts a verification if one is due.
+    /// Starts a verification if one is due. `is_awaited` returns whether a batch may hold an entry
+    /// that the node would otherwise send or publish.
     pub(super) fn start_verification(
         &mut self,
         env: &mut Environment,
         logs: &BTreeMap<TermId, TermLog>,
-        demand: VerificationDemand,
+        is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
     ) {
-        self.detect_pause(env);
-        if self.is_late(env) {
+        if self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay) {
             env.verification_overload_end = env.get_time() + 2 * env.limits.delay;
         }
         if !self.active_ids.is_empty() {
@@ -72,51 +67,45 @@ impl Verifier {
         let lists = logs.values().map(|log| log.list_due_batches(env));
         let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
         if due_batches.is_empty() {
-            (self.busy_time, self.has_height_started) = (None, false);
-            self.due_times.clear();
+            (self.due_time, self.busy_time, self.has_height_started) = (None, None, false);
+            self.awaited_batches.clear();
             return self.report_deferral(env, false);
         }
         let (now, short_delay) = (env.get_time(), env.limits.delay / 5);
-        let (mut due_time, mut entry_count) = (now, 0);
-        for (_, (id, batch)) in &due_batches {
-            due_time = due_time.min(*self.due_times.entry(*id).or_insert(now));
-            entry_count += batch.payload.count_entries();
-        }
-        let (delay, is_awaited) = (env.limits.delay, demand == VerificationDemand::EveryBatch);
-        let deadline = if self.is_voting {
-            due_time + if is_awaited { short_delay / 4 } else { delay }
-        } else {
-            let max_delay = match demand {
-                VerificationDemand::None => 2 * delay,
-                VerificationDemand::OwnEntries => delay,
-                VerificationDemand::EveryBatch => short_delay,
-            };
-            let deadline = compute_deadline(env, due_time).min(due_time + max_delay);
-            // Late in a round, an unranked node needs a batch only when a proposal names it.
-            let may_wait = self.is_unranked && !self.has_height_started && !is_awaited;
-            if may_wait { deadline.max(due_time + delay / 2) } else { deadline }
-        };
-        self.has_height_started = false;
-        if entry_count < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
-            // A vote waits for the named batches, and should not wait for the later ones.
-            due_batches.retain(|(_, (_, batch))| self.is_named(batch));
-            if due_batches.is_empty() {
-                return self.report_deferral(env, true);
+        let due_time = *self.due_time.get_or_insert(now);
+        let awaits_entries = due_batches.iter().any(|(_, (id, batch))| {
+            *self.awaited_batches.entry(*id).or_insert_with(|| is_awaited(env, batch))
+        });
+        let delay = if awaits_entries { short_delay } else { 2 * env.limits.delay };
+        let entry_counts = due_batches.iter().map(|(_, (_, batch))| batch.payload.count_entries());
+        let deadline = match self.phase {
+            RoundPhase::Waiting => {
+                let deadline = compute_deadline(env, due_time).min(due_time + delay);
+                // Late in a round, an unranked node needs a batch only when a proposal names it.
+                let may_wait = self.is_unranked && !self.has_height_started && !awaits_entries;
+                if may_wait { deadline.max(due_time + delay / 4) } else { deadline }
             }
+            RoundPhase::Assembling => now,
+            RoundPhase::Voting => due_time + delay / if awaits_entries { 4 } else { 2 },
+        };
+        if entry_counts.sum::<usize>() < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
+            self.has_height_started = false;
+            return self.report_deferral(env, true);
         }
+        self.has_height_started = false;
+        self.awaited_batches.clear();
         // Terms take turns, so that one term's backlog delays no other.
         due_batches.sort_by_key(|&(index, _)| index);
         let (mut batches, mut entry_count, due_count) = (Vec::new(), 0, due_batches.len());
         for (_, (id, batch)) in due_batches {
             if entry_count < 2 * TARGET_ENTRY_COUNT {
                 entry_count += batch.payload.count_entries();
-                self.due_times.remove(&id);
                 self.active_ids.push((batch.header.term, id));
                 batches.push(batch);
             }
         }
         self.busy_time.get_or_insert(now);
-        self.has_backlog = batches.len() < due_count;
+        self.due_time.take_if(|_| batches.len() == due_count);
         if now > due_time + 2 * short_delay {
             self.blocking_deadline = now + env.limits.delay / 10;
         }
@@ -126,29 +115,9 @@ impl Verifier {
 
     /// If the round is nearly over, the node verifies what it holds while it waits for the beacon,
     /// which leaves little for the proposal.
-    pub(super) fn follow_tip(&mut self, logs: &mut BTreeMap<TermId, TermLog>) {
-        (self.is_voting, self.has_tip_advanced, self.has_height_started) = (false, true, true);
-        self.named_end_sequences.clear();
-        self.due_times.retain(|id, _| logs.values().any(|log| log.get_batch(id).is_some()));
-        if !self.has_backlog {
-            for log in logs.values_mut() {
-                self.due_times.keys().for_each(|&id| log.record_deferral(id));
-            }
-        }
-    }
-
-    fn is_named(&self, LaneBatch { header, .. }: &LaneBatch) -> bool {
-        self.named_end_sequences.get(&header.term).is_some_and(|&end| header.sequence < end)
-    }
-
-    /// A busy process still polls while it verifies, and a paused one does not.
-    fn detect_pause(&mut self, env: &Environment) {
-        let gap = env.get_time() - std::mem::replace(&mut self.poll_time, env.get_time());
-        self.has_paused |= !self.active_ids.is_empty() && gap > 2 * env.limits.delay;
-    }
-
-    fn is_late(&self, env: &Environment) -> bool {
-        self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay)
+    pub(super) fn follow_tip(&mut self) {
+        (self.phase, self.has_tip_advanced) = (RoundPhase::Waiting, true);
+        self.has_height_started = true;
     }
 
     fn report_deferral(&mut self, env: &mut Environment, is_deferring: bool) {
@@ -158,36 +127,32 @@ impl Verifier {
     }
 
     pub fn start_view(&mut self, has_public_rank: bool) {
-        (self.is_voting, self.is_unranked) = (false, !has_public_rank);
+        if self.phase == RoundPhase::Voting {
+            self.phase = RoundPhase::Waiting;
+        }
+        self.is_unranked = !has_public_rank;
     }
 
-    /// Has the batches of a proposal's `segment` verified as soon as they are due.
-    pub(super) fn expedite_segment(&mut self, segment: &LaneSegment) {
-        let end_sequence = self.named_end_sequences.entry(segment.term).or_default();
-        *end_sequence = segment.get_end_sequence().max(*end_sequence);
+    pub fn start_assembly(&mut self) {
+        self.phase = RoundPhase::Assembling;
     }
 
     pub fn start_votes(&mut self) {
-        (self.is_voting, self.is_unranked) = (true, true);
+        (self.phase, self.is_unranked) = (RoundPhase::Voting, true);
     }
 
     pub(super) fn finish_verification(
         &mut self,
-        env: &mut Environment,
         logs: &mut BTreeMap<TermId, TermLog>,
         verdicts: &[bool],
     ) {
-        self.detect_pause(env);
-        if !std::mem::take(&mut self.has_paused) && self.is_late(env) {
-            env.record_late_verification();
-        }
         for ((term, id), &is_valid) in self.active_ids.drain(..).zip(verdicts) {
             if let Some(log) = logs.get_mut(&term) {
                 log.finish_verification(id, is_valid, self.has_tip_advanced);
             }
         }
         self.blocking_deadline = Duration::ZERO;
-        self.busy_time.take_if(|_| !self.has_backlog);
+        self.busy_time.take_if(|_| self.due_time.is_none());
     }
 
     /// Returns whether old batches are about to be reported. They probably hold what a client has

@@ -56,8 +56,6 @@ pub(super) struct Destinations<'a> {
     coverage: &'a Coverage,
     proposers: &'a [ValidatorId],
     is_saturated: bool,
-    /// Whether a timeout more likely shows a slow network than a faulty lane.
-    is_slow: bool,
     prefers_region: bool,
 }
 
@@ -69,13 +67,11 @@ impl<'a> Destinations<'a> {
         proposers: &'a [ValidatorId],
         is_fast: bool,
     ) -> Self {
-        let is_saturated = coverage.is_saturated(env);
         Self {
             terms: coverage.list_live_terms(env),
             coverage,
             proposers,
-            is_saturated,
-            is_slow: is_saturated || coverage.has_many_duplicates(env),
+            is_saturated: coverage.is_saturated(env),
             // In a long round, one hop is not worth sending the start of a burst to one lane.
             prefers_region: is_fast
                 && env.limits.round_interval <= 2 * env.limits.delay
@@ -92,10 +88,7 @@ impl<'a> Destinations<'a> {
         entry: &Entry,
     ) -> Vec<Term> {
         let sender_index = get_sender_index(entry);
-        let is_stable = |term: &Term| {
-            (env.is_short_of_cpu() && !term.id.is_standby())
-                || self.coverage.is_lane_stable(env, term.id)
-        };
+        let is_stable = |term: &Term| self.coverage.is_lane_stable(env, term.id);
         let is_avoided = |term: &Term| avoided_terms.contains_key(&term.id);
         let working_count =
             self.terms.iter().filter(|term| is_stable(term) && !is_avoided(term)).count();
@@ -122,7 +115,7 @@ impl<'a> Destinations<'a> {
     fn is_regional(&self, env: &Environment, term: &Term, hash_byte: u8) -> bool {
         let max_load = REGIONAL_LOAD * (2.0 - f64::from(hash_byte) / f64::from(u8::MAX));
         self.prefers_region
-            && !self.is_slow
+            && !self.is_saturated
             && !env.is_remote(term.producer)
             && !self.coverage.is_term_full(env, term.id)
             && self.coverage.get_lane_load(term.id) < max_load
@@ -224,11 +217,9 @@ impl Attempts {
         self.attempt_count = 0;
     }
 
-    /// Returns the factor of the timeout, which doubles once most lanes have had an attempt. It is at
-    /// least 2 while they carry many duplicates.
-    pub fn get_backoff_factor(&self, destinations: &Destinations<'_>) -> u32 {
-        let min_exponent = usize::from(destinations.is_slow && !destinations.is_saturated);
-        1 << self.attempt_count.saturating_sub(ATTEMPT_LANE_COUNTS.len()).clamp(min_exponent, 2)
+    /// Returns the factor of the timeout, which doubles once most lanes have had an attempt.
+    pub fn get_backoff_factor(&self) -> u32 {
+        1 << self.attempt_count.saturating_sub(ATTEMPT_LANE_COUNTS.len()).min(2)
     }
 
     /// Returns the routes of the next attempt, and counts it.
@@ -241,9 +232,9 @@ impl Attempts {
         may_widen: bool,
     ) -> Vec<Route> {
         let now = env.get_time();
-        avoided_terms.retain(|_, end_time| now < *end_time && !destinations.is_slow);
+        avoided_terms.retain(|_, end_time| now < *end_time && !destinations.is_saturated);
         if let (1, Some((_, Some(term)))) = (self.attempt_count, self.first_attempt)
-            && !destinations.is_slow
+            && !destinations.is_saturated
         {
             avoided_terms.insert(term, now + AVOIDANCE_DELAY_COUNT * env.limits.delay);
         }
@@ -253,15 +244,13 @@ impl Attempts {
         }
         terms.sort_by_key(|term| self.tried_terms.contains(&term.id));
         // Copies of a slow standby term's entries would make the next ones slower still.
-        let is_wide = may_widen
-            && !destinations.is_slow
-            && self.attempt_count > usize::from(self.has_started_in_standby());
+        let is_wide = may_widen && self.attempt_count > usize::from(self.has_started_in_standby());
         let lane_count = ATTEMPT_LANE_COUNTS.get(self.attempt_count).filter(|_| is_wide);
         terms.truncate(lane_count.map_or(1, |&count| count));
         let mut targets = BTreeSet::from_iter(terms.iter().map(|term| term.producer));
 
         let have_lanes_failed =
-            self.attempt_count >= ATTEMPT_LANE_COUNTS.len() && !destinations.is_slow;
+            self.attempt_count >= ATTEMPT_LANE_COUNTS.len() && !destinations.is_saturated;
         if have_lanes_failed {
             env.request_standby_terms();
         }

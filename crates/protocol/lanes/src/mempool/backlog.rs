@@ -86,8 +86,11 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.waiting_entries.is_empty()
+    /// A limited backlog awaits every batch, because its limit follows the use of all lanes.
+    pub fn awaits_batch(&self, env: &Environment, batch: &Batch) -> bool {
+        let is_waiting = |id| self.waiting_entries.contains_key(id);
+        !self.waiting_entries.is_empty()
+            && (self.is_limited() || batch.get_entry_ids(&env.chain_id).iter().any(is_waiting))
     }
 
     pub fn is_limited(&self) -> bool {

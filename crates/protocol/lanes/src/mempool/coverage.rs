@@ -21,10 +21,6 @@ const STABLE_DELAY_COUNT: u32 = 5;
 const LOAD_DELAY_COUNT: u32 = 4;
 /// A lane may spend its rate divided by this on entries that another lane has.
 const DUPLICATE_RATE_DIVISOR: u32 = 32;
-/// A term is redundant if over this part of its recent entries were in another lane first.
-const MAX_DUPLICATE_SHARE: f64 = 0.2;
-/// The number of recent entries over which that part is averaged.
-const DUPLICATE_WINDOW_COUNT: f64 = 1000.0;
 
 /// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
 type IdPrefix = [u8; 16];
@@ -39,7 +35,7 @@ struct Location {
     term: TermId,
     /// The [`Progress::end_offset`] after the batch.
     end_offset: u64,
-    /// Height of the tip when the batch was verified, less any deferral.
+    /// Height of the tip when the batch was verified.
     height: Height,
 }
 
@@ -55,13 +51,12 @@ struct Progress {
     has_backlog: bool,
     last_batch_bytes: usize,
     duplicate_bucket: TokenBucket,
-    duplicate_share: f64,
     has_equivocated: bool,
 }
 
 impl Progress {
     fn is_silent(&self, env: &Environment) -> bool {
-        self.last_batch_time + env.get_silence_timeout() <= env.get_time()
+        self.last_batch_time + env.limits.silence_timeout <= env.get_time()
     }
 
     /// Returns whether the producer is, or soon will be, waiting for a block.
@@ -91,7 +86,6 @@ impl Coverage {
         env: &Environment,
         header: &LaneBatchHeader,
         ids: &[TransactionId],
-        height: Height,
     ) {
         let progress = self.terms.entry(header.term).or_default();
         if progress.has_equivocated {
@@ -110,7 +104,7 @@ impl Coverage {
         progress.last_batch_bytes = header.get_weight() as usize;
         progress.end_offset += u64::from(header.get_weight());
         progress.batches.push_back((header.sequence, progress.end_offset));
-        let (term, end_offset) = (header.term, progress.end_offset);
+        let (term, end_offset, height) = (header.term, progress.end_offset, env.tip.height);
         self.last_batch_key = self.last_batch_key.wrapping_add(1);
         self.locations.insert(self.last_batch_key, Location { term, end_offset, height });
         let mut duplicate_count = 0;
@@ -124,10 +118,7 @@ impl Coverage {
         }
         let duplicate_bytes = header.get_weight() as usize * duplicate_count / ids.len().max(1);
         let cost = DUPLICATE_RATE_DIVISOR * env.limits.compute_lane_time(duplicate_bytes);
-        let Progress { duplicate_bucket: bucket, duplicate_share: share, .. } =
-            self.terms.entry(term).or_default();
-        *share = (*share * DUPLICATE_WINDOW_COUNT + duplicate_count as f64)
-            / (DUPLICATE_WINDOW_COUNT + ids.len() as f64);
+        let bucket = &mut self.terms.entry(term).or_default().duplicate_bucket;
         if bucket.has_tokens(4 * env.limits.delay, env.get_time()) {
             bucket.charge_cost(cost.min(env.limits.delay), env.get_time());
         }
@@ -156,7 +147,7 @@ impl Coverage {
     /// Returns whether a scheduled lane has stopped publishing.
     pub fn has_silent_lane(&self, env: &Environment) -> bool {
         (self.active_periods.iter())
-            .any(|period| period.end + env.get_silence_timeout() <= env.get_time())
+            .any(|period| period.end + env.limits.silence_timeout <= env.get_time())
     }
 
     /// Returns whether the scheduled lane of `term` has run for longer than an attacker needs to
@@ -172,18 +163,6 @@ impl Coverage {
         self.loads[term.lane as usize].0
     }
 
-    /// Returns what the mean scheduled lane has lately carried in a batch interval.
-    pub fn get_mean_batch_bytes(&self, env: &Environment) -> usize {
-        let load = self.loads.iter().map(|&(load, _)| load).sum::<f64>() / LANE_COUNT as f64;
-        env.limits.compute_lane_bytes(env.limits.batch_interval.mul_f64(load))
-    }
-
-    /// Returns whether most lanes are redundant, so that timeouts are mostly of entries that arrive.
-    pub fn has_many_duplicates(&self, env: &Environment) -> bool {
-        let shares = self.iter_active_terms(env).map(|(_, progress)| progress.duplicate_share);
-        shares.filter(|&share| share > MAX_DUPLICATE_SHARE).count() > LANE_COUNT / 2
-    }
-
     /// Starts the silence timeout of every lane, because its producer may only now get its fence.
     pub fn restart_silence_timeouts(&mut self, env: &Environment) {
         (0..LANE_COUNT).for_each(|lane| self.extend_active_period(env, lane));
@@ -191,7 +170,7 @@ impl Coverage {
 
     fn extend_active_period(&mut self, env: &Environment, lane: usize) {
         if let Some(period) = self.active_periods.get_mut(lane) {
-            let was_silent = period.end + env.get_silence_timeout() <= env.get_time();
+            let was_silent = period.end + env.limits.silence_timeout <= env.get_time();
             *period = if was_silent { env.get_time() } else { period.start }..env.get_time();
         }
     }

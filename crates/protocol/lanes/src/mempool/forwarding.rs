@@ -7,7 +7,6 @@ use std::sync::Arc;
 use dervanta_overlay::{TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, Height, TransactionId, ValidatorId};
-use foldhash::HashMap;
 
 use super::fair_queue::FairQueue;
 use crate::environment::Environment;
@@ -145,18 +144,11 @@ impl Intake {
     }
 
     /// Starts a check, unless one is in progress. Under load, checks thus grow and get cheaper.
-    ///
-    /// A player's entry nodes send their copies together, so a producer drops each whose ID
-    /// `is_candidate` by now, or that equals an entry of the same check.
-    pub fn start_check(
-        &mut self,
-        env: &mut Environment,
-        is_candidate: impl Fn(&TransactionId) -> bool,
-    ) {
+    pub fn start_check(&mut self, env: &mut Environment) {
         if !self.checked_origins.is_empty() {
             return;
         }
-        let (mut entries, mut entry_indices) = (Vec::new(), HashMap::default());
+        let mut entries = Vec::new();
         for (queue, is_limited) in [
             (&mut self.local_queue, false),
             (&mut self.relay_queue, true),
@@ -169,15 +161,6 @@ impl Intake {
             while total_bytes < MAX_CHUNK_BYTES
                 && let Some((weight, (origin, entry))) = queue.entries.pop_value()
             {
-                if origin.route.target == env.tip.local_id {
-                    if is_candidate(&entry.0) {
-                        continue;
-                    }
-                    let index = *entry_indices.entry(entry.0).or_insert(entries.len());
-                    if entries.get(index) == Some(&entry) {
-                        continue;
-                    }
-                }
                 total_bytes += weight;
                 self.checked_origins.push(origin);
                 entries.push(entry);

@@ -26,7 +26,6 @@ use self::coverage::Coverage;
 use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
 use self::producer::Producer;
 use self::router::Router;
-use crate::dissemination::VerificationDemand;
 use crate::environment::Environment;
 use crate::{Action, EntryVerdict, LaneEvent};
 
@@ -112,7 +111,7 @@ impl Mempool {
         }
     }
 
-    pub fn record_batch(&mut self, env: &mut Environment, batch: &LaneBatch, height: Height) {
+    pub fn record_batch(&mut self, env: &mut Environment, batch: &LaneBatch) {
         let (keys, check_height) = (&env.tip.keys, batch.header.check_height);
         let mut ids = Cow::Borrowed(batch.payload.get_entry_ids(&env.chain_id));
         // A stale entry is a no-op, so it must not stop a copy that has current signatures.
@@ -121,19 +120,15 @@ impl Mempool {
             let entries = entries.filter(|(_, entry)| !keys.has_stale_signer(entry, check_height));
             ids = entries.map(|(&id, _)| id).collect();
         }
-        self.coverage.record_batch(env, &batch.header, &ids, height);
+        self.coverage.record_batch(env, &batch.header, &ids);
         self.router.record_batch(env, &self.coverage, batch.header.term, &ids);
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
-    /// Records a signed `batch` whose entries may not be verified yet.
-    pub fn record_announcement(&mut self, env: &mut Environment, batch: &LaneBatch) {
-        self.coverage.record_activity(env, batch.header.term);
-        self.router.record_announcement(env, batch);
-        // Among thousands of entry nodes, a few always retry through a standby term.
-        if batch.header.term.is_standby()
-            && 2 * batch.header.get_weight() as usize >= self.coverage.get_mean_batch_bytes(env)
-        {
+    pub fn record_activity(&mut self, env: &mut Environment, term: TermId) {
+        self.coverage.record_activity(env, term);
+        // Entry nodes use a standby term only if the scheduled lanes fail them.
+        if term.is_standby() {
             env.request_standby_terms();
         }
     }
@@ -212,14 +207,9 @@ impl Mempool {
         self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
     }
 
-    /// A limited backlog awaits every batch, because its limit follows the use of all lanes.
-    pub fn get_verification_demand(&self, env: &Environment) -> VerificationDemand {
-        match &self.router.backlog {
-            _ if self.producer.is_producing(env) => VerificationDemand::EveryBatch,
-            backlog if backlog.is_empty() => VerificationDemand::None,
-            backlog if backlog.is_limited() => VerificationDemand::EveryBatch,
-            _ => VerificationDemand::OwnEntries,
-        }
+    /// Returns whether `batch` may hold an entry that the node would otherwise send or publish.
+    pub fn awaits_batch(&self, env: &Environment, batch: &LaneBatch) -> bool {
+        self.producer.is_producing(env) || self.router.backlog.awaits_batch(env, &batch.payload)
     }
 
     /// Moves every entry that is due one step toward a batch. The node's own wait unless `may_route`.
@@ -251,7 +241,7 @@ impl Mempool {
             }
             self.pass_to_successor(env);
         }
-        self.intake.start_check(env, |id| self.candidates.contains_entry(id));
+        self.intake.start_check(env);
         self.candidates.start_verification(env);
         self.outbox.send_entries(env, self.execution_height.max(env.tip.height));
     }

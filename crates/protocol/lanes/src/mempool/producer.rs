@@ -14,7 +14,7 @@ use super::LIST_PREFIX_BYTES;
 use super::candidates::Candidates;
 use super::coverage::Coverage;
 use crate::dissemination::count_produced_copies;
-use crate::environment::Environment;
+use crate::environment::{Environment, PUSH_FRACTION};
 use crate::limits::{MAX_WHOLE_BATCH_BYTES, WINDOW_BATCH_COUNT};
 
 /// A standby producer publishes for this many network delays after it has revealed its ticket.
@@ -165,7 +165,8 @@ impl Producer {
             self.iter_terms(env).filter(|term| term.is_active(env.tip.height)).collect();
         self.lanes.retain(|&id, _| terms.iter().any(|term| term.id == id));
         let copy_count: usize = terms.iter().map(|term| count_produced_copies(env, term.id)).sum();
-        let max_bytes_per_second = env.get_push_bytes_per_second() / copy_count.max(1) as f64;
+        let max_bytes_per_second =
+            PUSH_FRACTION * env.get_upload_bytes_per_second() / copy_count.max(1) as f64;
         let poll_term = |term: &Term| {
             self.lanes.entry(term.id).or_insert_with(Lane::new).poll_batch(
                 env,

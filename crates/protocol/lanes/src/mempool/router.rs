@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_overlay::TokenBucket;
-use dervanta_types::{Entry, LaneBatch, PreconditionKey, TermId, TransactionId, ValidatorId};
+use dervanta_types::{Entry, PreconditionKey, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index, has_channel};
@@ -20,8 +20,6 @@ use crate::{Action, HoldPeriod};
 const RATE_FACTOR: u32 = 2;
 /// Upper bound on the usual time from sending an entry to seeing it, in network delays.
 const MAX_LATENCY_DELAY_COUNT: u32 = 8;
-/// An entry waits this many network delays for the verification of the first batch that holds it.
-const VERIFICATION_DELAY_COUNT: u32 = 3;
 
 /// The node's own heartbeats and key setup go before its clients' transactions.
 fn queue_entry(queue: &mut FairQueue<u64, TransactionId>, id: TransactionId, entry: &Entry) {
@@ -46,20 +44,10 @@ struct HeldEntry {
     attempts: Attempts,
     /// Whether a verified batch has held it.
     is_seen: bool,
-    /// When the first signed batch with it arrived.
-    announcement_time: Option<Duration>,
     /// Position among all submitted entries, which retries keep.
     arrival_index: u64,
     /// Its key in [`Router::timers`], or `None` while it is in a queue.
     deadline: Option<Duration>,
-}
-
-impl HeldEntry {
-    /// A busy node verifies late, and its retries would give every node more to verify.
-    fn awaits_verification(&self, env: &Environment) -> bool {
-        let timeout = VERIFICATION_DELAY_COUNT * env.limits.delay;
-        !self.is_seen && self.announcement_time.is_some_and(|time| env.get_time() < time + timeout)
-    }
 }
 
 #[derive(Default)]
@@ -82,7 +70,7 @@ pub(super) struct Router {
     next_send_time: Duration,
     /// Empty while the node sends at over a quarter of the rate of a lane.
     regional_bucket: TokenBucket,
-    /// Smoothed time from a first attempt to the signed batch of the same lane.
+    /// Smoothed time from a first attempt to the verified batch of the same lane.
     latency: Duration,
 }
 
@@ -114,7 +102,6 @@ impl Router {
                 period,
                 attempts: Attempts::default(),
                 is_seen: false,
-                announcement_time: None,
                 arrival_index: self.arrival_count,
                 deadline: None,
             }
@@ -145,31 +132,7 @@ impl Router {
         self.channel_tails.retain(|_, id| self.entries.contains_key(id));
     }
 
-    /// Measures the latency of the entries in a signed `batch`, whose verification is deferred.
-    pub fn record_announcement(&mut self, env: &mut Environment, batch: &LaneBatch) {
-        if self.entries.is_empty() {
-            return;
-        }
-        let (mut latency, mut batch_delays, term) = (None, Vec::new(), batch.header.term);
-        for id in batch.payload.get_entry_ids(&env.chain_id) {
-            let Some(held) = self.entries.get_mut(id) else { continue };
-            held.announcement_time.get_or_insert_with(|| {
-                batch_delays.push(env.get_time() - held.arrival_time);
-                env.get_time()
-            });
-            latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
-        }
-        if !batch_delays.is_empty() {
-            env.actions.push(Action::ReportBatchDelays(batch_delays));
-        }
-        if let Some(latency) = latency {
-            // The limit on one sample keeps a few slow producers from stretching every timeout.
-            let sample = latency.min(2 * self.get_latency(env));
-            self.latency = (7 * self.get_latency(env) + sample) / 8;
-        }
-    }
-
-    /// Credits the successes in a verified batch.
+    /// Credits the successes in a verified batch, and measures their latency.
     pub fn record_batch(
         &mut self,
         env: &mut Environment,
@@ -177,6 +140,7 @@ impl Router {
         term: TermId,
         ids: &[TransactionId],
     ) {
+        let (mut latency, mut batch_delays) = (None, Vec::new());
         for id in ids {
             let Some(held) = self.entries.get_mut(id) else { continue };
             if coverage.covers_entry(env, id) {
@@ -186,8 +150,18 @@ impl Router {
                 self.backlog.remove_entry(env.get_time(), id);
             }
             if !std::mem::replace(&mut held.is_seen, true) {
+                batch_delays.push(env.get_time() - held.arrival_time);
                 self.budget.credit_success(env, held.entry.get_weight());
             }
+            latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
+        }
+        if !batch_delays.is_empty() {
+            env.actions.push(Action::ReportBatchDelays(batch_delays));
+        }
+        if let Some(latency) = latency {
+            // The limit on one sample keeps a few slow producers from stretching every timeout.
+            let sample = latency.min(2 * self.get_latency(env));
+            self.latency = (7 * self.get_latency(env) + sample) / 8;
         }
     }
 
@@ -224,11 +198,14 @@ impl Router {
         // While entries wait at the producers anyway, fewer and larger messages save their CPU.
         let interval = env.limits.delay / if self.backlog.is_limited() { 4 } else { 25 };
         let now = env.get_time();
-        self.queue_due_retries(env, coverage);
+        while let Some(&timer) = self.timers.first().filter(|&&(deadline, ..)| deadline <= now) {
+            self.timers.remove(&timer);
+            self.queue_retry(timer.2);
+        }
         // A burst shows here before it shows in the load of the region's lane.
         let is_fast = self.regional_bucket.has_tokens(env.limits.delay / 4, now)
             && !self.backlog.is_limited()
-            && env.are_blocks_timely();
+            && self.latency <= env.limits.delay;
         let destinations = Destinations::new(env, coverage, proposers, is_fast);
         let (mut sent_bytes, max_bytes) =
             (0, env.limits.compute_lane_bytes(RATE_FACTOR * interval));
@@ -243,8 +220,7 @@ impl Router {
             else {
                 continue;
             };
-            let is_queued = held.awaits_verification(env)
-                || held.attempts.is_queued(env, &destinations)
+            let is_queued = held.attempts.is_queued(env, &destinations)
                 || has_channel(&held.entry) && held.attempts.awaits_full_lane(env, coverage);
             if !coverage.covers_entry(env, &id) && !is_queued {
                 let is_retry = held.attempts.has_started();
@@ -271,7 +247,7 @@ impl Router {
                 if held.attempts.has_started_in_standby() {
                     timeout = timeout.max(2 * env.limits.delay);
                 }
-                timeout *= held.attempts.get_backoff_factor(&destinations);
+                timeout *= held.attempts.get_backoff_factor();
                 timeout = if is_cheap { timeout } else { timeout.max(env.limits.queue_timeout) };
             }
             held.deadline = Some(now + timeout);
@@ -283,21 +259,6 @@ impl Router {
         let pause = interval.max(env.limits.compute_lane_time(sent_bytes) / RATE_FACTOR);
         self.next_send_time = env.clock.schedule_after(pause);
         sends
-    }
-
-    /// Queues the entries whose timers have expired. Most are covered, and only get a new timer.
-    fn queue_due_retries(&mut self, env: &Environment, coverage: &Coverage) {
-        let next_deadline = env.get_time() + 2 * self.get_latency(env);
-        while self.timers.first().is_some_and(|&(deadline, ..)| deadline <= env.get_time())
-            && let Some((_, arrival_index, id)) = self.timers.pop_first()
-        {
-            if coverage.covers_entry(env, &id) {
-                self.entries.entry(id).and_modify(|held| held.deadline = Some(next_deadline));
-                self.timers.insert((next_deadline, arrival_index, id));
-            } else {
-                self.queue_retry(id);
-            }
-        }
     }
 
     /// Defers the first attempt of `id` until its predecessor's timeout, and returns that time, if

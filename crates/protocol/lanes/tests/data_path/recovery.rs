@@ -17,7 +17,6 @@ const ENTRY_BYTES: usize = 850;
 struct Clients {
     network: Network,
     entry_count: usize,
-    entry_bytes: usize,
     refused_entries: VecDeque<(Duration, TransactionId, Entry)>,
 }
 
@@ -29,7 +28,7 @@ impl Clients {
         (network.has_votes, network.has_admission_control, network.hedge_count) = (true, true, 4);
         network.has_block_limit = true;
         network.run_for(4 * ROUND_INTERVAL);
-        Self { network, entry_count: 0, entry_bytes: ENTRY_BYTES, refused_entries: VecDeque::new() }
+        Self { network, entry_count: 0, refused_entries: VecDeque::new() }
     }
 
     fn offer_load(&mut self, rate: u32, duration_seconds: u32) -> Vec<TransactionId> {
@@ -37,9 +36,9 @@ impl Clients {
     }
 
     fn submit_entry(&mut self, interval: Duration) -> TransactionId {
-        let Self { network, entry_count, entry_bytes, refused_entries } = self;
+        let Self { network, entry_count, refused_entries } = self;
         *entry_count += 1;
-        let entry = create_entry(*entry_count as u32, 0, *entry_bytes);
+        let entry = create_entry(*entry_count as u32, 0, ENTRY_BYTES);
         let mut transaction = entry.into_transaction().unwrap();
         transaction.body.expiry = Height(network.height.0 + MAX_EXPIRY_DISTANCE);
         let (entry, node) = (Entry::Account(transaction), network.sample_correct_node());
@@ -108,13 +107,13 @@ fn recovers_from_a_partition_on_30_mbit_links_with_long_rounds() {
     check_partition(ROUND_INTERVAL);
 }
 
-/// The lanes have six producers, which can send 23 copies of 870 entries a second.
+/// Eight producers can send 23 copies of 1,160 entries a second.
 #[test]
 fn keeps_goodput_when_the_uplinks_are_the_bottleneck() {
     for round_interval in [SHORT_ROUND, ROUND_INTERVAL] {
         let [highest, overloaded] =
             [1200, 3600].map(|rate| Clients::start(24, round_interval, 30).measure_goodput(rate));
-        assert!(highest >= 850 && 10 * overloaded >= 9 * highest, "{highest}, then {overloaded}");
+        assert!(highest >= 850 && 10 * overloaded >= 9 * highest);
     }
 }
 
@@ -178,42 +177,4 @@ fn producer_keeps_queued_entries_for_more_than_three_short_rounds() {
     }
     network.run_for(10 * SECOND);
     assert_eq!(network.final_entry_count, 400);
-}
-
-#[test]
-fn late_batches_cause_few_duplicates_under_the_ordinary_load() {
-    let mut clients = Clients { entry_bytes: 90, ..Clients::start(16, SHORT_ROUND, 100) };
-    for step in 0..16 {
-        clients.network.batch_delay = step % 2 * SECOND * 4 / 5;
-        clients.offer_load(2000, 1);
-    }
-    let copy_percent = 100 * clients.network.final_entry_count / clients.network.latencies.len();
-    assert!(copy_percent <= 145, "copy_percent is {copy_percent}");
-}
-
-/// A node verifies no batch before it has reached the batch's check height.
-#[test]
-fn entry_node_that_executes_late_does_not_resend_what_an_unverified_batch_holds() {
-    let mut network = Clients::start(16, SHORT_ROUND, 100).network;
-    let node = network.list_non_producers()[0];
-    (network.hedge_count, network.nodes.get_mut(&node).unwrap().execution_delay) = (0, SECOND);
-    (0..16).map(ValidatorId).for_each(|peer| network.connect_nodes(node, peer));
-    network.run_for(2 * SECOND);
-    for sender in 1..=200 {
-        let mut transaction = create_entry(sender, 0, 1000).into_transaction().unwrap();
-        transaction.body.expiry = Height(network.height.0 + 50);
-        network.submit_created_entry(node, Entry::Account(transaction));
-        network.run_for(SECOND / 100);
-    }
-    network.run_for(4 * SECOND);
-    assert_eq!(network.latencies.len(), 200);
-    assert!(network.forwarded_bytes < 220_000, "forwarded_bytes is {}", network.forwarded_bytes);
-}
-
-/// With every stripe, producers would send 17 copies, which allow 5,260 entries a second.
-#[test]
-fn producers_omit_parity_stripes_when_their_uplinks_are_full() {
-    let mut clients = Clients::start(64, SHORT_ROUND, 100);
-    (clients.entry_bytes, clients.network.hedge_count) = (4 * ENTRY_BYTES, 0);
-    assert!(4 * clients.measure_goodput(2000) > 5800);
 }

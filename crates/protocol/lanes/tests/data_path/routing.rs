@@ -34,21 +34,16 @@ fn list_inclusions(
     batches.map(|(time, batch)| (*time, batch.header.term)).collect()
 }
 
-/// Submits the same 100 entries at each of `nodes`, runs one round, and returns their IDs.
-fn submit_copies(network: &mut Network, nodes: &[ValidatorId]) -> Vec<TransactionId> {
-    let entries = (0..100).map(|sender| create_entry(sender, 0, 80));
-    let entries = Vec::from_iter(entries.map(|entry| (entry.compute_id(&CHAIN_ID), entry)));
-    for &node in nodes {
-        network.send_request(node, LaneRequest::Submit(entries.clone()));
-    }
-    network.run_for(ROUND_INTERVAL);
-    entries.into_iter().map(|(id, _)| id).collect()
-}
-
 #[test]
 fn copies_at_the_entry_nodes_of_one_region_meet_in_its_lane() {
     let (mut network, term, nodes) = prepare_region();
-    for id in &submit_copies(&mut network, &nodes) {
+    let entries = (0..100).map(|sender| create_entry(sender, 0, 80));
+    let entries = Vec::from_iter(entries.map(|entry| (entry.compute_id(&CHAIN_ID), entry)));
+    for &node in &nodes {
+        network.send_request(node, LaneRequest::Submit(entries.clone()));
+    }
+    network.run_for(ROUND_INTERVAL);
+    for (id, _) in &entries {
         assert!(list_inclusions(&network, nodes[0], id).iter().map(|&(_, id)| id).eq([term.id]));
     }
 }
@@ -102,16 +97,4 @@ fn keeps_the_order_of_a_channel_whose_lane_fails() {
     let find_first_time = |id| list_inclusions(&network, nodes[0], id).into_iter().min().unwrap().0;
     let times = Vec::from_iter(ids.iter().map(find_first_time));
     assert!(times.is_sorted(), "times {times:?}");
-}
-
-/// Receipts are then late, so clients also submit their transactions in other regions.
-#[test]
-fn copies_from_all_regions_meet_in_one_lane_while_blocks_are_slow() {
-    let (mut network, ..) = prepare_region();
-    (network.has_votes, network.vote_time) = (true, SECOND * 9 / 10);
-    network.run_for(15 * SECOND);
-    let nodes = network.list_non_producers();
-    for id in &submit_copies(&mut network, &nodes) {
-        assert_eq!(list_inclusions(&network, nodes[0], id).len(), 1);
-    }
 }

@@ -6,7 +6,7 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND, get_epoch_randomness};
-use crate::node::{CHAIN_ID, create_entry};
+use crate::node::CHAIN_ID;
 
 /// Returns the ticket that `signer` signs for the standby term of `producer` from `height`.
 fn sign_ticket(signer: u32, producer: u32, height: u64, epoch: u64) -> Content {
@@ -90,42 +90,4 @@ fn bans_a_peer_that_sends_a_forged_ticket() {
     network.run_for(SECOND);
     assert_eq!(network.nodes[&node].banned_peers, [peer].into());
     assert_eq!(list_standby_terms(&network, node), []);
-}
-
-#[test]
-fn stray_entries_keep_no_standby_terms_open_while_the_scheduled_lanes_work() {
-    let mut network = Network::start(32);
-    let producer = network.schedule.get_terms()[0].producer;
-    network.nodes.get_mut(&producer).unwrap().is_silent = true;
-    network.run_for(3 * SECOND);
-    network.nodes.get_mut(&producer).unwrap().is_silent = false;
-    let recovery_time = network.time;
-    for salt in 0..50 {
-        network.offer_load(100, 1000, SECOND);
-        let target = network.standby_terms.last().unwrap().1.get_standby_producer().unwrap();
-        let (check_height, entries) = (network.height, vec![create_entry(7, salt, 80)]);
-        let content = Content::Forward { target, relay_count: 0, check_height, entries };
-        network.inject_message(producer, target, content);
-    }
-    assert!(network.standby_terms.last().unwrap().0 < recovery_time + 30 * SECOND);
-}
-
-/// Busy nodes get batches late, and standby terms would add to their work.
-#[test]
-fn opens_standby_terms_only_after_a_shortage_of_cpu_time() {
-    let mut network = Network::start(20);
-    network.entry_verification_time = SECOND / 20;
-    network.offer_load(30, 80, 15 * SECOND);
-    let producer = network.schedule.get_terms()[0].producer;
-    network.nodes.get_mut(&producer).unwrap().is_silent = true;
-    network.offer_load(30, 80, 10 * SECOND);
-    assert_eq!(network.standby_terms, []);
-
-    network.entry_verification_time = std::time::Duration::ZERO;
-    network.run_for(30 * SECOND);
-    for term in network.schedule.get_terms() {
-        network.nodes.get_mut(&term.producer).unwrap().is_silent = true;
-    }
-    network.run_for(ROUND_INTERVAL);
-    assert_ne!(network.standby_terms, []);
 }

@@ -30,23 +30,17 @@ pub fn measure_limits() {
     measure_editions(&mut genesis.clone());
 }
 
+/// Exhausts both budgets with draws whose prizes go to uniformly chosen accounts.
 fn measure_winners(ledger: &mut Ledger) {
-    fill_closing_budgets(ledger, Vec::new(), COIN_PRIZES[0]);
-    measure_block(ledger, "both budgets of winners", &[]);
-}
-
-/// Executes `setup` on a genesis, and exhausts both budgets with draws whose prizes go to uniformly
-/// chosen accounts. The next block settles them.
-pub fn fill_closing_budgets(ledger: &mut Ledger, setup: Vec<(u32, Operation)>, prize: Prize) {
     const DRAW_COUNT: u32 = 2_200;
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let ticket_count = MAX_PRIZE_COUNT as u32;
-    let creations =
-        (0..DRAW_COUNT).map(|id| build_draw(ticket_count + id % 2, 2, &[prize; MAX_PRIZE_COUNT]));
-    execute_operations(ledger, 1, setup.into_iter().chain(creations));
+    let creations = (0..DRAW_COUNT).map(|id| build_draw(ticket_count + id % 2, 2, &COIN_PRIZES));
+    execute_operations(ledger, 1, creations);
     let purchases = (0..DRAW_COUNT * ticket_count)
         .map(|index| (rng.random_range(0..ACCOUNT_COUNT), build_purchase(index / ticket_count)));
     execute_operations(ledger, 2, purchases);
+    measure_block(ledger, "both budgets of winners", &[]);
 }
 
 fn measure_purchases(ledger: &mut Ledger) {

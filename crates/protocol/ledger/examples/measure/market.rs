@@ -7,7 +7,7 @@ use dervanta_types::TableKind::{FixedOdds, Series};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
-use crate::limits::{FULL_BLOCK_BYTES, build_transactions, fill_closing_budgets};
+use crate::limits::{FULL_BLOCK_BYTES, build_transactions};
 use crate::workload::{ACCOUNT_COUNT, ITEM_COUNT, ROUND_INTERVAL_MS, build_genesis};
 use crate::{execute_next_block, print_memory, read_cpu_time};
 
@@ -17,8 +17,6 @@ const ASSET_COUNT: u32 = MAX_PRIZE_SOURCE_COUNT as u32 - 1;
 /// Blocks that only prepare a scenario exceed the block size.
 pub fn measure_market() {
     let mut ledger = build_genesis();
-    measure_asset_prizes(&mut ledger.clone());
-    measure_grants(&mut ledger.clone());
     let assets =
         (1..=ASSET_COUNT).flat_map(|id| [build_asset(None), build_asset_mint(id, 1 << 60, 0)]);
     let records = assets.chain([build_royalty_collection(1 << 50, 50_000)]);
@@ -33,7 +31,10 @@ pub fn measure_market() {
         measure_ordinary_plays(&mut ledger.clone(), kind);
         measure_largest_tables(&mut ledger.clone(), kind);
     }
-    measure_two_blocks(&mut ledger.clone(), "new holdings", iter_holding_transfers());
+    let holding_count = (FULL_BLOCK_BYTES / HOLDING_STATE_BYTES) as u32;
+    let transfers =
+        (0..holding_count).map(|index| (0, build_asset_transfer(2, 1, scatter_account(index))));
+    measure_two_blocks(&mut ledger.clone(), "new holdings", transfers);
     measure_closures(&mut ledger.clone());
     // `build_offer` counts in the shorter rounds of the fixture.
     let expiry_height =
@@ -43,32 +44,6 @@ pub fn measure_market() {
         (scatter_account(index as u32), build_offer(target, (1, 1), expiry_height, None))
     });
     measure_two_blocks(&mut ledger, "offers, and the budget of refunds", offers);
-}
-
-/// A settlement creates its winners' holdings outside the block's limit on new state.
-fn measure_asset_prizes(ledger: &mut Ledger) {
-    let assets = [1, 2].map(|id| [build_asset(None), build_asset_mint(id, 1 << 60, 0)]);
-    let setup = assets.into_iter().flatten().map(|operation| (0, operation)).collect();
-    fill_closing_budgets(ledger, setup, Prize::Asset { asset: AssetId(1), amount: Amount(1) });
-    println!("both budgets of asset prizes: {:.2?}", time_block(&mut ledger.clone(), &[]));
-    measure_two_blocks(ledger, "the same, and new holdings", iter_holding_transfers());
-}
-
-/// Each account's first grant or revocation adds a leaf to a sparse tree.
-fn measure_grants(ledger: &mut Ledger) {
-    let accounts = |size_bytes| (0..(FULL_BLOCK_BYTES / size_bytes) as u32).map(scatter_account);
-    let revocations = accounts(128).map(|id| (id, MarketOperation::RevokeAllGrants.into()));
-    measure_two_blocks(&mut ledger.clone(), "first revocations", revocations);
-    let expiry_height = 2 * ROUND_INTERVAL_MS / fixture::ROUND_INTERVAL_MS;
-    let grant = build_grant(build_grant_terms(&[], &[], expiry_height), RecordVersion(0));
-    let grants = accounts(128 + 256).map(|id| (id, grant.clone()));
-    measure_two_blocks(ledger, "first grants, and the budget of removals", grants);
-}
-
-/// Returns a full block of transfers that each create a holding of asset 2.
-fn iter_holding_transfers() -> impl Iterator<Item = (u32, Operation)> {
-    let holding_count = (FULL_BLOCK_BYTES / HOLDING_STATE_BYTES) as u32;
-    (0..holding_count).map(|index| (0, build_asset_transfer(2, 1, scatter_account(index))))
 }
 
 fn measure_ordinary_plays(ledger: &mut Ledger, kind: TableKind) {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dervanta_types::encoding::append_encoding;
 use dervanta_types::{
-    AccountId, Amount, CollectionId, Edition, EncodedPrice, Failure, ITEM_STATE_BYTES, Item,
-    ItemId, LISTING_STATE_BYTES, Listing, Owner, Record, RecordVersion,
+    AccountId, Amount, Edition, EncodedPrice, Failure, ITEM_STATE_BYTES, Item, ItemId,
+    LISTING_STATE_BYTES, Listing, Owner, Record, RecordVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -208,42 +208,6 @@ pub(crate) fn find_unstored_field(item: &Item) -> Option<&'static str> {
     (item.owner == Owner::Burned && *item != Item::BURNED).then_some("a burned item")
 }
 
-/// The fields by which an index files an item.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct ItemHolding {
-    /// The item.
-    pub id: ItemId,
-    /// Its owner.
-    pub owner: Owner,
-    /// Its collection, if it is an edition.
-    pub collection: Option<CollectionId>,
-    /// Whether it has a price or a listing with terms.
-    pub is_listed: bool,
-}
-
-#[inline(always)]
-fn read_holding(id: ItemId, row: PackedRow) -> Option<ItemHolding> {
-    if let Some(PlainItem { owner, name, .. }) = row.read_plain_item() {
-        let collection = match name {
-            PlainName::Interned(_) => None,
-            PlainName::Edition { collection, .. } => Some(CollectionId(collection.into())),
-        };
-        return Some(ItemHolding {
-            id,
-            owner: Owner::Account(owner),
-            collection,
-            is_listed: false,
-        });
-    }
-    let row = (!row.is_burned()).then(|| row.unpack_row())?;
-    Some(ItemHolding {
-        id,
-        owner: row.owner,
-        collection: row.get_edition().map(|edition| edition.collection),
-        is_listed: row.price.is_some() || row.listing.is_some(),
-    })
-}
-
 pub(crate) type ItemTable = Table<ItemLayout>;
 
 impl ItemTable {
@@ -252,18 +216,10 @@ impl ItemTable {
         &self,
         is_omitted: impl Fn(PlainItem) -> bool + Copy,
     ) -> impl Iterator<Item = (u64, ItemRow)> {
-        (self.iter_packed_rows())
-            .filter(move |(_, row)| !row.read_plain_item().is_some_and(is_omitted))
-            .map(|(index, row)| (index, row.unpack_row()))
-    }
-
-    pub fn iter_holdings(&self) -> impl Iterator<Item = ItemHolding> {
-        self.iter_packed_rows().filter_map(|(index, row)| read_holding(ItemId(index), row))
-    }
-
-    fn iter_packed_rows(&self) -> impl Iterator<Item = (u64, PackedRow<'_>)> {
-        self.get_tree().iter_leaves(0).flat_map(|(leaf_index, leaf)| {
-            (leaf_index * Item::RECORDS_PER_LEAF as u64..).zip(iter_packed_rows(leaf))
+        self.get_tree().iter_leaves(0).flat_map(move |(leaf_index, leaf)| {
+            ((leaf_index * Item::RECORDS_PER_LEAF as u64..).zip(iter_packed_rows(leaf)))
+                .filter(move |(_, row)| !row.read_plain_item().is_some_and(is_omitted))
+                .map(|(index, row)| (index, row.unpack_row()))
         })
     }
 

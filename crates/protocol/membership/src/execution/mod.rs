@@ -11,7 +11,6 @@ mod rotation;
 mod samples;
 mod transactions;
 mod upgrades;
-mod version1;
 
 use dervanta_crypto::Hash;
 use dervanta_overlay::RegionSizes;

@@ -34,9 +34,8 @@ impl HistorySource for ProofService {
         id: DrawId,
         root_height: Option<Height>,
         query: TicketProofQuery,
-        access: Access,
     ) -> ReadResult<HistoryResponse<TicketProof>> {
-        self.prove_account_tickets(id, root_height, query, access)
+        self.prove_account_tickets(id, root_height, query)
     }
 
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {

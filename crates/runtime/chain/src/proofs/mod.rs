@@ -6,7 +6,6 @@ mod finished_draws;
 mod market;
 mod receipts;
 mod records;
-mod ticket_trees;
 mod tickets;
 mod validator_owners;
 mod views;
@@ -15,10 +14,10 @@ use std::sync::Arc;
 
 use dervanta_types::Height;
 use dervanta_types::api::ApiError;
+use parking_lot::Mutex;
 
 pub(crate) use self::finished_draws::DroppedDraws;
 use self::receipts::ScanCursors;
-use self::ticket_trees::TicketTrees;
 use self::validator_owners::ValidatorOwners;
 use crate::ChainState;
 use crate::genesis::Genesis;
@@ -37,7 +36,8 @@ pub(crate) struct ProofService {
     unrecorded_groups: UnrecordedGroups,
     dropped_draws: DroppedDraws,
     scan_cursors: ScanCursors,
-    ticket_trees: TicketTrees,
+    /// It bounds the memory and the CPU time of ticket proofs, and is never held for a disk read.
+    ticket_tree_lock: Mutex<()>,
 }
 
 impl ProofService {
@@ -70,7 +70,7 @@ impl ProofService {
             unrecorded_groups: UnrecordedGroups::default(),
             dropped_draws,
             scan_cursors: ScanCursors::default(),
-            ticket_trees: TicketTrees::default(),
+            ticket_tree_lock: Mutex::default(),
         }
     }
 }

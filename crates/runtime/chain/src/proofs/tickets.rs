@@ -2,7 +2,7 @@
 
 use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
-use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat};
+use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat, prove_tickets};
 
 use super::ProofService;
 
@@ -48,39 +48,26 @@ impl ProofService {
         id: DrawId,
         root_height: Option<Height>,
         query: TicketProofQuery,
-        access: Access,
     ) -> ReadResult<HistoryResponse<TicketProof>> {
         let HistoryResponse { height, state, root, proof: draw } =
-            self.prove_finished_draw(id, root_height, access)?;
-        let record = &draw.record.leaf.draw;
+            self.prove_finished_draw(id, root_height, Access::Remote)?;
+        let (record, recent) = (&draw.record.leaf.draw, self.head.read_state().recent.clone());
         if record.ticket_list_format == TicketListFormat::Chain {
             let message = format!(
                 "draw {id} finished under protocol version 1, so only its whole ticket list is a proof"
             );
             return Err(self.head.create_error(ErrorCode::NotFound, message).into());
         }
-        let tree = match self.ticket_trees.find_tree(id) {
-            Some(tree) => tree,
-            None => {
-                access.require_disk()?;
-                let (recent, height) =
-                    (self.head.read_state().recent.clone(), record.status_height);
-                let entry = self.stored.require_results(&recent, "ticket list", height, access)?;
-                match entry.results.settled_draws.iter().find(|list| list.draw == id) {
-                    Some(list) => self.ticket_trees.build_tree(id, &list.purchases),
-                    None if record.purchase_count == 0 => self.ticket_trees.build_tree(id, &[]),
-                    None => {
-                        let error = self.stored.create_results_error("ticket list", height);
-                        let list =
-                            self.stored.complete_read(Err(error.into()), access, |published| {
-                                published.read_ticket_list(&draw.record.leaf)
-                            });
-                        self.ticket_trees.build_tree(id, &list?)
-                    }
-                }
-            }
-        };
-        let mut proofs = tree.prove_tickets(query.account, query.cursor);
+        let entry = self.stored.require_results(
+            &recent,
+            "ticket list",
+            record.status_height,
+            Access::Remote,
+        )?;
+        let _guard = self.ticket_tree_lock.lock();
+        let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
+            .flat_map(|settled| prove_tickets(&settled.purchases, query.account))
+            .skip_while(|proof| proof.path.leaf_index < query.cursor.into());
         let leaves = proofs.by_ref().take(query.get_limit()).collect();
         let next_cursor = proofs.next().map(|proof| proof.path.leaf_index as u32);
         Ok(HistoryResponse {

@@ -1,13 +1,8 @@
 //! Proofs of old heights and of draws that have left the state.
 
-use std::sync::Arc;
-
-use dervanta_api::Uplink;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
 use dervanta_types::*;
-use serde_json::Value;
-use tokio::task::JoinSet;
 
 use crate::documented_errors::check_documented_pruning;
 use crate::support::*;
@@ -102,59 +97,11 @@ async fn archive_serves_and_proves_draws_that_have_left_the_state() {
 }
 
 #[tokio::test]
-async fn result_replaces_its_refusal_at_the_height_that_finishes_the_draw() {
-    let (fixture, mut node, _) = start_aged_node(true).await;
-    for _ in 0..2 {
-        assert_eq!(node.api.get_refusal("/v1/draws/2/result").await, (404, NotFinal));
-    }
-    let cancellation = fixture.sign_operation(0, 80, Operation::CancelDraw { draw: DrawId(2) });
-    node.commit_transactions(&[cancellation]);
-    for id in 0..3 {
-        let expected: Value = node.api.get_json(&format!("/v1/history/draws/{id}")).await;
-        let response = node.api.build_get(&format!("/v1/draws/{id}/result")).send().await.unwrap();
-        assert_eq!(response.headers()["cache-control"], "public, max-age=60, immutable");
-        assert_eq!(response.json::<Value>().await.unwrap(), expected);
-    }
-    assert_eq!(node.api.get_refusal("/v1/draws/3/result").await, (404, NotFound));
-}
-
-/// A result takes about a second.
-struct SlowUplink;
-
-impl Uplink for SlowUplink {
-    fn get_spare_bytes_per_second(&self) -> Option<u64> {
-        Some(4000)
-    }
-
-    fn record_client_bytes(&self, _: usize) {}
-}
-
-#[tokio::test]
-async fn refuses_results_that_would_queue_for_the_uplink() {
-    let (mut fixture, node, _) = start_aged_node(true).await;
-    node.stop_node().await;
-    fixture.limits.uplink = Some(Arc::new(SlowUplink));
-    let node = fixture.start_node().await;
-    node.certify_state();
-    let mut requests = JoinSet::new();
-    let refusal = loop {
-        requests.spawn(send_request::<Value>(node.api.build_get("/v1/draws/0/result")));
-        yield_to_requests().await;
-        assert!(requests.len() < 500, "every request is queued");
-        if let Some(Err(refusal)) = requests.try_join_next().map(Result::unwrap) {
-            break refusal;
-        }
-    };
-    assert_eq!(refusal, (429, Overloaded));
-}
-
-#[tokio::test]
 async fn pruning_node_refers_to_an_archive_for_old_heights_and_draws() {
     let (_fixture, node, _) = start_aged_node(false).await;
     for (template, path) in [
         ("/v1/history/blocks/{height}", "/v1/history/blocks/2"),
         ("/v1/history/draws/{index}", "/v1/history/draws/0"),
-        ("/v1/draws/{index}/result", "/v1/draws/0/result"),
         ("/v1/draws/{index}", "/v1/draws/0?allow_stale=true"),
         ("/v1/draws/{index}/winners", "/v1/draws/0/winners?allow_stale=true"),
     ] {

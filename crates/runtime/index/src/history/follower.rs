@@ -152,8 +152,7 @@ impl HistoryFollower {
         // A failure here concerns no stored data, and so needs no verification.
         let store = HistoryStore::create(&self.directory, index.chain.get_chain_id(), &base)
             .map_err(std::io::Error::other)?;
-        let first_height = base.get_height().get_next();
-        info!(event = "history_created", %first_height, "started a new history");
+        info!(first_height = %base.get_height().get_next(), "started a new history");
         self.has_lost_partition = false;
         replace_store(index, Some(store));
         Ok(true)
@@ -161,11 +160,12 @@ impl HistoryFollower {
 
     /// Starts the next partition when it is due. It waits for no query.
     fn apply_retention(&self, index: &Index) -> HistoryResult<()> {
-        let is_full = read_store(index).is_partition_full(self.retention);
+        let Some(retention) = self.retention else { return Ok(()) };
+        let is_full = read_store(index).is_partition_full(retention);
         // A partition of another chain is removed only while it is the newest.
         if is_full && read_store(index).compare_tip(&*index.chain)? != Some(false) {
-            let retention = self.retention.map_or(u64::MAX, NonZeroU64::get);
-            let base_height = Height(read_store(index).get_height().0.saturating_sub(retention));
+            let base_height =
+                Height(read_store(index).get_height().0.saturating_sub(retention.get()));
             edit_store(index, |store| store.hide_expired_partitions(base_height))?;
             let expired_partitions = read_store(index).take_expired_partitions(base_height);
             let partition = read_store(index)

@@ -1,6 +1,5 @@
 //! Past transactions, prizes, trades and balances, in a log-structured store on disk.
 
-mod compactor;
 mod database;
 mod directory;
 mod draws;

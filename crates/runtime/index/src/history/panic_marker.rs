@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::{fs, panic, thread};
 
 pub(crate) const HISTORY_THREAD_NAME: &str = "index-history";
-pub(super) const COMPACTOR_THREAD_NAME: &str = "index-compactor";
 const STORE_THREAD_NAME: &str = "fjall:worker";
 const MARKER_NAME: &str = "panicked";
 
@@ -16,10 +15,7 @@ pub fn install_panic_hook(directory: PathBuf) {
     let previous_hook = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         previous_hook(info);
-        if matches!(
-            thread::current().name(),
-            Some(HISTORY_THREAD_NAME | COMPACTOR_THREAD_NAME | STORE_THREAD_NAME)
-        ) {
+        if matches!(thread::current().name(), Some(HISTORY_THREAD_NAME | STORE_THREAD_NAME)) {
             // A hook has no way to report its own failure.
             _ = fs::create_dir_all(&directory);
             _ = fs::write(directory.join(MARKER_NAME), []);

@@ -4,10 +4,10 @@
 
 use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
 use dervanta_types::{ChainId, Height};
-use fjall::{AbstractTree, Keyspace, KvPair};
+use fjall::{AbstractTree, Database, Keyspace, KvPair};
 use serde::{Deserialize, Serialize};
 
-use super::database::{Database, limit_memtables, open_keyspace};
+use super::database::{limit_memtables, open_keyspace};
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{HEADER_KEY, List, Position};
 

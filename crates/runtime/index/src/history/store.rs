@@ -10,16 +10,14 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use dervanta_ledger::{ItemHolding, Ledger};
+use dervanta_ledger::Ledger;
 use dervanta_types::api::BlockResponse;
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::{ChainId, Height};
-use fjall::{Keyspace, PersistMode};
+use fjall::{Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
-use super::database::{
-    Database, flush_memtables, has_current_settings, open_database, open_keyspace,
-};
+use super::database::{flush_memtables, open_database, open_keyspace};
 use super::directory::{create_unique_name, prepare_directory, remove_from_store};
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{List, Position, SELLER_PREFIX, encode_seller_key};
@@ -134,11 +132,10 @@ impl HistoryStore {
         chain_id: ChainId,
         base: &Ledger,
     ) -> HistoryResult<Partition> {
-        let sellers =
-            base.iter_item_holdings().filter_map(|ItemHolding { id, owner, is_listed, .. }| {
-                let seller = owner.get_account().filter(|_| is_listed)?;
-                Some(Ok((encode_seller_key(id).into(), encode(&seller).into())))
-            });
+        let sellers = base.iter_item_holdings().filter_map(|(id, owner, is_listed)| {
+            let seller = owner.get_account().filter(|_| is_listed)?;
+            Some(Ok((encode_seller_key(id).into(), encode(&seller).into())))
+        });
         let partition =
             Partition::create(&self.database, keyspace, chain_id, base.get_height(), sellers)?;
         self.sync_journal()?;
@@ -218,18 +215,11 @@ impl HistoryStore {
         &self.partitions[self.find_partition_index(height)]
     }
 
-    /// Returns whether the newest partition has its share of `retention`, or has blocks and the
-    /// settings of an earlier release.
-    pub(super) fn is_partition_full(&self, retention: Option<NonZeroU64>) -> bool {
+    /// Returns whether the newest partition has its share of `retention`.
+    pub(super) fn is_partition_full(&self, retention: NonZeroU64) -> bool {
         let height = self.get_height();
-        let Partition { keyspace, base_height } = self.get_partition(height.get_next());
-        let max_height_count = match has_current_settings(keyspace) {
-            true => {
-                retention.map_or(u64::MAX, |count| count.get().div_ceil(RETAINED_PARTITION_COUNT))
-            }
-            false => 1,
-        };
-        height.0 - base_height.0 >= max_height_count
+        let height_count = height.0 - self.get_partition(height.get_next()).base_height.0;
+        height_count >= retention.get().div_ceil(RETAINED_PARTITION_COUNT)
     }
 
     /// Hides the partitions that end at or before `base_height`.
@@ -265,8 +255,7 @@ impl HistoryStore {
         let height = self.get_height();
         self.sync_journal()?;
         // fjall never frees the metadata of a deleted keyspace, so one is reused.
-        let reused_partition =
-            expired_partitions.pop_if(|partition| has_current_settings(&partition.keyspace));
+        let reused_partition = expired_partitions.pop();
         for Partition { keyspace, .. } in expired_partitions {
             self.database.delete_keyspace(keyspace)?;
         }

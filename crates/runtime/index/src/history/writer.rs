@@ -7,11 +7,11 @@ use dervanta_ledger::TraceEvent;
 use dervanta_types::encoding::{append_encoding, decode};
 use dervanta_types::marketplace::TransactionEntry;
 use dervanta_types::*;
-use fjall::{Keyspace, OwnedWriteBatch};
+use fjall::{Database, Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
 
 use super::HistoryStore;
-use super::database::{Database, flush_memtables, limit_memtables};
+use super::database::{flush_memtables, limit_memtables};
 use super::error::HistoryResult;
 use super::keys::{List, ListKey, Position};
 use super::store::{Tip, TipState};

@@ -4,18 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use dervanta_ledger::{ItemHolding, Ledger, RecordChange};
+use dervanta_ledger::RecordChange;
 use dervanta_types::{AccountId, Amount, CollectionId, Item};
 
-use super::owners::{OwnerIndex, OwnerKey};
 use super::sets::update_set;
 
 /// Number of consecutive IDs in one mask of [`ItemIndex::members`].
 const MASK_LENGTH: u64 = u64::BITS as u64;
 
+/// An owner, and the halves of an item's ID. A pair of both IDs would have 4 bytes of padding.
+type OwnerKey = (AccountId, u32, u32);
+
 #[derive(Default)]
 pub(crate) struct ItemIndex {
-    owners: OwnerIndex,
+    owners: BTreeSet<OwnerKey>,
     /// The items of each collection, as nonzero masks by their first ID. A mint assigns consecutive IDs.
     members: BTreeMap<(CollectionId, u64), u64>,
     /// Each listing is filed in the [scope](get_scope) of all items, and in that of its collection.
@@ -24,29 +26,22 @@ pub(crate) struct ItemIndex {
 }
 
 impl ItemIndex {
-    /// Passes each listed item of `ledger` to `add_listing`, as a change that creates it.
-    pub(super) fn new(ledger: &Ledger, mut add_listing: impl FnMut(&RecordChange<Item>)) -> Self {
-        let (mut index, mut listings) = (Self::default(), Vec::new());
-        let owners = ledger.iter_item_holdings().filter_map(|holding| {
-            let ItemHolding { id, owner, collection, is_listed } = holding;
-            if let Some(collection) = collection {
-                index.toggle_member(collection, id.0);
-            }
-            if is_listed && let Some(item) = ledger.get_item(id) {
-                listings.extend(list_listing_keys(id.0, &item));
-                add_listing(&RecordChange { id: id.0, old: None, new: Some(item) });
-            }
-            Some((owner.get_account()?, id.0))
+    pub(super) fn new(items: impl Iterator<Item = RecordChange<Item>>) -> Self {
+        let mut index = Self::default();
+        let owners = items.filter_map(|change| {
+            index.update_listings_and_members(&change);
+            build_owner_key(change.id, &change.new?)
         });
         index.owners = owners.collect();
-        index.listings_by_id = listings.iter().map(|&(scope, (_, id))| (scope, id)).collect();
-        index.listings_by_price = listings.into_iter().collect();
         index
     }
 
     /// Returns the items from `start` of `owner`, ascending.
     pub fn iter_owned_items(&self, owner: AccountId, start: u64) -> impl Iterator<Item = u64> {
-        self.owners.iter_items(owner, start)
+        let range = split_id(owner, start)..=split_id(owner, u64::MAX);
+        self.owners
+            .range(range)
+            .map(|&(_, high, low)| u64::from(high) << u32::BITS | u64::from(low))
     }
 
     /// Returns the items from `start` of `collection`, ascending.
@@ -96,12 +91,11 @@ impl ItemIndex {
     }
 
     pub(super) fn apply_change(&mut self, change: &RecordChange<Item>) {
-        let [old_key, new_key] =
-            [&change.old, &change.new].map(|item| build_owner_key(change.id, item.as_ref()?));
-        if old_key != new_key {
-            old_key.inspect(|&key| self.owners.set_presence(key, false));
-            new_key.inspect(|&key| self.owners.set_presence(key, true));
-        }
+        update_set(&mut self.owners, change, build_owner_key);
+        self.update_listings_and_members(change);
+    }
+
+    fn update_listings_and_members(&mut self, change: &RecordChange<Item>) {
         update_set(&mut self.listings_by_price, change, list_listing_keys);
         update_set(&mut self.listings_by_id, change, |id, item| {
             list_listing_keys(id, item).map(move |(scope, _)| (scope, id))
@@ -109,17 +103,13 @@ impl ItemIndex {
         let collections = [&change.old, &change.new].map(|item| item.as_ref()?.get_collection());
         // An item joins its collection when it is minted, and leaves it when it is burned.
         if let [Some(collection), None] | [None, Some(collection)] = collections {
-            self.toggle_member(collection, change.id);
-        }
-    }
-
-    fn toggle_member(&mut self, collection: CollectionId, id: u64) {
-        let bit = id % MASK_LENGTH;
-        let key = (collection, id - bit);
-        let mask = self.members.entry(key).or_default();
-        *mask ^= 1 << bit;
-        if *mask == 0 {
-            self.members.remove(&key);
+            let bit = change.id % MASK_LENGTH;
+            let key = (collection, change.id - bit);
+            let mask = self.members.entry(key).or_default();
+            *mask ^= 1 << bit;
+            if *mask == 0 {
+                self.members.remove(&key);
+            }
         }
     }
 }
@@ -136,5 +126,9 @@ fn list_listing_keys(id: u64, item: &Item) -> impl Iterator<Item = (u64, (Amount
 }
 
 fn build_owner_key(id: u64, item: &Item) -> Option<OwnerKey> {
-    Some((item.owner.get_account()?, id))
+    Some(split_id(item.owner.get_account()?, id))
+}
+
+fn split_id(owner: AccountId, id: u64) -> OwnerKey {
+    (owner, (id >> u32::BITS) as u32, id as u32)
 }

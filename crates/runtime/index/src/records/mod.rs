@@ -5,7 +5,6 @@
 
 mod items;
 mod market;
-mod owners;
 mod sets;
 
 use std::collections::BTreeSet;
@@ -67,7 +66,9 @@ impl RecordIndex {
             accounts_by_key_hash: accounts
                 .flat_map(|(id, account)| hash_keys(&key_hasher, id, &account))
                 .collect(),
-            items: ItemIndex::new(&ledger, |change| market.apply_item_change(change)),
+            items: ItemIndex::new(
+                ledger.diff_items(None).inspect(|change| market.apply_item_change(change)),
+            ),
             market,
             key_hasher,
             collections_by_issuer: BTreeSet::new(),

@@ -32,7 +32,7 @@ fn statements_and_trades_follow_a_random_market() {
         assert!(rows.iter().any(|row| row.cause == cause), "{cause:?}");
     }
     let ledger = chain.read_ledger();
-    for dervanta_ledger::ItemHolding { id, owner, .. } in ledger.iter_item_holdings() {
+    for (id, owner, _) in ledger.iter_item_holdings() {
         let trades = node.read_list(FIRST_HEIGHT, |index, request| index.read_trades(id, request));
         if let (Owner::Account(owner), Some(trade)) = (owner, trades.first()) {
             assert_eq!(trade.owner, owner, "item {id}");

@@ -70,36 +70,3 @@ fn stalled_query_keeps_its_partitions_and_does_not_block_the_index() {
     node.check_history(Height(11));
     node.wait_until(|| count_partitions() == 9);
 }
-
-#[test]
-fn restart_serves_the_partitions_that_a_query_kept_until_the_next_rotation() {
-    let (chain, directory) = (TestChain::new(5), TempDir::new().unwrap());
-    let node = Node::start_with_retention(&chain, directory.path(), RETENTION);
-    node.execute_random_blocks(21);
-    node.wait_for_history();
-    node.check_history(Height(5));
-    let (index, barrier) = (node.index.clone(), Arc::new(Barrier::new(2)));
-    *chain.lookup_barrier.lock() = Some(barrier.clone());
-    let query =
-        thread::spawn(move || index.read_transaction(TransactionId([1; 32]), None, Height(0)));
-    barrier.wait();
-    let result = catch_unwind(AssertUnwindSafe(|| {
-        node.execute_random_blocks(6);
-        node.wait_for_history();
-        node.check_history(Height(11));
-    }));
-    barrier.wait();
-    result.unwrap();
-    assert_eq!(get_error_code(query.join().unwrap()), ErrorCode::HeightNotReached);
-    drop(node);
-
-    // No block can be replayed, so every height is from the disk.
-    chain.availability.lock().base_height = Height(27);
-    let node = Node::start_with_retention(&chain, directory.path(), RETENTION);
-    node.check_history(Height(5));
-    node.execute_random_blocks(2);
-    node.wait_for_history();
-    node.check_history(Height(13));
-    drop(node);
-    Node::start_with_retention(&chain, directory.path(), RETENTION).check_history(Height(13));
-}

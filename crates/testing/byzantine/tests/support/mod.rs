@@ -62,7 +62,6 @@ impl FaultyDevnet {
             seed: Some(1),
             history: None,
             trace: None,
-            read_rate: None,
             rush: None,
             latency_limit: None,
             players: Default::default(),

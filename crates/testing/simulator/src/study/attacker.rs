@@ -13,7 +13,6 @@ use crate::{Fault, NodeIndex, Simulation};
 const REACTION_TIME: Duration = Duration::from_secs(2);
 /// A validator that has selected itself has lost its role by the end of a pause of this duration.
 const VOLUNTEER_PAUSE_DURATION: Duration = Duration::from_millis(1200);
-const ALTERNATION_INTERVAL: Duration = Duration::from_secs(50);
 
 /// A class of victims.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -34,8 +33,6 @@ pub enum Target {
     Aggregators,
     /// The collectors that have made an offer.
     Volunteers,
-    /// Two disjoint sets without regard to roles, each for 50 s in turn.
-    AlternatingSets,
 }
 
 /// The public roles of one height.
@@ -135,7 +132,6 @@ impl Attacker {
                 let offers = offers.map(|(&(_, id), &time)| (id, time));
                 return offers.filter(|&(_, time)| is_recent(simulation, time)).collect();
             }
-            Target::AlternatingSets => return self.list_alternating_sets(simulation.get_time()),
             Target::Proposers => {
                 let replicas = simulation.nodes.iter().filter_map(|node| node.get_replica());
                 let replicas = replicas.filter(|replica| replica.get_height() == height);
@@ -151,17 +147,6 @@ impl Attacker {
             Target::Aggregators => roles.aggregator_ids.clone(),
         };
         ids.into_iter().map(|id| (id, roles.beacon_time)).collect()
-    }
-
-    /// Returns the set of the turn that is due after the reaction time, and then the current one.
-    fn list_alternating_sets(&self, now: Duration) -> Vec<(ValidatorId, Duration)> {
-        let list_set = |time: Duration| {
-            let turn_index = time.div_duration_f64(ALTERNATION_INTERVAL) as u32;
-            let known_time = (ALTERNATION_INTERVAL * turn_index).saturating_sub(REACTION_TIME);
-            let indices = 0..self.max_victim_count as u32;
-            indices.map(move |index| (ValidatorId(2 * index + turn_index % 2), known_time))
-        };
-        [now + REACTION_TIME, now].into_iter().flat_map(list_set).collect()
     }
 
     fn list_producers(&mut self, simulation: &Simulation) -> Vec<(ValidatorId, Duration)> {

@@ -38,24 +38,3 @@ fn receipts_arrive_in_time_without_share_collectors_and_producers() -> TestResul
 fn receipts_arrive_in_time_without_aggregators() -> TestResult {
     check_receipt_times(&[Aggregators])
 }
-
-/// The quorum needs the released victims, which first download the blocks of their pause. Those have
-/// the bytes of 3,000 transactions a second.
-#[test]
-#[should_panic(expected = "known issue: the quorum waits for released victims")]
-fn known_issue_replacing_victims_stalls_a_small_network_until_they_catch_up() {
-    for seed in 0..6 {
-        let study = LatencyStudy {
-            seed,
-            round_interval: Duration::from_millis(500),
-            padding_bytes: 2800,
-            ..create_latency_study(24, 70)
-        };
-        let report = study.measure_latency(&Minority::Chosen(vec![AlternatingSets])).unwrap();
-        assert!(
-            report.receipt_time.p99 < Duration::from_secs(5),
-            "known issue: the quorum waits for released victims with seed {seed}: {}",
-            report.receipt_time
-        );
-    }
-}

@@ -285,7 +285,6 @@ impl Scenario {
             ("/v1/state", None),
             ("/v1/plays/1/0", None),
             ("/v1/history/draws/0", None),
-            ("/v1/draws/0/result", None),
             ("/v1/draws/0/ticket-proof?account=0", None),
         ] {
             self.client.expect_status(&format!("{endpoint}{path}"), body, 503).await;

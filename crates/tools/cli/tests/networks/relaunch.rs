@@ -19,7 +19,7 @@ use dervanta_types::*;
 use serde_json::json;
 
 use crate::history::publish_stopped_node;
-use crate::support::{Workspace, start_server};
+use crate::support::Workspace;
 
 const NODE_COUNT: u32 = 8;
 const SURVIVOR_COUNT: usize = 4;
@@ -479,6 +479,14 @@ async fn old_archive_reports_the_outcomes_of_a_last_block_without_a_state_certif
         let expected_text = format!("certified state of height {},", height.0 - 1);
         workspace.assert_failure(&format!("draw {command} {flags}"), &expected_text);
     }
+}
+
+/// Serves `router` on a free loopback port, and returns its URL.
+async fn start_server(router: axum::Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
 }
 
 /// Starts a proxy of `archive_url` that answers polls for `id` of at least `min_wait_ms`, and reads

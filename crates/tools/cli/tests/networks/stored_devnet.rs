@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
-use dervanta_devnet::testing::{find_events, poll_with_timeout};
+use dervanta_devnet::testing::poll_with_timeout;
 use dervanta_devnet::{Devnet, DevnetOptions};
 use dervanta_types::Height;
 use serde_json::Value;
@@ -65,13 +65,6 @@ impl StoredDevnet {
             assert_eq!([parent, block].map(|block| block.header.unwrap().version), [version, 4]);
         }
         assert_eq!(block_ids, [block_ids[0]; 4]);
-    }
-
-    /// Checks that node 0 serves the index of the release, and has recomputed no part of it.
-    pub fn assert_index_is_retained(&self) {
-        for event in ["history_created", "history_damaged", "history_gap"] {
-            assert_eq!(find_events(&self.devnet, 0, event), [], "{event}");
-        }
     }
 
     #[track_caller]

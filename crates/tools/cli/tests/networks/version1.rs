@@ -68,7 +68,7 @@ impl StoredDevnet {
 
     /// Node 0 continues the index of the release, and node 1 has rebuilt its own.
     async fn compare_indexes(&self) {
-        self.run_command("draw tickets 1 --account 1");
+        self.workspace.wait_for_result(&format!("draw tickets 1 --account 1 {DEVNET}"), |_| true);
         let statement = self.run_command("account statement 2");
         assert_eq!(statement["from_height"], LAST_VERSION1_HEIGHT.0 + 1);
         assert_eq!(
@@ -107,7 +107,6 @@ async fn continues_from_different_tips_with_the_stored_history() {
     chain.settle_open_draw();
     chain.verify_stored_history();
     chain.ignore_unproven_group_id();
-    chain.assert_index_is_retained();
 
     let read_file = |name| fs::read_to_string(chain.workspace.get_path(name)).unwrap();
     let proof: Value = serde_json::from_str(&read_file("draw-proof.json")).unwrap();

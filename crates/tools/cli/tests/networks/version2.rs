@@ -80,10 +80,6 @@ async fn continues_with_every_stored_format() {
     chain.start_nodes(0..4).await;
     check_blocks(&chain).await;
     compare_answers(&chain, "earlier-answers.tar.xz", "answers-2.jsonl").await;
-    // The index now has partitions with the release's settings and with the current ones.
-    chain.start_nodes([0]).await;
-    compare_answers(&chain, "earlier-answers.tar.xz", "answers-2.jsonl").await;
-    chain.assert_index_is_retained();
     check_receipts(&chain);
     check_proofs_and_checkpoints(&chain, "stored-checkpoint.txt");
     check_wallets_and_transaction_files(&chain, 17);

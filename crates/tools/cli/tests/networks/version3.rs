@@ -57,10 +57,6 @@ async fn continues_from_different_tips_with_every_stored_format() {
     chain.start_nodes(0..4).await;
     chain.assert_upgrade_after(LAST_VERSION3_HEIGHT, 3).await;
     compare_answers(&chain, "devnet.tar.xz", "answers.jsonl").await;
-    // The index now has partitions with the release's settings and with the current ones.
-    chain.start_nodes([0]).await;
-    compare_answers(&chain, "devnet.tar.xz", "answers.jsonl").await;
-    chain.assert_index_is_retained();
     check_receipts(&chain);
     check_proofs_and_checkpoints(
         &chain,
@@ -83,9 +79,6 @@ async fn finishes_the_prepared_block_without_the_node_that_executed_it() {
     chain.start_nodes([0, 2, 3]).await;
     chain.start_nodes([1]).await;
     chain.assert_upgrade_after(LAST_VERSION3_HEIGHT, 3).await;
-    // Its replay crosses the upgrade, after which a proposer's owner gets only a part of the fees.
-    let report = chain.run_command("bench --rate 20 --duration 2s");
-    assert_eq!(report["violations"], 0, "{report:#}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -6,7 +6,6 @@ mod anchor;
 mod fetch;
 mod odds;
 mod player_proof;
-mod prizes;
 mod proof;
 mod tickets;
 
@@ -15,10 +14,9 @@ use serde::Serialize;
 
 pub use self::odds::{LowestOdds, Odds, compute_lowest_odds, compute_odds_at_cap};
 pub use self::player_proof::PlayerProof;
-pub use self::prizes::{VerifiedPrizes, WonPrize};
 pub use self::proof::{ClosedDrawAnchor, DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
 pub(crate) use self::proof::{check_genesis, find_root_of_trust};
-pub use self::tickets::VerifiedTickets;
+pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
 /// Number of purchases that are hashed between two progress reports.

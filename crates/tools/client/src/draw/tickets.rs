@@ -7,7 +7,6 @@ use dervanta_types::marketplace::TicketResult;
 use dervanta_types::*;
 use serde::Serialize;
 
-use super::prizes::{VerifiedPrizes, WonPrize};
 use crate::VerificationError::{MissingField, TicketListMismatch};
 use crate::read::check_entry_count;
 use crate::{
@@ -30,6 +29,15 @@ pub struct VerifiedTickets {
     pub result: Option<TicketResult>,
     /// Every prize that the account won.
     pub prizes: Vec<WonPrize>,
+}
+
+/// A prize with its winning ticket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct WonPrize {
+    /// Number of the ticket.
+    pub ticket: u32,
+    /// The prize.
+    pub prize: Prize,
 }
 
 impl Verifier {
@@ -86,13 +94,14 @@ impl VerifiedTickets {
         tickets: Vec<Range<u64>>,
         is_complete: bool,
     ) -> Result<Self, VerificationError> {
-        let VerifiedPrizes { has_won, prizes, .. } =
-            VerifiedPrizes::from_record(draw_id, draw, account);
-        let result = match draw.status {
-            DrawStatus::Settled { .. } if has_won => TicketResult::Won,
-            DrawStatus::Settled { .. } => TicketResult::Lost,
-            _ => TicketResult::Refunded,
-        };
+        let (mut result, mut prizes) = (TicketResult::Refunded, Vec::new());
+        if let DrawStatus::Settled { winners, .. } = &draw.status {
+            let wins = winners.iter().zip(draw.iter_awarded_prizes()).filter(|(winner, _)| {
+                winner.account == account && winner.ticket < draw.ticket_count
+            });
+            prizes.extend(wins.map(|(winner, prize)| WonPrize { ticket: winner.ticket, prize }));
+            result = if prizes.is_empty() { TicketResult::Lost } else { TicketResult::Won };
+        }
         let result = (!tickets.is_empty()).then_some(result);
         let tickets = Self { draw: draw_id, account, tickets, is_complete, result, prizes };
         if !tickets.prizes.iter().all(|prize| tickets.has_ticket(prize.ticket)) {
@@ -113,8 +122,14 @@ impl Client {
         account: AccountId,
     ) -> Result<VerifiedTickets, ClientError> {
         // A node's refusal has no proof, so it would count as a failure of that node.
-        let has_payout = |draw: &Draw| draw.status.get_payout_height().is_some();
-        let draw = self.get_draw_with_result(draw_id, has_payout).await?;
+        let draw = (self.retry_draw_read(|| async {
+            let draw = self.get_draw(draw_id).await?.value;
+            match draw.status.get_payout_height() {
+                Some(_) => Ok(draw),
+                None => Err(ClientError::NoTicketResult(draw_id, draw.status)),
+            }
+        }))
+        .await?;
         let tickets = (self.endpoints)
             .read_with_failover(|node| fetch_ticket_leaves(node, draw_id, &draw, account))
             .await?;

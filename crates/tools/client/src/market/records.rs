@@ -49,9 +49,7 @@ impl Client {
         table: TableId,
     ) -> Result<Verified<PrizeTable>, ClientError> {
         let record = self.find_record(format!("prize-tables/{table}"), table.0).await?;
-        let record: Verified<PrizeTable> = require_record("prize table", table.0, record)?;
-        self.known_tables.lock().insert_terms(table, &record.value.terms);
-        Ok(record)
+        require_record("prize table", table.0, record)
     }
 
     /// Returns the current value of `offer`, unless it is filled or refunded.

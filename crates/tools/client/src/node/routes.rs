@@ -149,14 +149,6 @@ impl NodeClient {
         self.get_json(&format!("/v1/draws/{draw}/tickets?{query}")).await
     }
 
-    /// `GET /v1/draws/{index}/result`
-    pub async fn get_draw_result(
-        &self,
-        draw: DrawId,
-    ) -> Result<HistoryResponse<FinishedDrawProof>, NodeError> {
-        self.get_json(&format!("/v1/draws/{draw}/result")).await
-    }
-
     /// `GET /v1/draws/{index}/ticket-proof`
     pub async fn get_ticket_proof(
         &self,

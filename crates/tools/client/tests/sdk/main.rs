@@ -9,7 +9,6 @@ mod marketplace;
 mod ordering;
 mod outbox;
 mod payouts;
-mod plays;
 mod precheck;
 mod quote;
 mod read;

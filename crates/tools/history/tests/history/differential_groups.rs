@@ -155,7 +155,7 @@ fn list_owners(ledger: &Ledger) -> Vec<Owner> {
 /// that no edition repeats.
 fn check_items(ledger: &Ledger, expected_count: usize) {
     let items =
-        Vec::from_iter(ledger.iter_item_holdings().map(|item| ledger.get_item(item.id).unwrap()));
+        Vec::from_iter(ledger.iter_item_holdings().map(|(id, ..)| ledger.get_item(id).unwrap()));
     assert_eq!(items.len(), expected_count);
     let mut editions = HashSet::new();
     for Edition { collection, serial } in items.iter().filter_map(|item| item.edition) {

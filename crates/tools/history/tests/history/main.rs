@@ -7,6 +7,4 @@ mod checker;
 mod closing;
 mod differential;
 mod differential_groups;
-mod differential_market;
-mod differential_trades;
 mod exchange_log;

@@ -19,7 +19,6 @@ use dervanta_load::{
     LatencyPercentiles, MAX_OFFERED_COUNT, MAX_RATE, Mix, OutcomeCounts, PlayerOptions,
     RateProfile, Schedule, Session, Shard,
 };
-use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -117,7 +116,6 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
         violation_count: 0,
         violations: Vec::new(),
         floods: Default::default(),
-        reads: Default::default(),
         blocks: Vec::new(),
         block_usages: Vec::new(),
         transactions: Vec::new(),
@@ -206,11 +204,8 @@ async fn execute_steps(
         let players = PlayerOptions { tracked_sender: plan.tracked_sender, ..options.players };
         session.offer_load(&client, players, &schedule, &stop).await
     };
-    let reads = try_join_all(
-        (0..plan.phases.len()).map(|index| offer_reads(recorder, plan, index, shard, timeline)),
-    );
     // The first poll of the setup creates the workload. The load does not wait for its outcomes.
-    let ((), sender, read_results) = tokio::join!(biased; setup, load, reads);
+    let ((), sender) = tokio::join!(biased; setup, load);
     recorder.set_step(LoadStep::Draining);
     sender.drain_batches(options.drain_timeout).await;
     monitor.shutdown().await;
@@ -219,26 +214,7 @@ async fn execute_steps(
     recorder.clone().checkpoint_record(timeline).await;
     let check_timeout = options.check_timeout;
     (timeout(check_timeout, session.check_final_state(&client, STEP_TIMEOUT)).await)
-        .with_context(|| format!("the final check exceeds --check-timeout {check_timeout:?}"))??;
-    read_results.map(drop).context("cannot offer the reads")
-}
-
-/// Offers the share of `shard` of the reads of one phase.
-async fn offer_reads(
-    recorder: &LoadRecorder,
-    plan: &Plan,
-    phase_index: usize,
-    shard: Shard,
-    timeline: Timeline,
-) -> Result<()> {
-    let Some(total_rate) = plan.phases[phase_index].read_rate else { return Ok(()) };
-    let range = plan.list_phase_ranges().swap_remove(phase_index);
-    timeline.sleep_until(convert_to_offset_ms(range.start)).await;
-    let remaining_ms = (convert_to_offset_ms(range.end) - timeline.get_offset_ms()).max(0);
-    let duration = Duration::from_millis(remaining_ms.cast_unsigned());
-    let record = recorder.session.offer_reads(shard.compute_share(total_rate), duration).await?;
-    recorder.set_reads(phase_index, record);
-    Ok(())
+        .with_context(|| format!("the final check exceeds --check-timeout {check_timeout:?}"))?
 }
 
 /// Retries until the chain is live and the replay has caught up, or until the offset `end_ms`.

@@ -11,7 +11,7 @@ use dervanta_history::{
     BlockStatistics, OutcomeKind, ReceiptTiming, Rejections, TransactionSummary, TransactionTags,
     Violation,
 };
-use dervanta_load::{BlockUsage, ReadRecord, Shard};
+use dervanta_load::{BlockUsage, Shard};
 use dervanta_types::{ChainId, Failure, Height, encoding};
 use flate2::Compression;
 use flate2::read::GzDecoder;
@@ -103,9 +103,6 @@ pub struct LoadRecord {
     pub violations: Vec<Violation>,
     /// The floods, by phase index.
     pub floods: BTreeMap<usize, FloodCounts>,
-    /// The reads of a draw's result, by phase index.
-    #[serde(default)]
-    pub reads: BTreeMap<usize, ReadRecord>,
     /// The replayed blocks, from height 1.
     pub blocks: Vec<BlockStatistics>,
     /// Their receipts and prices, from height 1.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use dervanta_load::{ReadRecord, Session};
+use dervanta_load::Session;
 use dervanta_storage::write_file_atomically;
 use dervanta_types::Height;
 use dervanta_types::clock::get_unix_time_ms;
@@ -26,7 +26,6 @@ pub(super) struct LoadRecorder {
     /// Separate from `record`, so that the load never waits for a write.
     step: Mutex<LoadStep>,
     floods: Mutex<BTreeMap<usize, FloodCounts>>,
-    reads: Mutex<BTreeMap<usize, ReadRecord>>,
     /// Locked during a write, so that an older record never replaces a newer one.
     record: Mutex<LoadRecord>,
 }
@@ -39,7 +38,6 @@ impl LoadRecorder {
             path,
             step: Mutex::new(record.step),
             floods: Mutex::default(),
-            reads: Mutex::default(),
             record: Mutex::new(record),
         }
     }
@@ -54,10 +52,6 @@ impl LoadRecorder {
         *total = total.add_counts(counts);
     }
 
-    pub fn set_reads(&self, phase_index: usize, record: ReadRecord) {
-        self.reads.lock().insert(phase_index, record);
-    }
-
     pub fn set_error(&self, error: &anyhow::Error) {
         self.record.lock().error = Some(format!("{error:#}"));
     }
@@ -68,7 +62,6 @@ impl LoadRecorder {
         let mut record = self.record.lock();
         record.step = *self.step.lock();
         record.floods = self.floods.lock().clone();
-        record.reads = self.reads.lock().clone();
         record.samples.push(sample_process()?);
         record.transactions = load_records.copy_summaries();
         record.blocks = history.get_blocks_after(Height(0));

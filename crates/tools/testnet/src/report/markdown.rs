@@ -47,7 +47,6 @@ impl Display for TestnetReport {
             format_causes,
             format_subsets,
             format_floods,
-            format_reads,
             format_costs,
             format_network,
             format_stages,
@@ -187,15 +186,6 @@ fn format_subsets(report: &TestnetReport) -> String {
     let note =
         "A closing purchase is sent 2 to 3 s before the close of a draw that has not sold out.";
     format_table("Subsets", note, &headings, rows)
-}
-
-fn format_reads(report: &TestnetReport) -> String {
-    let rows = report.phases.iter().filter_map(|phase| {
-        let reads = phase.reads?;
-        Some(format_cells![phase.period.name, reads.offered, reads.verified, reads.latency_ms])
-    });
-    let headings = ["Phase", "Offered", "Verified", "Latency"];
-    format_table("Reads", "Reads of one draw's result, from their scheduled time.", &headings, rows)
 }
 
 fn format_floods(report: &TestnetReport) -> String {

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use dervanta_history::{TransactionSummary, TransactionTags};
-use dervanta_load::{
-    BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts, ReadFigures, SendFigures,
-};
+use dervanta_load::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts, SendFigures};
 use serde::Serialize;
 
 use super::economy::EconomyFigures;
@@ -110,8 +108,6 @@ pub struct PhaseReport {
     pub network: Option<NetworkPhase>,
     /// The flood, if the phase had one.
     pub flood: Option<FloodCounts>,
-    /// The reads of a draw's result, if the phase had a `read_rate`.
-    pub reads: Option<ReadFigures>,
 }
 
 impl MergedRun<'_> {
@@ -133,9 +129,7 @@ impl MergedRun<'_> {
                 .and_then(|record| record.network_phases.get(index).copied());
             let floods = records.loads.values().filter_map(|load| load.floods.get(&index));
             let flood = floods.copied().reduce(FloodCounts::add_counts);
-            let reads = records.loads.values().filter_map(|load| load.reads.get(&index));
-            let reads = ReadFigures::summarize_records(reads);
-            PhaseReport { period, reads, nodes, received_bytes_per_block_byte, network, flood }
+            PhaseReport { period, nodes, received_bytes_per_block_byte, network, flood }
         };
         let phases = periods_ms.iter().enumerate().map(summarize_phase).collect();
         let end_ms = periods_ms.last().expect("a plan has a phase").end;

@@ -169,10 +169,6 @@ fn reports_tagged_transactions_and_floods_separately() {
     let mut run = TestRun::new();
     for load in &mut run.loads {
         load.floods.insert(1, FloodCounts { submitted: 10, accepted: 4 });
-        load.reads.insert(
-            1,
-            dervanta_load::ReadRecord { offered: 4, latency_counts: [(7, 2), (9, 1)].into() },
-        );
         load.transactions[..2].iter_mut().for_each(|entry| entry.tags.is_closing_purchase = true);
     }
     run.loads[0].transactions[0].outcome = OutcomeKind::Failed;
@@ -182,8 +178,6 @@ fn reports_tagged_transactions_and_floods_separately() {
         ("/closing_purchases/offered", json!([4, null, null])),
         ("/closing_purchases/applied", json!([3, null, null])),
         ("/tracked_sender/latency_ms/p50", json!([null, 23_000, null])),
-        ("/reads/verified", json!([null, 6, null])),
-        ("/reads/latency_ms", json!([null, { "p50": 7, "p99": null, "max": null }, null])),
         ("/flood/accepted", json!([null, 8, null])),
     ] {
         assert_eq!(list_values(&report, pointer), expected, "{pointer}");

@@ -167,7 +167,6 @@ fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
         error: None,
         samples: [0, 30, 70].map(create_sample).into(),
         floods: Default::default(),
-        reads: Default::default(),
         checked_answer_count: 1000,
         violation_count: 0,
         violations: Vec::new(),

@@ -143,9 +143,6 @@ async fn check_draws(market: &Marketplace) {
             .read_fields(&format!("account tickets {account}"), &["result", "won_coins"])
             .await;
         assert_eq!(tickets, json!([[result, coins]]));
-        let prizes = market.read_json(&format!("draw result 0 --account {account}")).await;
-        assert_eq!(prizes["has_won"], result == "won");
-        assert_eq!(prizes["prizes"][0]["prize"]["coins"].as_str().unwrap_or("0"), coins);
         let proof = market.read_json(&format!("draw tickets 0 --account {account}")).await;
         assert_eq!(
             (&proof["result"], &proof["tickets"][0]["start"]),

@@ -181,16 +181,6 @@ async fn client_completes_answers_that_omit_data() {
     let tickets = client.get_tickets(DrawId(0), AccountId(3 - winner.0)).await.unwrap();
     assert_eq!((tickets.result, tickets.is_complete), (Some(TicketResult::Lost), true));
 
-    let pointer = "/proof/record/leaf/draw/status/settled/winners";
-    let endpoints = start_proxies(1, pointer, |winners| *winners = json!([])).await;
-    let client = connect_client(&market.network, endpoints.clone()).await;
-    let error = client.get_prizes(DrawId(0), winner).await.unwrap_err();
-    assert!(matches!(error.get_verification_error(), Some(InvalidPath(_))), "{error}");
-    repeat_read(&market, &append_archive(endpoints), async |client| {
-        assert!(client.get_prizes(DrawId(0), winner).await.unwrap().has_won);
-    })
-    .await;
-
     // A faulty node states no cause.
     let expiry = market.client.select_expiry().await.unwrap();
     let signer = Signer::new(AccountId(0), market.derive_key(AccountId(0)));

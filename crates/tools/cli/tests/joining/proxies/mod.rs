@@ -38,34 +38,6 @@ async fn haproxy_serves_the_api_over_https() {
     check_proxy(ProxyKind::Haproxy).await;
 }
 
-#[tokio::test]
-async fn nginx_caches_the_result_of_a_draw_but_not_its_absence() {
-    let mut network = TestNetwork::start(|_| {}).await;
-    let node_address = network.devnet.get_manifest().nodes[0].api_url.replace("http://", "");
-    let proxy = Proxy::start(ProxyKind::Nginx, &mut network, &[&node_address]).await;
-    let (client, path) = (proxy.create_client(2), "/v1/draws/0/result");
-    assert_eq!(send_get(&client, &proxy, path).await.status(), 404);
-    let run_command = async |arguments: &str| {
-        let mut command = Command::new(EXECUTABLE);
-        command.args(arguments.split(' ')).args(["--json", "--devnet"]);
-        let output = command.arg(network.devnet.get_manifest_path()).output().await.unwrap();
-        assert!(output.status.success(), "{output:?}");
-        serde_json::from_slice::<Value>(&output.stdout).unwrap()
-    };
-    run_command("bench-draw --tickets 5").await;
-    let read_result =
-        async || send_get(&client, &proxy, path).await.error_for_status()?.text().await;
-    let first_body = wait_for_value(read_result, |_| true).await;
-
-    let reads = &run_command("bench --rate 5 --duration 2s --read-rate 50").await["reads"];
-    assert!(
-        reads["offered"].as_u64() > Some(0) && reads["verified"] == reads["offered"],
-        "{reads}"
-    );
-    // The node's own answer has a later state by now.
-    assert_eq!(read_result().await.unwrap(), first_body);
-}
-
 async fn check_proxy(kind: ProxyKind) {
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, FILE_DESCRIPTOR_COUNT.min(hard_limit), hard_limit).unwrap();

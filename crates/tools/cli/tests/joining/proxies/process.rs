@@ -62,11 +62,8 @@ impl Proxy {
         };
         let (program, arguments) = match kind {
             ProxyKind::Nginx => {
-                let replacements = [
-                    ("listen 443", &*format!("listen {address}")),
-                    ("listen [::]", "#"),
-                    ("/var/cache", path),
-                ];
+                let replacements =
+                    [("listen 443", &*format!("listen {address}")), ("listen [::]", "#")];
                 write_file("site", &adapt_file(NGINX_SITE, &replacements));
                 write_file("main", NGINX_MAIN);
                 ("nginx", vec!["-e", "stderr", "-p", path, "-c", "main"])

@@ -1,7 +1,5 @@
 //! Changes of draws, their prizes, and each account's tickets with their results.
 
-mod version1;
-
 use std::collections::BTreeMap;
 
 use dervanta_ledger::{Ledger, TraceEvent};
@@ -10,14 +8,14 @@ use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
-use self::version1::find_version1_result;
-use super::error::HistoryResult;
-use super::keys::{List, Position};
+use super::error::{HistoryError, HistoryResult};
+use super::keys::{FIRST_TRANSACTION_SLOT, List, Position};
 use super::reader::{EventPage, HistoryReader, collect_page};
 use super::trades::TradeCause;
 use super::writer::BlockWriter;
 
-/// The value of [`List::Tickets`].
+/// The value of [`List::Tickets`]. Under protocol version 1 it is empty, and the slot is the
+/// transaction's.
 #[derive(Serialize, Deserialize)]
 struct StoredPurchase {
     transaction_index: u32,
@@ -127,7 +125,7 @@ impl HistoryReader<'_> {
     ) -> EventPage<TicketEntry> {
         collect_page(self.scan_backwards(List::Tickets(buyer), start), limit, |position, value| {
             let StoredPurchase { transaction_index, draw, first_ticket, ticket_count } =
-                self.find_version1_purchase(position)?.map_or_else(|| decode(value), Ok)?;
+                self.decode_purchase(position, value)?;
             let (result, wins) = match self.find_result(draw, buyer, position)? {
                 (TicketResult::Open, _) if value.is_empty() => find_version1_result(ledger, draw),
                 result => result,
@@ -159,6 +157,16 @@ impl HistoryReader<'_> {
         })
     }
 
+    fn decode_purchase(&self, position: Position, value: &[u8]) -> HistoryResult<StoredPurchase> {
+        let Some(index) = position.slot.checked_sub(FIRST_TRANSACTION_SLOT) else {
+            return Ok(decode(value)?);
+        };
+        let TransactionEntry { operation, outcome, .. } =
+            self.load_transaction(position.height, index)?;
+        describe_purchase(index, &operation, outcome)
+            .ok_or_else(|| HistoryError::Inconsistent(format!("{position:?} is not a purchase")))
+    }
+
     /// Returns the result of a ticket without a prize, and the wins of `buyer`, who bought at `start`.
     fn find_result(
         &self,
@@ -175,5 +183,15 @@ impl HistoryReader<'_> {
         };
         let wins = self.store.find_value(List::Wins(draw, buyer), end)?;
         Ok((result, wins.map(|value| decode(&value)).transpose()?.unwrap_or_default()))
+    }
+}
+
+fn find_version1_result(ledger: &Ledger, id: DrawId) -> (TicketResult, Wins) {
+    match ledger.get_draw(id).filter(Draw::is_finished) {
+        Some(draw) => (
+            TicketResult::Lost,
+            iter_wins(&draw).map(|(winner, prize)| (winner.ticket, prize)).collect(),
+        ),
+        None => (TicketResult::Open, Wins::new()),
     }
 }

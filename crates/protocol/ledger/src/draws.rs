@@ -1,7 +1,5 @@
 //! The draw table, and the life cycle of draws. The caller moves coins and items.
 
-mod version1;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -273,6 +271,19 @@ impl Draws {
             results.settled_draws.push(SettledDraw { draw: id, purchases });
             let status = DrawStatus::Settled { closing_height, winners };
             self.requeue_draw(id, |draw| draw.report_status(id, status, results));
+        }
+    }
+
+    /// Adds draws that finished under version 1 to `results`, while `budget` lasts.
+    pub fn report_version_1_draws(
+        &mut self,
+        budget: &mut ClosingBudget,
+        results: &mut BlockResults,
+    ) {
+        while let Some((id, draw)) = self.find_first_draw(Queue::Unreported, 0)
+            && budget.charge_draw(&draw.record)
+        {
+            self.requeue_draw(id, |draw| draw.report_record(id, results));
         }
     }
 

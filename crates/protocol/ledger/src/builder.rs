@@ -1,10 +1,9 @@
 //! Construction of a ledger from a genesis allocation, a migrated state, or a previous chain.
 
-mod version1;
-
 use dervanta_types::{
-    Account, AccountId, Amount, BondTotals, DrawRule, DrawStatus, Height, Item, Parameters,
-    PreviousBeacon, ProtocolVersion,
+    Account, AccountId, Amount, BondTotals, Draw, DrawId, DrawRule, DrawStatus, Height, Item,
+    MAX_EXPIRY_DISTANCE, Parameters, PreviousBeacon, ProtocolVersion, Purchase, TicketListFormat,
+    TransactionId,
 };
 
 use crate::draws::{DrawLayout, Draws, edit_draw};
@@ -36,7 +35,7 @@ impl LedgerBuilder {
         Self::default()
     }
 
-    /// Starts the state after the block at `height`.
+    /// Starts the state after the block of version 1 at `height`.
     pub fn at_height(height: Height, bonds: BondTotals) -> Self {
         Self { ledger: Ledger::create_empty(height, bonds), draws: Table::default(), error: None }
     }
@@ -49,6 +48,31 @@ impl LedgerBuilder {
     /// Appends `item`. Its owner and issuer must exist by the time of [`Self::build`].
     pub fn add_item(&mut self, item: Item) {
         append_record(&mut self.ledger.items, item, &mut self.error);
+    }
+
+    /// Appends a `draw` of version 1. Unless it is finished, it commits to its ticket list
+    /// `purchases` with a tree from now on.
+    pub fn add_draw(&mut self, draw: Draw, purchases: impl IntoIterator<Item = Purchase>) {
+        let is_finished = draw.is_finished();
+        if let Some(index) = append_record(&mut self.draws, draw, &mut self.error)
+            && !is_finished
+        {
+            edit_draw(&mut self.draws, DrawId(index), |draw| {
+                draw.tickets.append_purchases(purchases);
+                draw.record.ticket_list_hash = draw.tickets.get_root().hash;
+                draw.record.ticket_list_format = TicketListFormat::Tree;
+            });
+        }
+    }
+
+    /// Adds a transaction that a block of version 1 included to the replay set.
+    pub fn add_included_id(&mut self, id: TransactionId, expiry: Height) {
+        let height = self.ledger.height;
+        if expiry > height && expiry.0 - height.0 <= MAX_EXPIRY_DISTANCE {
+            self.ledger.replay_set.insert_id(id, expiry);
+        } else {
+            self.error.get_or_insert(InvariantError::InvalidReplayBucket { expiry, height });
+        }
     }
 
     /// Sets the sum of the genesis validators' bonds. No account pays for them.
