@@ -15,6 +15,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct EventLog {
     last_event: Option<(Duration, DiagnosisResponse)>,
+    /// Whether a pause was logged, and its end was not. The node may sync before it runs again.
+    is_pause_open: bool,
     next_clock_warning_time: Duration,
 }
 
@@ -27,8 +29,9 @@ impl EventLog {
             warn!(error_ms, "the system clock differs from the chain's time");
         }
         if self.is_due(now, diagnosis) {
-            let previous_state = self.last_event.as_ref().map(|(_, last)| last.state);
-            write_event(&add_explanation(diagnosis.clone()), previous_state);
+            write_event(&add_explanation(diagnosis.clone()), self.is_pause_open);
+            self.is_pause_open |= diagnosis.state == NodeState::Paused;
+            self.is_pause_open &= diagnosis.state != NodeState::Running;
             self.last_event = Some((now, diagnosis.clone()));
         }
     }
@@ -52,14 +55,16 @@ fn format_shortfalls(diagnosis: &DiagnosisResponse) -> String {
     labels.collect::<Vec<_>>().join(",")
 }
 
-fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>) {
+fn write_event(diagnosis: &DiagnosisResponse, is_pause_open: bool) {
     let (height, sync) = (diagnosis.height.0, diagnosis.sync.unwrap_or_default());
     let shortfall = diagnosis.shortfalls.first();
     match diagnosis.state {
-        NodeState::Running if previous_state == Some(NodeState::Paused) => {
-            info!(event = "chain_resumed", height, "the chain has resumed");
+        NodeState::Running => {
+            if is_pause_open {
+                info!(event = "chain_resumed", height, "the chain has resumed");
+            }
+            info!(event = "chain_followed", height, "the node follows the chain");
         }
-        NodeState::Running => info!(event = "chain_followed", height, "the node follows the chain"),
         NodeState::Syncing => info!(
             height,
             stage = get_label(sync.stage),
@@ -93,5 +98,26 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
                 "the node is disconnected"
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_log_capture::capture_events;
+    use dervanta_types::api::NodeState::{Paused, Running, Syncing};
+
+    use super::*;
+
+    #[test]
+    fn logs_the_end_of_a_pause_once_even_if_the_node_syncs_first() {
+        let mut log = EventLog::default();
+        let events = capture_events(|| {
+            for state in [Paused, Syncing, Running, Syncing, Running] {
+                let diagnosis = DiagnosisResponse { state, ..DiagnosisResponse::default() };
+                log.record_diagnosis(Duration::ZERO, &diagnosis);
+            }
+        });
+        let names = Vec::from_iter(events.iter().filter_map(|event| event["event"].as_str()));
+        assert_eq!(names, ["chain_paused", "chain_resumed", "chain_followed", "chain_followed"]);
     }
 }

@@ -176,10 +176,11 @@ impl Metrics {
         self.overload_refusals.inner().store(chain.mempool.count_overload_refusals(), Relaxed);
         let mut output = String::new();
         prometheus_text::encode(&mut output, &read_process_metrics())
-            .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &read_protocol_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &read_participation_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &self.registry))
+            // This can start a query. It is last, so that no scrape counts its own query.
+            .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))
             .expect("writing to a string does not fail");
         output
     }

@@ -1,5 +1,6 @@
 //! What nodes that collect nothing report about a pause.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
@@ -7,6 +8,7 @@ use dervanta_client::NodeClient;
 use dervanta_devnet::testing::{find_events, wait_until};
 use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason, Shortfall};
 use dervanta_types::{GroupId, ValidatorId};
+use serde_json::Value;
 
 use crate::support::*;
 
@@ -75,6 +77,11 @@ async fn fetch_metrics(network: &TestNetwork, index: usize) -> String {
     request.send().await.unwrap().text().await.unwrap()
 }
 
+/// Returns the counters of the diagnosis queries that a node has sent and received.
+fn list_query_samples(metrics: &str) -> BTreeSet<String> {
+    metrics.lines().filter(|line| line.contains("diagnosis_query")).map(String::from).collect()
+}
+
 #[tokio::test]
 async fn observer_counts_the_votes_below_the_quorum() {
     let mut network = start_network(NODE_COUNT as u16, Duration::from_secs(1)).await;
@@ -82,25 +89,36 @@ async fn observer_counts_the_votes_below_the_quorum() {
     observer.start_process(&["--seed", &network.get_genesis_seed(0)]);
     wait_for_status(&observer.api, |status| status.synced).await;
 
+    // The devnet reads the diagnosis of a starting node, so a slow start logs a pause and has queries.
+    let read_metrics = async || Ok::<_, ()>(fetch_metrics(&network, 0).await);
+    let is_running = |metrics: &String| metrics.contains("dervanta_paused 0");
+    let initial_samples = list_query_samples(&wait_for_value(read_metrics, is_running).await);
+    let initial_event_count = find_events(&network.devnet, 0, "chain_paused").len();
+    let has_paused = |index| !find_events(&network.devnet, index, "chain_paused").is_empty();
+    assert!(initial_samples.is_empty() || (0..NODE_COUNT).any(has_paused), "{initial_samples:?}");
     let killed_indices = [7, 8, 9, 10, 11, 12];
     killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
     let needs_skip_votes = async || {
-        find_events(&network.devnet, 0, "chain_paused").iter().any(|event| {
+        find_events(&network.devnet, 0, "chain_paused")[initial_event_count..].iter().any(|event| {
             event.get_field::<String>("shortfalls").unwrap().split(',').any(|label| label == "skip")
         })
     };
     wait_until("the pause", needs_skip_votes).await;
-    assert!(!fetch_metrics(&network, 0).await.contains("diagnosis_query"), "an idle node queried");
+    let samples = list_query_samples(&fetch_metrics(&network, 0).await);
+    assert_eq!(samples, initial_samples, "an idle node queried");
 
     let diagnosis = wait_for_shortfall(&observer.api, PauseReason::Skip, 2, &killed_indices).await;
     assert_eq!(diagnosis.state, NodeState::Paused);
     assert_eq!(diagnosis.participation, Participation::Observer);
     let sentence = "It needs skip votes from 9 of 13 validators: 7 seen, 2 missing.";
     assert!(diagnosis.message.contains(sentence), "{}", diagnosis.message);
-    let output = network.run_command(&observer.api, 0, "status").unwrap();
-    let shortfall = output["diagnosis"]["shortfalls"].as_array().unwrap().last().unwrap();
-    assert_eq!(shortfall["step"], "skip");
-    assert_eq!(shortfall["tally"]["missing_count"], 2);
+    // The command can start another query, whose tally omits a validator that answers late.
+    let lacks_two_skip_votes = |output: &Value| {
+        let shortfall = output["diagnosis"]["shortfalls"].as_array().and_then(|list| list.last());
+        shortfall
+            .is_some_and(|entry| entry["step"] == "skip" && entry["tally"]["missing_count"] == 2)
+    };
+    network.wait_for_output(&observer.api, "status", lacks_two_skip_votes).await;
     let read_metrics = async || Ok::<_, ()>(fetch_metrics(&network, 0).await);
     let sample = "dervanta_missing_signatures{step=\"skip\"} 2\n";
     let metrics = wait_for_value(read_metrics, |metrics| metrics.contains(sample)).await;
@@ -115,9 +133,10 @@ async fn observer_counts_the_votes_below_the_quorum() {
     assert_eq!(diagnosis.participation, Participation::IncompleteLog);
     assert!(diagnosis.advice.unwrap().contains("dervanta recover"));
 
+    let resume_count = find_events(&network.devnet, 0, "chain_resumed").len();
     network.devnet.restart_node(8).unwrap();
     wait_until("the next block", async || {
-        !find_events(&network.devnet, 0, "chain_resumed").is_empty()
+        find_events(&network.devnet, 0, "chain_resumed").len() > resume_count
     })
     .await;
     network.devnet.kill_nodes();
