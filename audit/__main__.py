@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import logging
 import multiprocessing
 import random
@@ -16,6 +17,9 @@ from pathlib import Path
 from audit.recorder import RECORD_FILE, record_scenario
 from audit.report import Verdict, check_record_file
 from audit.scenarios import SCENARIOS
+
+# A record has millions of live objects, and each full collection stops the clients for seconds.
+GC_THRESHOLDS = (100_000, 100, 100)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -72,7 +76,8 @@ def run_scenario(name: str, arguments: argparse.Namespace) -> Path | None:
 
 def audit_scenarios(names: list[str], arguments: argparse.Namespace) -> Iterator[Verdict]:
     """Checks each record in a second process, while the next scenario runs."""
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(1, context, gc.set_threshold, GC_THRESHOLDS) as pool:
         checks = {}
         for name in names:
             if directory := run_scenario(name, arguments):
@@ -89,6 +94,7 @@ def audit_scenarios(names: list[str], arguments: argparse.Namespace) -> Iterator
 
 def main() -> Verdict:
     arguments = parse_arguments()
+    gc.set_threshold(*GC_THRESHOLDS)
     # SIGTERM unwinds the stack as SIGINT does, so that the nodes are killed.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.record:

@@ -6,11 +6,19 @@ from audit import encoding
 from audit.blocks import parse_body
 from audit.chain_time import BlockTime
 from audit.channel_order import BlockEntry, defer_early_entries
-from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts, is_group_signature
+from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts
 from audit.encoding import Json
 from audit.items import BURNED_ITEM
 from audit.ledger import Ledger
-from audit.proofs import index_keys, verify_history_entry, verify_key_path, verify_state
+from audit.proofs import (
+    index_keys,
+    index_roots,
+    verify_beacon,
+    verify_history_entry,
+    verify_key_path,
+    verify_state,
+    verify_summary,
+)
 from audit.record import Record
 from audit.state import BlockResults
 from audit.transactions import find_transactions, index_by_salt
@@ -140,6 +148,11 @@ class Chain:
         results = self._execute_block(response, time, beacon, entry)
         state_root = self._state_roots[height]
         summary = summarize_ledger(results)
+        certified_summary = self._reference["summaries"][height - 1]
+        verify_summary(certified_summary, state_root)
+        require_fields(f"state {height}", certified_summary["ledger"], summary)
+        roots = index_roots(certified_summary)
+        require_fields(f"the root kinds of state {height}", roots, results.extension_roots)
         self.blocks.append(Block(response, beacon, group, state_root, results, summary, time))
         self._active_keys |= index_keys(entry["activated_keys"])
         self.group_keys |= self._active_keys
@@ -148,16 +161,12 @@ class Chain:
 
     def _verify_beacon(self, height: int, signature: str) -> Json:
         group, previous_signature = self.blocks[-1].group, self.blocks[-1].beacon["signature"]
-        preimage = self.id + height.to_bytes(8, "big") + bytes.fromhex(previous_signature)
-        require_true(
-            is_group_signature(group["public_key"], hash_bytes(preimage), signature),
-            f"group {group['group_id']} did not sign beacon {height}",
-        )
+        randomness = verify_beacon(self.id, height, group, previous_signature, signature)
         return {
             "height": height,
             "signature": signature,
             "previous_signature": previous_signature,
-            "randomness": hash_bytes(bytes.fromhex(signature)).hex(),
+            "randomness": randomness.hex(),
             "group_id": group["group_id"],
             "group_public_key": group["public_key"],
         }

@@ -19,6 +19,11 @@ class BlockTime:
     def confirmed_time_ms(self) -> int:
         return self.timestamp_ms - sum(duration_ms for _, duration_ms in self.held_jumps)
 
+    def has_expired(self, terms: Json) -> bool:
+        """Whether a listing, an offer or a grant with `terms` has expired in this block."""
+        time_ms = max(self.timestamp_ms, self.closing_time_ms)
+        return terms["expiry_time_ms"] is not None and terms["expiry_time_ms"] <= time_ms
+
 
 class TimeRules:
     def __init__(self, parameters: Json) -> None:

@@ -4,12 +4,20 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from audit import history_checks, invariant_checks
+from audit import history_checks, invariant_checks, market_checks
 from audit.chain import Chain, UnknownHeightError, ViolationError
 from audit.crypto import ProofError
 from audit.lists import RECORD_LIST_ROUTES
+from audit.market_event_checks import check_market_events
+from audit.market_response_checks import MarketResponseChecks
 from audit.record import Exchange, Record
-from audit.response_checks import ACCOUNT_TREE_ROUTES, RECORD_ROUTES, STATE_ROUTES, ResponseChecks
+from audit.response_checks import (
+    ACCOUNT_TREE_ROUTES,
+    MARKET_RECORD_ROUTES,
+    RECORD_ROUTES,
+    STATE_ROUTES,
+    ResponseChecks,
+)
 from audit.statement_checks import check_statements
 
 # Besides ProofError, these result from a response that lacks the documented structure.
@@ -18,7 +26,7 @@ VERIFICATION_ERRORS = (ProofError, LookupError, TypeError, ValueError)
 
 @dataclass(frozen=True)
 class ResponseRule:
-    check_response: Callable[[ResponseChecks, Exchange], None]
+    check_response: Callable[[MarketResponseChecks, Exchange], None]
     routes: tuple[str, ...] | None  # None selects every route.
     status: int | None = 200  # None selects every HTTP status.
     includes_byzantine_nodes: bool = False
@@ -49,6 +57,17 @@ RESPONSE_RULES = {
     ),
     "past balances": ResponseRule(
         ResponseChecks.check_balances, ("balances",), includes_byzantine_nodes=True
+    ),
+    "market records": ResponseRule(
+        MarketResponseChecks.check_market_record,
+        MARKET_RECORD_ROUTES,
+        includes_byzantine_nodes=True,
+    ),
+    "play proofs": ResponseRule(
+        MarketResponseChecks.check_play, ("plays/N/N",), includes_byzantine_nodes=True
+    ),
+    "absent plays": ResponseRule(
+        MarketResponseChecks.check_play_absence, ("plays/N/N",), status=404
     ),
     "absent records": ResponseRule(ResponseChecks.check_absence, RECORD_ROUTES, status=404),
     "freshness": ResponseRule(ResponseChecks.check_freshness, ("status", *STATE_ROUTES)),
@@ -81,8 +100,15 @@ HISTORY_CHECKS: dict[str, Callable[[Record, Chain], Iterator[str]]] = {
     "signing order": invariant_checks.check_signing_order,
     "supply caps": invariant_checks.check_supply_caps,
     "draw rules": invariant_checks.check_draw_rules,
+    "close times": invariant_checks.check_close_times,
     "coin conservation": invariant_checks.check_coin_conservation,
     "item conservation": invariant_checks.check_item_conservation,
+    "asset conservation": market_checks.check_asset_conservation,
+    "plays": market_checks.check_plays,
+    "sales": market_checks.check_sales,
+    "draw payments": market_checks.check_draw_payments,
+    "grants": market_checks.check_grants,
+    "market events": check_market_events,
     "statements": check_statements,
 }
 CHECK_NAMES = [CHAIN_CHECK, *RESPONSE_RULES, *HISTORY_CHECKS]
@@ -91,7 +117,7 @@ CHECK_NAMES = [CHAIN_CHECK, *RESPONSE_RULES, *HISTORY_CHECKS]
 def apply_rule(
     rule: ResponseRule, record: Record, chain: Chain, counts: Counter[str]
 ) -> Iterator[str]:
-    checks = ResponseChecks(record, chain)
+    checks = MarketResponseChecks(record, chain)
     for exchange in filter(rule.is_applicable, record.exchanges):
         is_byzantine = exchange.node in record.byzantine_nodes
         if is_byzantine and not rule.includes_byzantine_nodes:

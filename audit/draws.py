@@ -1,8 +1,12 @@
 """The model's operations on draws, and their closing, settlement and removal."""
 
-from audit.encoding import Json, split_variant
+from collections import Counter
+
+from audit.assets import get_asset
+from audit.encoding import Json, split_operation, split_variant
 from audit.items import get_owned_item, move_item, trade_item
-from audit.state import PPM, State, fail_unless
+from audit.prize_tables import format_amount
+from audit.state import COIN, HOLDING_BYTES, PPM, State, fail_unless
 from audit.winners import hash_ticket_list, select_winners
 
 
@@ -15,16 +19,31 @@ def get_tiers(rules: list[Json]) -> list[Json]:
     return [fields for name, fields in map(split_variant, rules) if name == "prize_tier"]
 
 
+def get_draw_asset(rules: list[Json]) -> int:
+    return int(index_rules(rules).get("asset", COIN))
+
+
+def split_amount(prize: Json) -> tuple[int, int]:
+    """Returns the asset and the amount of a prize. An item has the amount 0."""
+    if "asset" in prize:
+        return prize["asset"]["asset"], int(prize["asset"]["amount"])
+    return COIN, int(prize.get("coins", 0))
+
+
 def list_prizes(terms: Json, rules: list[Json]) -> list[Json]:
     """Returns all prizes in the order of selection, without the revenue shares."""
     prizes = list(terms["prizes"])
     for tier in get_tiers(rules):
-        prizes += [{"coins": tier["amount"]}] * tier["winner_count"]
+        prizes += [format_amount(get_draw_asset(rules), int(tier["amount"]))] * tier["winner_count"]
     return prizes
 
 
-def sum_prize_coins(terms: Json, rules: list[Json]) -> int:
-    return sum(int(prize.get("coins", 0)) for prize in list_prizes(terms, rules))
+def sum_amounts(prizes: list[Json]) -> Counter[int]:
+    """Returns the total by asset."""
+    totals: Counter[int] = Counter()
+    for asset_id, amount in map(split_amount, prizes):
+        totals[asset_id] += amount
+    return totals
 
 
 def compute_revenue(draw: Json) -> int:
@@ -37,18 +56,26 @@ def compute_awards(draw: Json, winner_count: int) -> list[Json]:
     for tier in get_tiers(draw["rules"]):
         if count := min(tier["winner_count"], winner_count - len(awards)):
             share = compute_revenue(draw) * tier["revenue_share_ppm"] // PPM // count
-            awards += [{"coins": str(int(tier["amount"]) + share)}] * count
+            awards += [
+                format_amount(get_draw_asset(draw["rules"]), int(tier["amount"]) + share)
+            ] * count
     return awards
 
 
 def count_draw_bytes(terms: Json, rules: list[Json]) -> int:
     uri = index_rules(rules).get("document", {"uri": ""})["uri"]
     text_bytes = len((terms["name"] + uri).encode())
-    return 512 + text_bytes + 64 * len(rules) + 24 * len(list_prizes(terms, rules))
+    holding_bytes = sum(HOLDING_BYTES for prize in terms["prizes"] if "asset" in prize)
+    return 512 + text_bytes + 64 * len(rules) + 24 * len(list_prizes(terms, rules)) + holding_bytes
 
 
 def is_sold_out(draw: Json) -> bool:
     return bool(draw["ticket_count"] == draw["terms"]["ticket_cap"])
+
+
+def has_unsold_winner(draw: Json) -> bool:
+    winners = draw["status"]["settled"]["winners"] if "settled" in draw["status"] else []
+    return any(winner["ticket"] >= draw["ticket_count"] for winner in winners)
 
 
 def is_due(state: State, draw: Json) -> bool:
@@ -91,7 +118,7 @@ def measure_purchase(rules: list[Json]) -> int:
 
 def count_ticket_bytes(state: State, entries: list[Json]) -> int:
     """Returns the bytes that the purchases among a transaction's operation `entries` pay for."""
-    operations = [split_variant(entry["operation"]) for entry in entries]
+    operations = [split_operation(entry["operation"]) for entry in entries]
     new_rules = [
         rule
         for name, fields in operations
@@ -103,7 +130,7 @@ def count_ticket_bytes(state: State, entries: list[Json]) -> int:
         if name in ("buy_tickets", "buy_tickets_with_total"):
             draw_id = fields["draw"]
             is_stored = draw_id < len(state.draws) and draw_id not in state.removed_draws
-            is_known = is_stored and not entry["reference_mask"]
+            is_known = is_stored and not entry["reference_mask"] & 1
             total_bytes += measure_purchase(
                 state.draws[draw_id]["rules"] if is_known else new_rules
             )
@@ -112,14 +139,18 @@ def count_ticket_bytes(state: State, entries: list[Json]) -> int:
 
 def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> int:
     fail_unless(terms["close_time_ms"] > state.timestamp_ms, "close_time_passed")
-    item_ids = [prize["item"] for prize in terms["prizes"] if "item" in prize]
-    for index, item_id in enumerate(item_ids):
-        get_owned_item(state, item_id, creator)
-        fail_unless(item_id not in item_ids[:index], "not_item_owner")
-    draw_id = len(state.draws)
-    state.change_balance(creator, -sum_prize_coins(terms, rules), "draw_escrow", draw=draw_id)
-    for item_id in item_ids:
-        move_item(state, item_id, {"draw": draw_id})
+    draw_id, asset_id = len(state.draws), get_draw_asset(rules)
+    for prize in terms["prizes"]:
+        if "item" in prize:
+            get_owned_item(state, prize["item"], creator)
+            move_item(state, prize["item"], {"draw": draw_id})
+        elif "asset" in prize:
+            get_asset(state, prize["asset"]["asset"])
+    if "asset" in index_rules(rules):
+        get_asset(state, asset_id)
+    for prize_asset, amount in sum_amounts(list_prizes(terms, rules)).items():
+        state.change_balance(creator, -amount, "draw_escrow", draw=draw_id, asset=prize_asset)
+    state.add_holding(creator, asset_id)
     state.purchases.append([])
     state.draws.append(
         {
@@ -148,13 +179,16 @@ def buy_tickets(state: State, buyer: int, cosigners: list[Json], fields: Json) -
     fail_unless(not is_sold_out(draw), "sold_out")
     check_sale_period(state, draw)
     fail_unless(first_ticket + ticket_count <= draw["terms"]["ticket_cap"], "sold_out")
+    asset_id = get_draw_asset(draw["rules"])
+    fail_unless(fields.get("asset", COIN) == asset_id, "asset_mismatch")
     fail_unless(int(fields.get("total", total)) == total, "price_mismatch")
     if "admission_key" in rules:
         fail_unless({"key": rules["admission_key"]} in cosigners, "admission_key_required")
     if "account_limit" in rules:
         held_count = sum(each["ticket_count"] for each in purchases if each["buyer"] == buyer)
         fail_unless(held_count <= rules["account_limit"], "account_limit_exceeded")
-    state.change_balance(buyer, -total, "ticket_purchase", draw=draw_id)
+    state.change_balance(buyer, -total, "ticket_purchase", draw=draw_id, asset=asset_id)
+    state.add_holding(buyer, asset_id)
     state.purchases[draw_id] = purchases
     state.draws[draw_id] = draw | {
         "ticket_count": first_ticket + ticket_count,
@@ -195,38 +229,53 @@ def close_draws(state: State) -> None:
         if draw["ticket_count"] >= index_rules(draw["rules"]).get("min_ticket_count", 0):
             set_status(state, draw_id, {"closed": closing})
             continue
+        asset_id = get_draw_asset(draw["rules"])
         for purchase in state.purchases[draw_id]:
             refund = int(draw["terms"]["ticket_price"]) * purchase["ticket_count"]
-            state.change_balance(purchase["buyer"], refund, "ticket_refund", draw=draw_id)
+            state.change_balance(
+                purchase["buyer"], refund, "ticket_refund", draw=draw_id, asset=asset_id
+            )
         finish_draw(state, draw_id, {"refunded": closing})
 
 
 def settle_draw(state: State, draw_id: int, randomness: bytes) -> None:
     draw = state.draws[draw_id]
-    prizes = list_prizes(draw["terms"], draw["rules"])
-    winners = select_winners(randomness, draw_id, state.purchases[draw_id], len(prizes))
+    prizes, purchases = list_prizes(draw["terms"], draw["rules"]), state.purchases[draw_id]
     creator, revenue = draw["creator"], compute_revenue(draw)
+    if "fixed_odds" in draw["rules"]:
+        unsold_count = draw["terms"]["ticket_cap"] - draw["ticket_count"]
+        purchases = [*purchases, {"buyer": creator, "ticket_count": unsold_count}]
+    winners = select_winners(randomness, draw_id, purchases, len(prizes))
     for index, award in enumerate(compute_awards(draw, len(winners))):
         winner = winners[index]["account"]
-        if "item" in award:
+        if winners[index]["ticket"] >= draw["ticket_count"]:
+            return_prize(state, draw_id, award)
+        elif "item" in award:
             trade_item(state, award["item"], creator, winner, kind="prize", draw=draw_id)
         else:
-            state.change_balance(winner, int(award["coins"]), "prize", draw=draw_id)
-            revenue -= int(award["coins"]) - int(prizes[index]["coins"])
-    state.change_balance(creator, revenue, "draw_revenue", draw=draw_id)
+            asset_id, amount = split_amount(award)
+            state.change_balance(winner, amount, "prize", draw=draw_id, asset=asset_id)
+            revenue -= amount - split_amount(prizes[index])[1]
+    asset_id = get_draw_asset(draw["rules"])
+    state.change_balance(creator, revenue, "draw_revenue", draw=draw_id, asset=asset_id)
     status = {"settled": draw["status"]["closed"] | {"winners": winners}}
     finish_draw(state, draw_id, status, len(winners))
+
+
+def return_prize(state: State, draw_id: int, prize: Json) -> None:
+    creator = state.draws[draw_id]["creator"]
+    if "item" in prize:
+        move_item(state, prize["item"], {"account": creator})
+    else:
+        asset_id, amount = split_amount(prize)
+        state.change_balance(creator, amount, "draw_escrow", draw=draw_id, asset=asset_id)
 
 
 def finish_draw(state: State, draw_id: int, status: Json, winner_count: int = 0) -> None:
     """Returns the prizes beyond `winner_count` to the creator."""
     draw = state.draws[draw_id]
-    creator = draw["creator"]
     for prize in list_prizes(draw["terms"], draw["rules"])[winner_count:]:
-        if "item" in prize:
-            move_item(state, prize["item"], {"account": creator})
-        else:
-            state.change_balance(creator, int(prize["coins"]), "draw_escrow", draw=draw_id)
+        return_prize(state, draw_id, prize)
     set_status(state, draw_id, status)
     state.results.finished_draws.append({"draw_id": draw_id, "draw": state.draws[draw_id]})
 

@@ -12,11 +12,13 @@ from audit.cluster import ARCHIVE_NODES
 from audit.readers import MAX_PAGE_SIZE, read_statement
 from audit.record import DiskState, Outage, Wait, get_time_ms
 from audit.reference import ARCHIVE_NODE, fetch_from_archive
+from audit.required_cases import CaseObserver
 from audit.workload import Workload
 
 NODE_COUNT = 10
 FAULT_DURATION_S = 5
 PRODUCER_REPLACEMENT_S = 10
+MAX_CLOSING_DELAY_S = 60  # By which a grace period can delay refunds; see docs/spec/time.md.
 
 Result = TypeVar("Result")
 
@@ -138,11 +140,15 @@ class Driver:
             f" with {data} data and {safety_log} safety log"
         )
 
+    async def restart_all_nodes(self) -> None:
+        self.cluster.kill_nodes(self.cluster.all_nodes)
+        await self.recover_nodes("Restart of all")
+
     async def restart_all_with_backup(self) -> None:
         self.cluster.kill_nodes(self.cluster.all_nodes)
         for node in self.cluster.correct_nodes:
             self.cluster.back_up_node(node)
-        await self.recover_nodes("Restart of all")
+        await self.recover_nodes("Restart of all, after a backup")
 
     async def partition_nodes(self, minority_size: int, duration_s: float) -> None:
         minority = self.random.sample(self.cluster.correct_nodes, minority_size)
@@ -180,6 +186,16 @@ class Driver:
         actions = wait_until(lambda: not self.cluster.list_unused_behaviours())
         with suppress(TimeoutError):
             await asyncio.wait_for(actions, self.timeout_s)
+
+    async def wait_for_cases(self) -> None:
+        """Continues the load until each required case has occurred. Otherwise the record is
+        incomplete, which is no failure of liveness."""
+        observer, start_s = CaseObserver(self.record), time.monotonic()
+        missing_cases = observer.list_missing_cases()
+        with suppress(TimeoutError):
+            cases = wait_until(lambda: not observer.list_missing_cases())
+            await asyncio.wait_for(cases, self.timeout_s + MAX_CLOSING_DELAY_S)
+        print(f"  Until the cases {missing_cases}: {time.monotonic() - start_s:.1f} s", flush=True)
 
     async def run_until_action(self, behaviour: str, other_behaviours: str = "") -> None:
         previous_count = self.cluster.count_actions(behaviour)

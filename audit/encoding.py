@@ -34,8 +34,9 @@ def encode_byte(value: int) -> bytes:
     return bytes([value])
 
 
-def reject_operation(fields: Json) -> bytes:
-    raise ValueError(f"no encoder exists for the membership operation with fields {fields!r}")
+def reject_variant(fields: Json) -> bytes:
+    """Occupies the index of a variant that only a membership operation or a relaunch produces."""
+    raise NotImplementedError(f"the audit lacks the variant with the fields {fields!r}")
 
 
 def define_list(element: Encoder) -> Encoder:
@@ -72,6 +73,18 @@ def split_variant(value: Json) -> tuple[str, Json]:
         return value, None
     ((name, fields),) = value.items()
     return name, fields
+
+
+def split_operation(operation: Json) -> tuple[str, Json]:
+    """Returns the name and the fields of an operation, or of the market operation within it.
+
+    The market's `list_item`, `buy_item` and `buy_tickets` differ from the plain ones by their
+    field `listing` or `asset`.
+    """
+    name, fields = split_variant(operation)
+    if name == "market":
+        name, fields = split_variant(fields)
+    return name, fields or {}
 
 
 INTEGER: Encoder = encode_integer
@@ -180,10 +193,15 @@ HEADER = define_record(
 
 KEY_CHANGE = define_record(height=INTEGER, recovery_key=define_optional(BYTES))
 ACCOUNT = define_record(public_key=BYTES, balance=INTEGER, key_change=define_optional(KEY_CHANGE))
-PLAIN_ITEM = define_record(
-    owner=define_variants(account=INTEGER, draw=INTEGER, burned=UNIT),
-    issuer=INTEGER,
-    price=define_optional(INTEGER),
+COMMISSION = define_optional(define_record(recipient=INTEGER, share_ppm=INTEGER))
+LISTING = define_record(
+    asset=INTEGER, price=INTEGER, expiry_time_ms=define_optional(INTEGER), commission=COMMISSION
+)
+ITEM_PREFIX = define_record(
+    owner=define_variants(account=INTEGER, draw=INTEGER, burned=UNIT, table=INTEGER), issuer=INTEGER
+)
+PLAIN_PRICE = define_optional(INTEGER)
+ITEM_SUFFIX = define_record(
     name=encode_text,
     version=INTEGER,
     edition=define_optional(define_record(collection=INTEGER, serial=INTEGER)),
@@ -191,9 +209,9 @@ PLAIN_ITEM = define_record(
 
 
 def encode_item(item: Json) -> bytes:
-    if item.get("listing") is not None:
-        raise NotImplementedError(f"the audit lacks 'listing'; the item is {item!r}")
-    return PLAIN_ITEM(item)
+    listing = item.get("listing")
+    price = PLAIN_PRICE(item["price"]) if listing is None else b"\2" + LISTING(listing)
+    return ITEM_PREFIX(item) + price + ITEM_SUFFIX(item)
 
 
 ITEM: Encoder = encode_item
@@ -209,13 +227,18 @@ RULE = define_variants(
     fixed_date=UNIT,
     admission_key=BYTES,
     document=DOCUMENT,
+    previous_beacon=reject_variant,
+    asset=INTEGER,
+    fixed_odds=UNIT,
 )
+ASSET_AMOUNT = define_record(asset=INTEGER, amount=INTEGER)
+PRIZE = define_variants(coins=INTEGER, item=INTEGER, asset=ASSET_AMOUNT)
 TERMS = define_record(
     name=encode_text,
     ticket_price=INTEGER,
     ticket_cap=INTEGER,
     close_time_ms=INTEGER,
-    prizes=define_list(define_variants(coins=INTEGER, item=INTEGER)),
+    prizes=define_list(PRIZE),
 )
 DRAW = define_record(
     creator=INTEGER,
@@ -269,6 +292,86 @@ ACCOUNT_TREES = {
     "channels": AccountTree(1, define_list(CHANNELS), {"channels": []}),
 }
 
+ASSET_TERMS = define_record(
+    name=encode_text, decimals=encode_byte, supply_cap=define_optional(INTEGER)
+)
+HOLDING_KEY = define_record(account=INTEGER, asset=INTEGER)
+TABLE_TERMS = define_record(
+    name=encode_text,
+    kind=define_variants(series=UNIT, fixed_odds=UNIT),
+    asset=INTEGER,
+    price=INTEGER,
+    outcomes=define_list(
+        define_record(
+            weight=INTEGER,
+            prize=define_variants(nothing=UNIT, amount=ASSET_AMOUNT, item=INTEGER, edition=INTEGER),
+        )
+    ),
+)
+PRIZE_TABLE = define_record(
+    creator=INTEGER,
+    terms=TABLE_TERMS,
+    status=define_variants(open=UNIT, closing=UNIT, closed=UNIT),
+    remaining_counts=define_list(INTEGER),
+    settled_count=INTEGER,
+    pending_count=INTEGER,
+    previous_beacon=define_optional(reject_variant),
+)
+PENDING_PLAY = define_record(
+    table=INTEGER, recipient=INTEGER, first_position=INTEGER, count=INTEGER
+)
+PLAY_RESULT = define_record(outcome_index=encode_byte, prize=define_optional(PRIZE))
+OFFER_TERMS = define_record(
+    target=define_variants(item=INTEGER, collection=INTEGER),
+    asset=INTEGER,
+    price=INTEGER,
+    quantity=INTEGER,
+    expiry_time_ms=INTEGER,
+    commission=COMMISSION,
+)
+PERMISSIONS = ("transfer", "transfer_item", "sell", "buy", "buy_tickets", "play", "burn", "mint")
+BUDGET_KIND = define_variants(spending=INTEGER, items=UNIT, minting=INTEGER, editions=INTEGER)
+GRANT_TERMS = define_record(
+    public_key=BYTES,
+    expiry_time_ms=INTEGER,
+    permissions=define_list(define_variants(**dict.fromkeys(PERMISSIONS, UNIT))),
+    budgets=define_list(define_record(kind=BUDGET_KIND, amount=INTEGER)),
+    counterparties=define_list(INTEGER),
+)
+
+
+class MarketTree(NamedTuple):
+    root_kind: int
+    encode_leaf: Encoder
+    records_per_leaf: int = 1
+
+
+def define_leaf(**fields: Encoder) -> Encoder:
+    return define_list(define_record(**fields))
+
+
+MARKET_TREES = {
+    "assets": MarketTree(12, define_leaf(issuer=INTEGER, terms=ASSET_TERMS, supply=INTEGER)),
+    "holdings": MarketTree(
+        13, define_leaf(key=HOLDING_KEY, balance=INTEGER, next_key=HOLDING_KEY), 4
+    ),
+    "prize-tables": MarketTree(14, define_list(PRIZE_TABLE)),
+    "pending-plays": MarketTree(15, define_list(PENDING_PLAY)),
+    "settled-plays": MarketTree(
+        16, define_leaf(play=PENDING_PLAY, results=define_list(PLAY_RESULT))
+    ),
+    "offers": MarketTree(
+        17,
+        define_leaf(
+            bidder=INTEGER, terms=OFFER_TERMS, item_count=INTEGER, remaining_quantity=INTEGER
+        ),
+    ),
+    "grants": MarketTree(18, define_leaf(account=INTEGER, terms=GRANT_TERMS)),
+}
+GRANT_STATUS_TREE = MarketTree(
+    19, define_leaf(version=INTEGER, min_grant=INTEGER, live_count=INTEGER, created_count=INTEGER)
+)
+
 HISTORY_ENTRY = define_record(
     block=define_variants(
         recorded=define_record(
@@ -296,7 +399,10 @@ FAILURE_NAMES = """
     recovery_key_required unknown_collection not_collection_issuer supply_cap_exceeded
     royalty_bypassed admission_key_required account_limit_exceeded version_conflict
     precondition_required channel_number_used channel_number_early sales_suspended
-    key_change_limit_exceeded
+    key_change_limit_exceeded unknown_asset not_asset_issuer asset_mismatch unknown_table
+    table_not_open not_table_creator stock_below_minimum expiry_time_passed commission_too_high
+    unknown_offer not_bidder item_not_covered unknown_grant grant_limit_exceeded not_permitted
+    budget_exceeded
 """
 CREATED = define_variants(
     nothing=UNIT,
@@ -307,6 +413,11 @@ CREATED = define_variants(
     validator=INTEGER,
     collection=INTEGER,
     items=define_record(first_item=INTEGER),
+    asset=INTEGER,
+    table=INTEGER,
+    plays=define_record(play_index=INTEGER),
+    offer=INTEGER,
+    grant=INTEGER,
 )
 FAILURE = define_variants(**dict.fromkeys(FAILURE_NAMES.split(), UNIT))
 GROUP_OUTCOME = define_variants(
@@ -319,6 +430,32 @@ RECEIPT = define_record(
     group=define_trailing_optional(GROUP_OUTCOME),
 )
 
+ASSET_PAYMENT = define_record(asset=INTEGER, amount=INTEGER, recipient=INTEGER)
+MARKET_OPERATIONS: dict[str, Encoder] = {
+    "create_asset": ASSET_TERMS,
+    "mint_asset": ASSET_PAYMENT,
+    "transfer_asset": ASSET_PAYMENT,
+    "burn_asset": ASSET_AMOUNT,
+    "buy_tickets": define_record(draw=INTEGER, ticket_count=INTEGER, asset=INTEGER, total=INTEGER),
+    "list_item": define_record(item=INTEGER, listing=LISTING),
+    "buy_item": define_record(item=INTEGER, asset=INTEGER, price=INTEGER),
+    "create_table": TABLE_TERMS,
+    "play": define_record(
+        table=INTEGER,
+        count=INTEGER,
+        asset=INTEGER,
+        total=INTEGER,
+        recipient=INTEGER,
+        min_stock=define_optional(define_record(outcome_index=encode_byte, count=INTEGER)),
+    ),
+    "close_table": define_record(table=INTEGER),
+    "create_offer": OFFER_TERMS,
+    "accept_offer": define_record(offer=INTEGER, item=INTEGER, asset=INTEGER, proceeds=INTEGER),
+    "cancel_offer": define_record(offer=INTEGER),
+    "create_grant": define_record(terms=GRANT_TERMS, version=INTEGER),
+    "revoke_grant": define_record(grant=INTEGER),
+    "revoke_all_grants": UNIT,
+}
 OPERATION = define_variants(
     create_account=define_record(public_key=BYTES, amount=INTEGER),
     transfer=define_record(recipient=INTEGER, amount=INTEGER),
@@ -330,8 +467,7 @@ OPERATION = define_variants(
     create_draw=TERMS,
     buy_tickets=define_record(draw=INTEGER, ticket_count=INTEGER),
     cancel_draw=define_record(draw=INTEGER),
-    # The audit sends no membership operation; these only occupy their indices.
-    **dict.fromkeys(["bond", "exit", "withdraw", "submit_evidence"], reject_operation),
+    **dict.fromkeys(["bond", "exit", "withdraw", "submit_evidence"], reject_variant),
     burn_item=define_record(item=INTEGER),
     change_key=define_record(public_key=BYTES),
     set_recovery_key=define_record(recovery_key=define_optional(BYTES)),
@@ -340,6 +476,7 @@ OPERATION = define_variants(
     mint_editions=define_record(collection=INTEGER, count=INTEGER, recipient=INTEGER),
     create_draw_with_rules=define_record(terms=TERMS, rules=define_list(RULE)),
     buy_tickets_with_total=define_record(draw=INTEGER, ticket_count=INTEGER, total=INTEGER),
+    market=define_variants(**MARKET_OPERATIONS),
 )
 GROUP = define_record(
     cosigners=define_list(define_variants(account=INTEGER, key=BYTES)),
@@ -359,5 +496,6 @@ EXTENSIONS = define_list(
         memo=encode_text,
         group=GROUP,
         preconditions=define_list(PRECONDITION),
+        scoped_key=define_record(grant=INTEGER, public_key=BYTES),
     )
 )

@@ -1,12 +1,24 @@
 """Builds the `group` extension, and resolves the signers and references of its operations."""
 
+from collections.abc import Callable
+from itertools import count
 from typing import NamedTuple, TypeAlias
 
-from audit.encoding import Json, split_variant
+from audit.encoding import Json, split_operation, split_variant
 from audit.transactions import Body
 
 Signer: TypeAlias = int | str  # An account ID, or a public key in hex.
-ID_FIELDS = ("account", "recipient", "item", "collection", "draw")
+ID_FIELDS = (
+    "account",
+    "recipient",
+    "item",
+    "collection",
+    "edition",
+    "draw",
+    "asset",
+    "table",
+    "offer",
+)
 KEY_OPERATIONS = ("create_account", "change_key", "recover_account")
 
 
@@ -39,17 +51,56 @@ def get_key_holder(sender: int, name: str, fields: Json, created: Json) -> int:
     return int(created["account"] if name == "create_account" else fields.get("account", sender))
 
 
+def map_ids(entry: Json, convert_id: Callable[[str, int, bool], int]) -> tuple[str, Json]:
+    """Returns the name and the fields of an operation entry, with each ID converted.
+
+    `convert_id` gets the name of the field, its value, and whether that is a reference.
+    """
+    bits = count()
+
+    def convert_value(name: str, value: Json) -> Json:
+        if isinstance(value, dict):
+            return {key: convert_value(key, each) for key, each in value.items()}
+        if isinstance(value, list):
+            return [convert_value("", each) for each in value]
+        if name in ID_FIELDS:
+            return convert_id(name, value, bool(entry["reference_mask"] >> next(bits) & 1))
+        return value
+
+    name, fields = split_operation(entry["operation"])
+    return name, convert_value("", fields)
+
+
+def list_stated_ids(entry: Json, field_name: str) -> list[int]:
+    """Returns the IDs in the fields `field_name` of an operation entry, except references."""
+    record_ids = []
+
+    def collect_id(name: str, value: int, is_reference: bool) -> int:
+        if name == field_name and not is_reference:
+            record_ids.append(value)
+        return value
+
+    map_ids(entry, collect_id)
+    return record_ids
+
+
 def resolve_operation(body: Body, index: int, created: list[Json]) -> tuple[int, str, Json]:
     """Returns the acting account, name and fields of operation `index`.
 
     `created` holds the results of at least the earlier operations.
     """
+
+    def resolve_id(_: str, value: int, is_reference: bool) -> int:
+        if not is_reference:
+            return value
+        kind, result = split_variant(created[value])
+        return int(result["first_item"] if kind == "items" else result)
+
     entry = body.operations[index]
-    name, fields = split_variant(entry["operation"])
-    for bit, field_name in enumerate([each for each in fields if each in ID_FIELDS]):
-        if entry["reference_mask"] >> bit & 1:
-            kind, value = split_variant(created[fields[field_name]])
-            fields = fields | {field_name: value["first_item"] if kind == "items" else value}
+    has_references = entry["reference_mask"]
+    name, fields = (
+        map_ids(entry, resolve_id) if has_references else split_operation(entry["operation"])
+    )
     signer = body.signers[entry["signer_index"]]
     if "account" in signer:
         return signer["account"], name, fields

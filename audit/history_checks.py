@@ -9,7 +9,7 @@ from audit.chain import Chain, UnknownHeightError, ViolationError, require_equal
 from audit.cluster import ARCHIVE_NODES
 from audit.crypto import ProofError
 from audit.encoding import Json
-from audit.lists import HISTORY_LIST_ROUTES, INDEX_HISTORY_ROUTES, compute_list
+from audit.lists import HISTORY_LIST_ROUTES, LIST_ROUTES, compute_list, is_index_refusal
 from audit.record import BAN_MESSAGE, Exchange, Record
 from audit.response_checks import STATE_ROUTES, is_current_read
 
@@ -53,8 +53,14 @@ def find_regressions(
             yield f"{read}: height {read_height} is below {min_height}, implied by {source}"
 
 
+def may_lag(read: Exchange) -> bool:
+    """Whether an index may answer `read` at its own height, which can be below the node's."""
+    return read.route in LIST_ROUTES and not is_current_read(read)
+
+
 def check_read_order(record: Record, _: Chain) -> Iterator[str]:
-    """No height decreases while a node keeps its data, and no current read's ever does."""
+    """No height decreases while a node keeps its data, and no current read's ever does. A list
+    with `allow_stale=true` must only not fall below the earlier lists of its process."""
     reads_by_process = group_by_process(select_answers(record, "status", *STATE_ROUTES))
     for node in range(record.node_count):
         sequences: list[list[Exchange]] = [[]]
@@ -66,7 +72,10 @@ def check_read_order(record: Record, _: Chain) -> Iterator[str]:
         current_reads = [read for reads in sequences for read in reads if is_current_read(read)]
         for reads in (*sequences, current_reads):
             bounds = [(read, read.response["height"]) for read in reads]
-            yield from find_regressions(bounds, bounds)
+            yield from find_regressions(bounds, (each for each in bounds if not may_lag(each[0])))
+    for reads in reads_by_process.values():
+        bounds = [(read, read.response["height"]) for read in reads if read.route in LIST_ROUTES]
+        yield from find_regressions(bounds, bounds)
 
 
 def get_provable_height(exchange: Exchange) -> int | None:
@@ -109,12 +118,13 @@ def check_confirmed_time(record: Record, chain: Chain) -> Iterator[str]:
 def check_history_refusals(record: Record, _: Chain) -> Iterator[str]:
     """An index refuses a history only if it lacks a requested height, and an archive lacks none."""
     for exchange in record.exchanges:
-        is_refusal = exchange.status == 410 and exchange.route in INDEX_HISTORY_ROUTES
-        if not is_refusal or exchange.node in record.byzantine_nodes:
+        if not is_index_refusal(exchange) or exchange.node in record.byzantine_nodes:
             continue
         from_height = int(exchange.query.get("from_height", 1))
         if exchange.route == "balances":
             from_height = exchange.request["height"] + 1
+        elif exchange.route == "plays/N/N":
+            from_height = exchange.index + 1
         if exchange.node in ARCHIVE_NODES:
             yield f"{exchange}: an archive answered {exchange.response}"
         elif from_height >= exchange.response.get("first_height", 0):

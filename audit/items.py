@@ -1,9 +1,10 @@
 """The model's operations on items and collections."""
 
 from audit.encoding import Json
-from audit.state import PPM, State, fail_unless, read_version
-from audit.transactions import Transaction
+from audit.prize_stock import count_reserved
+from audit.state import State, fail_unless
 
+ITEM_BYTES = 32
 BURNED_ITEM = {
     "owner": "burned",
     "issuer": 0,
@@ -26,24 +27,43 @@ def get_owned_item(state: State, item_id: int, owner: int) -> Json:
     return item
 
 
-def get_royalty_ppm(state: State, item: Json) -> int:
+def get_collection(state: State, collection_id: int) -> Json:
+    fail_unless(collection_id < len(state.collections), "unknown_collection")
+    return state.collections[collection_id]
+
+
+def is_in_collection(item: Json, collection_id: int) -> bool:
+    return bool(item["edition"] and item["edition"]["collection"] == collection_id)
+
+
+def remove_listing(item: Json) -> Json:
+    return {name: value for name, value in item.items() if name != "listing"} | {"price": None}
+
+
+def get_royalty_ppm(collections: list[Json], item: Json) -> int:
     """Returns the royalty of a sale by the current owner of `item`."""
     if item["edition"] is None or item["owner"] == {"account": item["issuer"]}:
         return 0
-    return int(state.collections[item["edition"]["collection"]]["terms"]["royalty_ppm"])
+    return int(collections[item["edition"]["collection"]]["terms"]["royalty_ppm"])
 
 
 def move_item(state: State, item_id: int, owner: Json) -> None:
     item = state.items[item_id]
     version = state.derive_version("dervanta/item-version", item_id, item["version"])
-    state.items[item_id] = item | {"owner": owner, "price": None, "version": version}
+    state.items[item_id] = remove_listing(item) | {"owner": owner, "version": version}
 
 
 def trade_item(
     state: State, item_id: int, previous_owner: int, owner: int, **details: Json
 ) -> None:
-    """Moves an item, and records a trade with the further fields `details`."""
     move_item(state, item_id, {"account": owner})
+    record_trade(state, item_id, previous_owner, owner, **details)
+
+
+def record_trade(
+    state: State, item_id: int, previous_owner: int, owner: int, **details: Json
+) -> None:
+    """`details` are the further fields of the entry in the item's trades."""
     trade = {
         "height": state.height,
         "timestamp_ms": state.timestamp_ms,
@@ -56,39 +76,28 @@ def trade_item(
     )
 
 
-def set_listing(
-    state: State, transaction: Transaction, sender: int, item_id: int, price: str | None
-) -> None:
-    item = get_owned_item(state, item_id, sender)
-    if price is None:
-        move_item(state, item_id, item["owner"])
-    else:
-        version = read_version(bytes.fromhex(transaction.id))
-        state.items[item_id] = item | {"price": price, "version": version}
+def check_mint(state: State, sender: int, collection_id: int, count: int) -> None:
+    collection = get_collection(state, collection_id)
+    fail_unless(collection["issuer"] == sender, "not_collection_issuer")
+    reserved_count = count_reserved(state.prize_tables, ("edition", collection_id))
+    total = collection["minted_count"] + reserved_count + count
+    fail_unless(total <= collection["terms"]["supply_cap"], "supply_cap_exceeded")
 
 
-def buy_item(state: State, buyer: int, item_id: int, price: int) -> None:
-    item = get_item(state, item_id)
-    fail_unless(item["price"] is not None, "item_not_listed")
-    fail_unless(int(item["price"]) == price, "price_mismatch")
-    seller, royalty = item["owner"]["account"], price * get_royalty_ppm(state, item) // PPM
-    state.change_balance(buyer, -price, "item_sale", item=item_id)
-    state.change_balance(seller, price - royalty, "item_sale", item=item_id)
-    state.change_balance(item["issuer"], royalty, "royalty", item=item_id)
-    trade_item(state, item_id, seller, buyer, kind="sale", price=str(price), royalty=str(royalty))
+def append_edition(state: State, collection_id: int, owner: int) -> int:
+    """Returns the ID of the new item."""
+    collection = state.collections[collection_id]
+    edition = {"collection": collection_id, "serial": collection["minted_count"]}
+    state.collections[collection_id] = collection | {"minted_count": edition["serial"] + 1}
+    item = {"owner": {"account": owner}, "issuer": collection["issuer"], "edition": edition}
+    state.items.append(BURNED_ITEM | item)
+    return len(state.items) - 1
 
 
 def mint_editions(state: State, sender: int, collection_id: int, count: int, recipient: int) -> int:
     """Returns the ID of the first new item."""
-    fail_unless(collection_id < len(state.collections), "unknown_collection")
-    collection = state.collections[collection_id]
-    serials = range(collection["minted_count"], collection["minted_count"] + count)
-    fail_unless(collection["issuer"] == sender, "not_collection_issuer")
-    fail_unless(serials.stop <= collection["terms"]["supply_cap"], "supply_cap_exceeded")
+    check_mint(state, sender, collection_id, count)
     state.get_account(recipient)
-    state.collections[collection_id] = collection | {"minted_count": serials.stop}
-    for serial in serials:
-        edition = {"collection": collection_id, "serial": serial}
-        item = {"owner": {"account": recipient}, "issuer": sender, "edition": edition}
-        state.items.append(BURNED_ITEM | item)
+    for _ in range(count):
+        append_edition(state, collection_id, recipient)
     return len(state.items) - count

@@ -1,6 +1,7 @@
 """The model's operations on the keys of accounts."""
 
 from audit.encoding import Json
+from audit.grants import end_grants
 from audit.state import State, fail_unless
 from audit.transactions import Transaction
 
@@ -37,6 +38,7 @@ def replace_key(
             fail_unless(has_expired or key["key_prefix"] != public_key[:16], "weak_public_key")
         entry = (account_id, old_key, state.height + max_distance)
         _add_replaced_key(state, entry, is_recovery=is_recovery)
+    end_grants(state, account_id)
     key_change = get_key_change(state, account_id) | {"height": state.height}
     changes = {"public_key": public_key, "key_change": key_change}
     state.accounts[account_id] = state.accounts[account_id] | changes

@@ -43,7 +43,10 @@ def plant_group_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
     def replace_operation(name: str, group_outcome: Json, recipient: int) -> Mutation:
         executed = list_executed_transactions(record, chain)
         candidates = (
-            each for each in executed if chain.receipts[each.id][2]["group"] == group_outcome
+            each
+            for each in executed
+            if chain.receipts[each.id][2]["group"] == group_outcome
+            and not any(entry["reference_mask"] for entry in each.operations)
         )
         transaction = get_first(candidates, f"group with the outcome {group_outcome}")
         transfer = {"transfer": {"recipient": recipient, "amount": "0"}}
@@ -136,7 +139,12 @@ def plant_draw_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
     creations = list(find_operations(record, chain, "create_draw_with_rules"))
 
     def change_draw(
-        name: str, message: str, predicate: Callable[[Json], object], path: str, value: Json
+        name: str,
+        message: str,
+        predicate: Callable[[Json], object],
+        path: str,
+        value: Json,
+        check_name: str = "draw rules",
     ) -> Mutation:
         candidates = (
             each for each in creations if predicate(chain.ledger.draws[each.created["draw"]])
@@ -145,7 +153,7 @@ def plant_draw_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
         changed = change_transaction(
             record, transaction, f"operation.create_draw_with_rules.{path}", value
         )
-        return Mutation(name, "draw rules", message, changed)
+        return Mutation(name, check_name, message, changed)
 
     def has_tickets(draw: Json) -> bool:
         return "settled" in draw["status"] and draw["ticket_count"] > 0
@@ -168,6 +176,12 @@ def plant_draw_violations(record: Record, chain: Chain) -> Iterator[Mutation]:
     close_time = "terms.close_time_ms"
     yield change_draw("refund after the beacon", "after its close time", is_refunded, close_time, 0)
     yield change_draw("ignored fixed_date", "fixed_date", has_fixed_date, close_time, 2**53)
+    for name, message, predicate, time_ms in [
+        ("early close", "before its close time", is_refunded, 2**53),
+        ("unbounded close", "over a minute", is_refunded, 0),
+        ("late purchase", "bought tickets", has_tickets, 0),
+    ]:
+        yield change_draw(name, message, predicate, close_time, time_ms, "close times")
 
 
 def plant_statement_violations(record: Record) -> Iterator[Mutation]:
@@ -176,6 +190,7 @@ def plant_statement_violations(record: Record) -> Iterator[Mutation]:
         is_single_page = "cursor" not in exchange.query and page["next_cursor"] is None
         return (
             is_single_page
+            and "asset" not in exchange.query
             and len(page["entries"]) > 2
             and all(row["amount"] != "0" for row in page["entries"])
         )
@@ -229,7 +244,7 @@ def plant_payout_violations(record: Record) -> Iterator[Mutation]:
         return change_response(exchange, "entries", rows)
 
     pages = select_answers(record, "accounts/N/statement")
-    for cause in ("royalty", "ticket_refund", "prize"):
+    for cause in ("royalty", "ticket_refund", "prize", "commission", "play_prize", "offer_escrow"):
         changed = replace(record, exchanges=[relabel_rows(page, cause) for page in pages])
         yield Mutation(f"missing {cause}", "statements", f"'{cause}'", changed)
 

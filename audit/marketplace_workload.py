@@ -9,10 +9,9 @@ from audit.encoding import Json
 from audit.groups import Signer, Step
 from audit.record import get_time_ms
 from audit.transactions import Transaction
-from audit.workload import GENESIS_ACCOUNT_COUNT, UNKNOWN_ID, Workload, format_receipt_request
+from audit.workload import GENESIS_ACCOUNT_COUNT, UNKNOWN_ID, Workload
 
 ROTATING_ACCOUNT_COUNT = 4
-RECEIPT_DELAY_S = 2
 
 
 @dataclass
@@ -55,32 +54,6 @@ class MarketplaceWorkload:
         for account in self._rotating_accounts:
             repeat_action(2, partial(self._rotate_key, account))
 
-    async def _fetch_record(self, path: str) -> Json:
-        node = self._random.choice(self._workload.cluster.correct_nodes)
-        return await self._workload.client.fetch_json(node, f"{path}?allow_stale=true")
-
-    async def _fetch_item(self, item_id: int) -> Json:
-        if item := await self._fetch_record(f"items/{item_id}"):
-            self._workload.known_versions["item", item_id] = item["version"]
-        return item
-
-    async def _submit_concurrently(self, transactions: list[Transaction]) -> None:
-        """Submits three random subsets to different nodes, and later requests all receipts."""
-        workload = self._workload
-        shuffled = self._random.sample(transactions, len(transactions))
-        subsets = filter(None, (shuffled[index::3] for index in range(3)))
-        await asyncio.gather(*map(workload.submit_to_random_nodes, subsets))
-        await asyncio.sleep(RECEIPT_DELAY_S)
-        node = self._random.choice(workload.cluster.all_nodes)
-        await workload.client.fetch_json(node, "receipts", format_receipt_request(transactions, 0))
-
-    def _choose_sponsor(self) -> int:
-        return self._random.randrange(GENESIS_ACCOUNT_COUNT)
-
-    def _generate_document(self) -> Json:
-        uri = f"urn:audit:{len(self._workload.transactions)}"
-        return {"uri": uri, "hash": self._random.randbytes(32).hex()}
-
     def _forge_signature(self, transaction: Transaction) -> Transaction:
         """Signs the same body again, with an unrelated key for one of its signers."""
         keys = list(transaction.signer_keys)
@@ -91,7 +64,7 @@ class MarketplaceWorkload:
         """Sends a group with valid signatures that violates one rule of its form."""
         workload, sender, key = (
             self._workload,
-            self._choose_sponsor(),
+            self._workload.choose_sponsor(),
             self._workload.generate_key(),
         )
         transfer = Step(sender, format_transfer(0, 1))
@@ -117,15 +90,11 @@ class MarketplaceWorkload:
             "17 operations": [transfer] * 17,
         }
         violation = self._random.choice(list(groups))
-        encoded = workload.sign_group(groups[violation]).encoded
-        workload.transactions.pop()
-        workload.client.record.malformed_transactions[encoded] = violation
-        node = self._random.choice(workload.cluster.all_nodes)
-        await workload.client.send_request(node, "transactions", {"transaction": encoded})
+        await workload.send_malformed_body(workload.build_group_body(groups[violation]), violation)
 
     async def _create_player(self) -> None:
         """Creates an account without coins, which acts and receives an item in the same group."""
-        workload, sponsor = self._workload, self._choose_sponsor()
+        workload, sponsor = self._workload, self._workload.choose_sponsor()
         key = workload.generate_key()
         steps = [
             Step(sponsor, {"create_account": {"public_key": key, "amount": "0"}}),
@@ -136,7 +105,7 @@ class MarketplaceWorkload:
             Step(key, format_transfer(sponsor, self._random.choice([0, 0, 0, 1]))),
         ]
         transaction = workload.sign_group(steps)
-        await self._submit_concurrently([transaction])
+        await self._workload.submit_concurrently([transaction])
         node = self._random.choice(workload.cluster.correct_indexed_nodes)
         if page := await workload.client.fetch_json(node, f"accounts?public_key={key}"):
             for entry in page["entries"]:
@@ -145,9 +114,9 @@ class MarketplaceWorkload:
 
     async def _rotate_key(self, account: RotatingAccount) -> None:
         """Races key changes against transactions that the replaced key signs in each role."""
-        workload, random, sponsor = self._workload, self._random, self._choose_sponsor()
-        record = await self._fetch_record(f"accounts/{account.id}")
-        history = await self._fetch_record(f"accounts/{account.id}/key-history")
+        workload, random, sponsor = self._workload, self._random, self._workload.choose_sponsor()
+        record = await self._workload.fetch_record(f"accounts/{account.id}")
+        history = await self._workload.fetch_record(f"accounts/{account.id}/key-history")
         if not record or not history:
             return
         workload.known_versions["recovery", account.id] = history["recovery_version"]
@@ -177,7 +146,9 @@ class MarketplaceWorkload:
         ]
         for steps, cosigners in random.sample(groups, 3):
             transactions.append(workload.sign_group(steps, cosigners=cosigners))
-        await asyncio.gather(self._submit_concurrently(transactions), self._use_key(account))
+        await asyncio.gather(
+            self._workload.submit_concurrently(transactions), self._use_key(account)
+        )
         node = random.choice(workload.cluster.correct_indexed_nodes)
         query = random.choice([f"public_key={new_key}", f"recovery_key={recovery_key}"])
         await workload.client.fetch_json(node, f"accounts?{query}")
@@ -193,7 +164,7 @@ class MarketplaceWorkload:
 
     def _sign_in_each_role(self, account_id: int) -> list[Transaction]:
         """Returns transactions with `account_id` as the sender, as a cosigner and as the payer."""
-        sponsor, sign_group = self._choose_sponsor(), self._workload.sign_group
+        sponsor, sign_group = self._workload.choose_sponsor(), self._workload.sign_group
         debit = Step(account_id, format_transfer(sponsor, 3))
         credit = Step(sponsor, format_transfer(account_id, 2))
         return [sign_group([debit]), sign_group([credit, debit]), sign_group([credit], account_id)]
@@ -203,7 +174,7 @@ class MarketplaceWorkload:
         terms = {
             "name": f"Série {len(self._workload.transactions)}",
             "supply_cap": self._random.choice([4, 12, 20]),
-            "metadata": self._generate_document(),
+            "metadata": self._workload.generate_document(),
             "royalty_ppm": self._random.choice([0, 25_000, 333_333, 1_000_000]),
         }
         steps = [
@@ -214,12 +185,12 @@ class MarketplaceWorkload:
             Step(issuer, {"list_item": {"item": 1, "price": "77"}}, 0b1),
         ]
         step_count = self._random.randint(1, len(steps))
-        await self._submit_concurrently([self._workload.sign_group(steps[:step_count])])
+        await self._workload.submit_concurrently([self._workload.sign_group(steps[:step_count])])
 
     async def _mint_editions(self) -> None:
         """Sends mints that each fit the supply cap, and that together can exceed it."""
         workload, collection_id = self._workload, self._workload.choose_collection()
-        collection = await self._fetch_record(f"collections/{collection_id}")
+        collection = await self._workload.fetch_record(f"collections/{collection_id}")
         issuer = collection["issuer"] if collection else workload.choose_account()
         transactions = []
         for sender in [issuer] * 5 + [workload.choose_account()]:
@@ -231,13 +202,13 @@ class MarketplaceWorkload:
                 else UNKNOWN_ID,
             }
             transactions.append(workload.sign_group([Step(sender, {"mint_editions": mint})]))
-        await self._submit_concurrently(transactions)
+        await self._workload.submit_concurrently(transactions)
 
     async def _trade_in_groups(self) -> None:
         """Sends conflicting swaps and sales of two items. Some have an operation that must fail."""
         workload, random = self._workload, self._random
         item_id, other_item_id = random.sample(range(workload.item_count)[-40:], 2)
-        records = [await self._fetch_item(each) for each in (item_id, other_item_id)]
+        records = [await self._workload.fetch_item(each) for each in (item_id, other_item_id)]
         owners = [
             each["owner"]["account"] for each in records if each and "account" in each["owner"]
         ]
@@ -248,7 +219,7 @@ class MarketplaceWorkload:
         gift = Step(seller, {"transfer_item": {"item": item_id, "recipient": buyer}})
         return_gift = Step(buyer, {"transfer_item": {"item": other_item_id, "recipient": seller}})
         payment = Step(buyer, format_transfer(seller, random.choice([0, 50, 50])))
-        commission = Step(buyer, format_transfer(self._choose_sponsor(), 5))
+        commission = Step(buyer, format_transfer(self._workload.choose_sponsor(), 5))
         sale = [Step(seller, {"list_item": offer}), Step(buyer, {"buy_item": offer})]
         # The seller sells a new item that has no royalty, and adds the first item as a gift.
         new_item_offer = offer | {"item": 0}
@@ -274,10 +245,12 @@ class MarketplaceWorkload:
             if steps is not bundle and random.random() < 0.25:
                 overdraft = Step(buyer, format_transfer(seller, 2**64 - 1))
                 steps.insert(random.randint(0, len(steps)), overdraft)
-            transaction = workload.sign_group(steps, random.choice([None, self._choose_sponsor()]))
+            transaction = workload.sign_group(
+                steps, random.choice([None, self._workload.choose_sponsor()])
+            )
             is_forged = random.random() < 0.1
             transactions.append(self._forge_signature(transaction) if is_forged else transaction)
-        await self._submit_concurrently(transactions)
+        await self._workload.submit_concurrently(transactions)
 
     async def _create_draw(self) -> None:
         workload, random = self._workload, self._random
@@ -295,14 +268,14 @@ class MarketplaceWorkload:
             {"min_ticket_count": random.choice([8, ticket_cap, ticket_cap])},
             "fixed_date",
             {"admission_key": random.choice(self._admission_keys)},
-            {"document": self._generate_document()},
+            {"document": self._workload.generate_document()},
         ]
         rules: list[Json] = [{"prize_tier": tier} for tier in tiers]
         rules += [rule for rule in optional_rules if random.random() < 0.5]
         random.shuffle(rules)
         creator, item_id = workload.choose_account(), workload.choose_item()
         prizes: list[Json] = random.choice([[], [{"coins": "500"}]])
-        item = await self._fetch_item(item_id)
+        item = await self._workload.fetch_item(item_id)
         if item and item["owner"] in [{"account": each} for each in workload.funded_accounts]:
             creator = item["owner"]["account"]
             prizes += random.choice([[], [], [{"item": item_id}]])
@@ -317,9 +290,9 @@ class MarketplaceWorkload:
         # A purchase in the creating group gives most refunded draws a buyer to refund.
         if random.random() < 0.8:
             purchase = {"buy_tickets": {"draw": 0, "ticket_count": 2}}
-            steps.append(Step(self._choose_sponsor(), purchase, 0b1))
+            steps.append(Step(self._workload.choose_sponsor(), purchase, 0b1))
         transaction = workload.sign_group(steps, cosigners=[*self._admission_keys])
-        await self._submit_concurrently([transaction])
+        await self._workload.submit_concurrently([transaction])
 
     async def _send_rare_cases(self) -> None:
         """Causes a refund and a royalty, which the random writers can miss in a short run."""
@@ -335,7 +308,7 @@ class MarketplaceWorkload:
         collection = {
             "name": "Royalty",
             "supply_cap": 4,
-            "metadata": self._generate_document(),
+            "metadata": self._workload.generate_document(),
             "royalty_ppm": 25_000,
         }
         mint = {"collection": 0, "count": 1, "recipient": seller}
@@ -352,12 +325,14 @@ class MarketplaceWorkload:
                 Step(buyer, {"buy_item": offer}, 0b1),
             ],
         ]
-        await self._submit_concurrently([self._workload.sign_group(steps) for steps in groups])
+        await self._workload.submit_concurrently(
+            [self._workload.sign_group(steps) for steps in groups]
+        )
 
     async def _buy_tickets(self) -> None:
         """Sends one account's purchases that each fit its limit, and together can exceed it."""
         workload, random, draw_id = self._workload, self._random, self._workload.choose_draw()
-        draw = await self._fetch_record(f"draws/{draw_id}")
+        draw = await self._workload.fetch_record(f"draws/{draw_id}")
         if not draw or not draw["rules"]:
             return
         admission_key = index_rules(draw["rules"]).get("admission_key")
@@ -366,7 +341,7 @@ class MarketplaceWorkload:
         for buyer in buyers + random.sample(self._players, min(1, len(self._players))):
             purchase = {"draw": draw_id, "ticket_count": random.randint(1, 3)}
             total = int(draw["terms"]["ticket_price"]) * purchase["ticket_count"]
-            total += random.random() < 0.1
+            total = (total + (random.random() < 0.1)) % 2**64
             steps = [
                 Step(buyer, {"buy_tickets": purchase}),
                 Step(buyer, {"buy_tickets_with_total": purchase | {"total": str(total)}}),
@@ -374,9 +349,9 @@ class MarketplaceWorkload:
             cosigners: list[Signer] = [*random.sample(self._admission_keys, random.randint(0, 1))]
             if admission_key and random.random() < 0.8:
                 cosigners = [admission_key]
-            payer = self._choose_sponsor() if buyer in self._players else None
+            payer = self._workload.choose_sponsor() if buyer in self._players else None
             steps = random.sample(steps, random.choice([1, 1, 2]))
             transaction = workload.sign_group(steps, payer, cosigners)
             is_forged = random.random() < 0.05
             transactions.append(self._forge_signature(transaction) if is_forged else transaction)
-        await self._submit_concurrently(transactions)
+        await self._workload.submit_concurrently(transactions)

@@ -19,6 +19,7 @@ class Mutation:
     check_name: str
     expected_message: str  # A substring of the violation that the check must report.
     record: Record
+    chain: Chain | None = None  # Replaces the verified chain.
 
 
 def change_value(document: Json, path: str, change: Callable[[Json], Json]) -> Json:
@@ -92,7 +93,7 @@ RESPONSE_CORRUPTIONS = [
     ("list pages", "collections/N/items", "entries", "the page"),
     ("past balances", "balances", "summary.ledger.height", "does not hash"),
     ("past balances", "balances", "proofs.0.leaf.0.balance", "does not lead"),
-    ("past balances", "balances", "proofs", "have 1 proofs"),
+    ("past balances", "balances", "proofs", "accounts have"),
     ("history pages", "accounts/N/tickets", "entries.0.won_coins", "the page"),
     ("history pages", "items/N/trades", "entries.0.owner", "the page"),
     ("history pages", "items/N/trades", "first_height", "first_height is"),
@@ -103,6 +104,19 @@ RESPONSE_CORRUPTIONS = [
     ("ticket proofs", "draws/N/ticket-proof", "proof.leaves", "leaf indices"),
     ("ticket proofs", "draws/N/ticket-proof", "proof.leaves.0.leaf.first_ticket", "does not lead"),
     ("coin conservation", "state", "state.summary.ledger.bonds.forfeited", "the supply is"),
+    ("market records", "assets/N", "record.supply", "the record is"),
+    ("market records", "assets/N", "proof.record.leaf.0.supply", "does not lead"),
+    ("market records", "accounts/N/holdings/N", "record.balance", "the record is"),
+    ("market records", "prize-tables/N", "proof.record.leaf.0.settled_count", "does not lead"),
+    ("market records", "offers/N", "record.remaining_quantity", "the record is"),
+    ("market records", "grants/N", "record.terms.budgets.0.amount", "the record is"),
+    ("market records", "accounts/N/grant-status", "proof.record.leaf.0.version", "does not lead"),
+    ("play proofs", "plays/N/N", "proof.pending.play.leaf.0.first_position", "does not lead"),
+    ("play proofs", "plays/N/N", "proof.settled.play.leaf.0.results", "does not lead"),
+    ("play proofs", "plays/N/N", "proof.settled.ancestor.header.proposer", "not that of header"),
+    ("history pages", "accounts/N/plays", "entries.0.results", "the page"),
+    ("list pages", "accounts/N/holdings", "entries.0.balance", "the page"),
+    ("list pages", "collections/N/offers", "entries", "the page"),
     ("bonds", "validators", "entries.0.bond", "bond of"),
 ]
 REFERENCE_CORRUPTIONS = [
@@ -110,18 +124,22 @@ REFERENCE_CORRUPTIONS = [
     ("key_path.group_keys.0.public_key", "do not have the root"),
     ("state.certificate.statement.timestamp_ms", "did not sign the state"),
     ("history.2.proof.leaf.receipt_root.hash", "does not lead"),
+    ("summaries.2.ledger.burned", "does not hash"),
     ("blocks.2.header.parent_id", "parent_id of header 3"),
     ("blocks.2.header.proposer", "block_id of entry 3"),
 ]
 
 
+def is_corruptible(exchange: Exchange, path: str) -> bool:
+    is_first_page = "cursor" not in exchange.query
+    return (
+        exchange.process_index is not None and is_first_page and has_value(exchange.response, path)
+    )
+
+
 def corrupt_responses(record: Record) -> Iterator[Mutation]:
     def corrupt_response(route: str, path: str) -> Record:
-        exchange = find_answer(
-            record,
-            route,
-            lambda each: "cursor" not in each.query and has_value(each.response, path),
-        )
+        exchange = find_answer(record, route, lambda each: is_corruptible(each, path))
         response = change_value(exchange.response, path, corrupt_value)
         return replace(record, exchanges=[replace(exchange, response=response)])
 
@@ -221,6 +239,9 @@ def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     yield create_mutation("early denial", "freshness of absence", "below min_height", changed)
     changed = delay_exchange(change_response(read, "height", height - 1), 60_000)
     yield create_mutation("decreasing height", "read order", "is below", read, changed)
+    page = find_answer(record, "collections/N/items", lambda each: not is_current_read(each))
+    changed = delay_exchange(change_response(page, "height", page.response["height"] - 1), 60_000)
+    yield create_mutation("decreasing height of an index", "read order", "is below", page, changed)
 
     beacon = find_answer(record, "beacons/N")
     changed = delay_exchange(beacon, -3_600_000)

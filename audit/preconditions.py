@@ -1,7 +1,7 @@
 """A model of docs/spec/ordering.md."""
 
-from audit.encoding import Json, split_variant
-from audit.groups import KEY_OPERATIONS
+from audit.encoding import Json, split_operation, split_variant
+from audit.groups import KEY_OPERATIONS, list_stated_ids
 from audit.items import get_item
 from audit.state import State, fail_unless
 from audit.transactions import EMPTY_GROUP, Body
@@ -19,7 +19,7 @@ def list_versioned_records(body: Body) -> set[tuple[str, int]]:
     records: set[tuple[str, int | None]] = set()
     key_holders: dict[str, int | None] = {}  # None stands for an account that `body` creates.
     for entry in body.operations:
-        name, fields = split_variant(entry["operation"])
+        name, fields = split_operation(entry["operation"])
         signer, mask = body.signers[entry["signer_index"]], entry["reference_mask"]
         account = signer["account"] if "account" in signer else key_holders.get(signer["key"])
         if name in ("recover_account", "create_account"):
@@ -28,10 +28,8 @@ def list_versioned_records(body: Body) -> set[tuple[str, int]]:
             key_holders[fields["public_key"]] = account
         if name in ("recover_account", "set_recovery_key"):
             records.add(("recovery", account))
-        if name != "buy_item":
-            holders = [fields, *fields.get("terms", fields).get("prizes", [])]
-            item_ids = [each["item"] for each in holders if "item" in each]
-            records |= {("item", each) for bit, each in enumerate(item_ids) if not mask >> bit & 1}
+        if name not in ("buy_item", "create_offer"):
+            records |= {("item", item_id) for item_id in list_stated_ids(entry, "item")}
     return {(kind, record_id) for kind, record_id in records if record_id is not None}
 
 

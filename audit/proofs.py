@@ -1,21 +1,45 @@
 """A light client's verification of states, key paths, receipts and expiries."""
 
 from audit import encoding
-from audit.crypto import ProofError, compute_root, hash_parts, is_group_signature, verify_leaf
+from audit.crypto import (
+    ProofError,
+    compute_root,
+    hash_bytes,
+    hash_parts,
+    is_group_signature,
+    verify_leaf,
+)
 from audit.encoding import Json
+
+
+def index_roots(summary: Json) -> Json:
+    return {each["kind"]: each["root"] for each in summary["extension"]["roots"]}
+
+
+def verify_summary(summary: Json, state_root: str) -> None:
+    if hash_parts("dervanta/state-summary", encoding.SUMMARY(summary)).hex() != state_root:
+        raise ProofError(f"the summary does not hash to state_root {state_root}")
 
 
 def verify_state(chain_id: bytes, group_keys: dict[int, str], state: Json) -> None:
     certificate = state["certificate"]
     statement, group_id = certificate["statement"], certificate["group_id"]
-    state_root = hash_parts("dervanta/state-summary", encoding.SUMMARY(state["summary"]))
-    if state_root.hex() != statement["state_root"]:
-        raise ProofError(f"the summary does not hash to state_root {statement['state_root']}")
+    verify_summary(state["summary"], statement["state_root"])
     message = hash_parts("dervanta/state", chain_id, encoding.STATEMENT(statement))
     if group_id not in group_keys:
         raise ProofError(f"group {group_id} has no proven key")
     if not is_group_signature(group_keys[group_id], message, certificate["signature"]):
         raise ProofError(f"group {group_id} did not sign the state of height {statement['height']}")
+
+
+def verify_beacon(
+    chain_id: bytes, height: int, group: Json, previous_signature: str, signature: str
+) -> bytes:
+    """Returns the randomness."""
+    preimage = chain_id + height.to_bytes(8, "big") + bytes.fromhex(previous_signature)
+    if not is_group_signature(group["public_key"], hash_bytes(preimage), signature):
+        raise ProofError(f"group {group['group_id']} did not sign beacon {height}")
+    return hash_bytes(bytes.fromhex(signature))
 
 
 def index_keys(group_keys: list[Json]) -> dict[int, str]:

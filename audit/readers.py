@@ -1,16 +1,20 @@
 """Reads every kind of response from every node while the workload runs."""
 
 import asyncio
+from collections import Counter
 from functools import partial
 from urllib.parse import urlencode
 
 from audit.cluster import INDEXED_NODES
-from audit.encoding import Json
+from audit.encoding import MARKET_TREES, Json
+from audit.proofs import index_roots
 from audit.workload import GENESIS_ACCOUNT_COUNT, UNKNOWN_ID, Workload, format_receipt_request
 
 MAX_PAGE_SIZE = 200
 MAX_HISTORY_PAGE_COUNT = 4
 EVENT_TOPIC_FILTERS = ("beacon,block,draw", "block", "draw")
+MARKET_TOPICS = "holding,play"
+SUBSCRIBED_ISSUER = 1
 # The target, the request body, and the expected status and error code.
 MALFORMED_REQUESTS: list[tuple[str, Json, int, str]] = [
     ("accounts/x", None, 400, "invalid_request"),
@@ -46,6 +50,20 @@ async def read_statement(
         query = query | period | {"cursor": page["next_cursor"]}
 
 
+async def traverse_history(workload: Workload, path: str) -> None:
+    """Requests each page of one history from a random node."""
+    random = workload.random
+    query = {"limit": random.choice([5, 50])}
+    if random.random() < 0.5:
+        query["from_height"] = random.randint(1, max(1, workload.height))
+    for _ in range(MAX_HISTORY_PAGE_COUNT):
+        node = random.choice(workload.cluster.correct_indexed_nodes)
+        page = await workload.client.fetch_json(node, f"{path}?{urlencode(query)}")
+        if not page or page["next_cursor"] is None:
+            return
+        query["cursor"] = page["next_cursor"]
+
+
 class Readers:
     def __init__(self, workload: Workload) -> None:
         self._workload, self._client, self._random = workload, workload.client, workload.random
@@ -64,8 +82,12 @@ class Readers:
         self._workload.repeat_action(0.5, self._send_malformed_request)
         for topics in EVENT_TOPIC_FILTERS:
             tasks.create_task(self._follow_events(cluster.correct_nodes, f"topics={topics}"))
-        query = f"topics=balance&account={self._workload.funded_accounts[GENESIS_ACCOUNT_COUNT]}"
-        tasks.create_task(self._follow_events(cluster.correct_indexed_nodes, query))
+        account_id = self._workload.funded_accounts[GENESIS_ACCOUNT_COUNT]
+        for query in (
+            f"balance&account={account_id}",
+            f"{MARKET_TOPICS}&account={SUBSCRIBED_ISSUER}",
+        ):
+            tasks.create_task(self._follow_events(cluster.correct_indexed_nodes, f"topics={query}"))
 
     async def _read_tip(self, node: int) -> None:
         """Requests a beacon that may not exist yet, the status that must permit it, and then a
@@ -109,6 +131,10 @@ class Readers:
             workload.account_count = max(workload.account_count, ledger["account_count"])
             collection_count = ledger["collections"]["leaf_count"]
             workload.collection_count = max(workload.collection_count, collection_count)
+            roots = index_roots(response["state"]["summary"])
+            for name, tree in MARKET_TREES.items():
+                leaf_count = roots.get(tree.root_kind, {"leaf_count": 0})["leaf_count"]
+                workload.market_leaf_counts |= Counter({name: leaf_count})
 
     async def _read_recent_statement(self) -> None:
         workload, random = self._workload, self._random
@@ -127,21 +153,12 @@ class Readers:
         await self._client.fetch_json(random.choice(workload.cluster.correct_indexed_nodes), target)
 
     async def _traverse_history(self) -> None:
-        """Requests each page of one history from a random node."""
         workload, random = self._workload, self._random
         paths = [
             f"accounts/{random.randrange(workload.account_count)}/tickets",
             f"items/{random.randrange(random.choice([8, workload.item_count]))}/trades",
         ]
-        path, query = random.choice(paths), {"limit": random.choice([5, 50])}
-        if random.random() < 0.5:
-            query["from_height"] = random.randint(1, max(1, workload.height))
-        for _ in range(MAX_HISTORY_PAGE_COUNT):
-            node = random.choice(workload.cluster.correct_indexed_nodes)
-            page = await self._client.fetch_json(node, f"{path}?{urlencode(query)}")
-            if not page or page["next_cursor"] is None:
-                return
-            query["cursor"] = page["next_cursor"]
+        await traverse_history(workload, random.choice(paths))
 
     async def _read_balances(self) -> None:
         workload, random = self._workload, self._random

@@ -43,8 +43,12 @@ class Exchange:
         return INDEX_SEGMENT.sub("/N", self.target.partition("?")[0])
 
     @property
+    def indices(self) -> list[int]:
+        return list(map(int, INDEX_SEGMENT.findall(self.target)))
+
+    @property
     def index(self) -> int:
-        return int(INDEX_SEGMENT.findall(self.target)[0])
+        return self.indices[0]
 
     @cached_property
     def query(self) -> dict[str, str]:

@@ -13,10 +13,15 @@ from audit.client import Client
 from audit.cluster import Cluster, create_devnet
 from audit.driver import NODE_COUNT, Driver, LivenessTimeoutError
 from audit.exports import export_draws, verify_exports
+from audit.grant_workload import GrantWorkload
+from audit.market_client import MarketClient
+from audit.market_readers import MarketReaders
 from audit.marketplace_workload import MarketplaceWorkload
+from audit.prize_workload import PrizeWorkload
 from audit.readers import Readers
 from audit.record import COUNTED_LOG_MESSAGES, Record, save_record
 from audit.reference import ARCHIVE_NODE, download_chain, download_genesis
+from audit.sales_workload import SalesWorkload
 from audit.scenarios import Scenario
 from audit.workload import GENESIS_ACCOUNT_COUNT, GENESIS_ITEM_COUNT, Workload
 
@@ -50,10 +55,16 @@ async def run_clients(
         with suppress(LivenessTimeoutError):
             creations = asyncio.gather(workload.create_accounts(), marketplace.create_accounts())
             await driver.measure_wait("Start, until accounts exist", creations)
+            market = MarketClient(workload)
+            await driver.measure_wait("Then until assets exist", market.create_shared_records())
             Readers(workload).start_readers(tasks)
+            MarketReaders(market).start_readers()
             workload.start_writers()
             marketplace.start_writers()
+            for create_writers in (PrizeWorkload, SalesWorkload, GrantWorkload):
+                create_writers(market).start_writers()
             await scenario.run_schedule(driver)
+            await driver.wait_for_cases()
             # Evidence against a correct validator needs a few blocks to become final.
             await driver.wait_for_height(workload.height + 5)
         workload.is_running = False

@@ -9,9 +9,9 @@ ARCHIVE_NODE = 0
 ATTEMPT_COUNT = 20
 
 
-async def fetch_from_archive(client: Client, target: str) -> Json:
+async def fetch_from_archive(client: Client, target: str, request: Json = None) -> Json:
     for _ in range(ATTEMPT_COUNT):
-        exchange = await client.send_request(ARCHIVE_NODE, target)
+        exchange = await client.send_request(ARCHIVE_NODE, target, request)
         if exchange.status == 200:
             return exchange.response
         await asyncio.sleep(0.5)
@@ -49,3 +49,9 @@ async def download_chain(client: Client) -> None:
             await fetch_from_archive(client, target.format(height))
             for height in range(1, tip_height + 1)
         ]
+    reference["summaries"] = [
+        (await fetch_from_archive(client, "balances", {"height": height, "accounts": [0]}))[
+            "summary"
+        ]
+        for height in range(1, tip_height + 1)
+    ]

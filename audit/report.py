@@ -18,23 +18,14 @@ from audit.invariant_checks import (
     find_operations,
     list_executed_transactions,
 )
+from audit.market_mutations import generate_market_mutations
 from audit.marketplace_mutations import generate_marketplace_mutations
 from audit.mutations import generate_mutations
 from audit.record import Record, load_record
+from audit.required_cases import REQUIRED_CASES, name_payment_case, name_receipt_cases
 
 MAX_PRINTED_VIOLATIONS = 5
 MAX_MESSAGE_LENGTH = 600
-REQUIRED_FAILURES = (
-    "recovery_key_required",
-    "supply_cap_exceeded",
-    "royalty_bypassed",
-    "admission_key_required",
-    "account_limit_exceeded",
-    "version_conflict",
-    "precondition_required",
-    "channel_number_used",
-    "channel_number_early",
-)
 
 
 class Verdict(IntEnum):
@@ -50,13 +41,20 @@ def format_counts(counts: Mapping[str, int]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in counts.items()) or "none"
 
 
+def count_required_cases(record: Record, chain: Chain) -> dict[str, int]:
+    counts: Counter[str] = Counter()
+    for transaction in list_executed_transactions(record, chain):
+        counts.update(name_receipt_cases(transaction, chain.receipts[transaction.id][2]))
+    for block in chain.blocks:
+        for change in block.results.balance_changes:
+            counts[name_payment_case(change.cause, change.asset, change.transaction_id)] += 1
+    return {name: counts[name] for name in REQUIRED_CASES}
+
+
 def count_marketplace_cases(record: Record, chain: Chain) -> dict[str, int]:
     """Counts the cases without which a check of the marketplace would pass vacuously."""
     receipts = [receipt for _, _, receipt in chain.receipts.values()]
     groups = [split_variant(receipt["group"]) for receipt in receipts if receipt["group"]]
-    failures = Counter(receipt["outcome"].get("failed") for receipt in receipts)
-    changes = (change for block in chain.blocks for change in block.results.balance_changes)
-    causes = Counter(change.cause for change in changes if change.amount)
     executed = list_executed_transactions(record, chain)
     pages = [each.response for each in select_answers(record, "accounts/N/statement")]
     return {
@@ -70,11 +68,12 @@ def count_marketplace_cases(record: Record, chain: Chain) -> dict[str, int]:
         "superseded listings": count_superseded_listings(record, chain),
         "applied channel numbers": chain.ledger.channel_numbers.total(),
         "stale entries": sum(block.results.stale_entry_count for block in chain.blocks),
-        "royalties": causes["royalty"],
-        "refunded purchases": causes["ticket_refund"],
+        "entries without a valid grant": sum(
+            block.results.invalid_grant_count for block in chain.blocks
+        ),
         "statements": sum(page["next_cursor"] is None for page in pages),
         "statement rows": sum(len(page["entries"]) for page in pages),
-    } | {name: failures[name] for name in REQUIRED_FAILURES}
+    } | count_required_cases(record, chain)
 
 
 def print_coverage(record: Record, chain: Chain) -> None:
@@ -126,13 +125,16 @@ def detects_all_mutations(record: Record, chain: Chain) -> bool:
         mutations = [
             *generate_mutations(record, chain),
             *generate_marketplace_mutations(record, chain),
+            *generate_market_mutations(record, chain),
         ]
     except LookupError as error:
         print(f"  INCOMPLETE {error}")
         return False
     detected_count = 0
     for mutation in mutations:
-        violations = run_check(mutation.check_name, mutation.record, chain, Counter())
+        violations = run_check(
+            mutation.check_name, mutation.record, mutation.chain or chain, Counter()
+        )
         if any(mutation.expected_message in violation for violation in violations):
             detected_count += 1
         else:
@@ -145,7 +147,7 @@ def detects_all_mutations(record: Record, chain: Chain) -> bool:
 
 
 def check_record(record: Record) -> Verdict:
-    if "history" not in record.reference:
+    if "summaries" not in record.reference:
         print("  INCOMPLETE the record has no reference chain")
         return Verdict.INCOMPLETE
     try:

@@ -8,17 +8,22 @@ from collections.abc import Iterator
 
 from audit import encoding, proofs
 from audit.chain import Chain, get_leaf, require_equal, require_fields, require_true
-from audit.crypto import ProofError, hash_parts, verify_leaf
+from audit.crypto import ProofError, verify_leaf
 from audit.encoding import Json, split_variant
 from audit.items import BURNED_ITEM
-from audit.lists import INDEX_HISTORY_ROUTES, LIST_ROUTES, compute_list
+from audit.lists import LIST_ROUTES, compute_list, is_index_refusal
 from audit.readers import MALFORMED_REQUESTS
 from audit.record import Exchange, Record
 from audit.winners import split_ticket_list
 
 RECORD_ROUTES = ("accounts/N", "items/N", "collections/N", "draws/N")
 ACCOUNT_TREE_ROUTES = tuple(f"accounts/N/{name}" for name in encoding.ACCOUNT_TREES)
+MARKET_RECORD_ROUTES = (
+    *("assets/N", "prize-tables/N", "offers/N", "grants/N"),
+    *("accounts/N/grant-status", "accounts/N/holdings/N"),
+)
 STATE_ROUTES = (
+    *MARKET_RECORD_ROUTES,
     *RECORD_ROUTES,
     *ACCOUNT_TREE_ROUTES,
     *LIST_ROUTES,
@@ -43,10 +48,6 @@ def is_current_read(exchange: Exchange) -> bool:
     return exchange.route in STATE_ROUTES and exchange.query.get("allow_stale") != "true"
 
 
-def index_roots(summary: Json) -> Json:
-    return {each["kind"]: each["root"] for each in summary["extension"]["roots"]}
-
-
 class ResponseChecks:
     def __init__(self, record: Record, chain: Chain) -> None:
         self._record, self._chain = record, chain
@@ -67,9 +68,14 @@ class ResponseChecks:
         if block.time.version >= 4:
             expected_time = {"confirmed_time_ms": block.time.confirmed_time_ms}
             require_fields(name, state["summary"]["extension"], expected_time)
-            roots = index_roots(state["summary"])
-            require_fields(f"the root kinds of {name}", roots, block.results.account_roots)
         return state["summary"]
+
+    def _check_read_state(self, exchange: Exchange, proof: Json) -> Json:
+        """Returns the verified summary of a proof that must be of the response's height."""
+        summary = self._check_state(proof["state"])
+        if summary["ledger"]["height"] != exchange.response["height"]:
+            raise ProofError(f"the proof is of height {summary['ledger']['height']}")
+        return summary
 
     def check_beacon(self, exchange: Exchange) -> None:
         require_fields(
@@ -146,15 +152,13 @@ class ResponseChecks:
     def check_record(self, exchange: Exchange) -> None:
         response, table, index = exchange.response, exchange.route.split("/")[0], exchange.index
         if proof := response.get("proof"):
-            ledger = self._check_state(proof["state"])["ledger"]
-            if ledger["height"] != response["height"]:
-                raise ProofError(f"the proof is of height {ledger['height']}")
+            ledger = self._check_read_state(exchange, proof)["ledger"]
             self._check_leaf(proof["record"], ledger, table, index)
         if self._is_correct(exchange):
             results = self._chain.get_block(response["height"]).results
             name = f"the record at height {response['height']}"
             require_true(index < len(results.tables[table]), f"{name} does not exist")
-            require_fields(name, response, results.tables[table][index])
+            require_fields(name, response, {"listing": None} | results.tables[table][index])
             is_removed = table == "draws" and index in results.removed_draws
             require_true(proof or is_removed or "proof" not in exchange.query, "proof is missing")
 
@@ -166,10 +170,8 @@ class ResponseChecks:
             return self._chain.get_block(response["height"]).results.account_trees[name].get(index)
 
         if proof := response.get("proof"):
-            summary = self._check_state(proof["state"])
-            if summary["ledger"]["height"] != response["height"]:
-                raise ProofError(f"the proof is of height {summary['ledger']['height']}")
-            root = index_roots(summary)[tree.root_kind]
+            summary = self._check_read_state(exchange, proof)
+            root = proofs.index_roots(summary)[tree.root_kind]
             if verify_leaf(proof["record"], tree.encode_leaf, root) != index:
                 raise ProofError(f"the leaf is not that of account {index}")
             expected = [record] if (record := get_record()) else []
@@ -181,8 +183,7 @@ class ResponseChecks:
     def check_balances(self, exchange: Exchange) -> None:
         summary = exchange.response["summary"]
         state_root = self._chain.get_block(exchange.request["height"]).state_root
-        if hash_parts("dervanta/state-summary", encoding.SUMMARY(summary)).hex() != state_root:
-            raise ProofError(f"the summary does not hash to state_root {state_root}")
+        proofs.verify_summary(summary, state_root)
         accounts, account_proofs = exchange.request["accounts"], exchange.response["proofs"]
         if len(account_proofs) != len(accounts):
             raise ProofError(f"{len(accounts)} accounts have {len(account_proofs)} proofs")
@@ -285,7 +286,7 @@ class ResponseChecks:
             require_equal("the HTTP status", exchange.status, 200)
         if exchange.status != 200:
             field_names = sorted(exchange.response)
-            if exchange.status == 410 and exchange.route in INDEX_HISTORY_ROUTES:
+            if is_index_refusal(exchange):
                 require_true("first_height" in field_names, "an index's 410 has no first_height")
                 field_names.remove("first_height")
             require_equal("the list of error fields", field_names, ["code", "height", "message"])

@@ -10,7 +10,7 @@ from audit.record import DOUBLE_NOTARIZATION_MESSAGE
 BYZANTINE_NODES = [3, 6, 9]
 LONG_PARTITION_S = 18  # Exceeds the age up to which a node serves its state as current.
 SNAPSHOT_SYNC_HEIGHT = 85  # High enough for an empty node to install a snapshot.
-MIN_FINAL_HEIGHT = 55  # High enough for the workload to produce each case that the checks need.
+MIN_FINAL_HEIGHT = 55  # High enough for the readers to get each kind of response.
 
 
 async def run_crash_schedule(driver: Driver) -> None:
@@ -64,8 +64,12 @@ async def run_byzantine_schedule(driver: Driver) -> None:
     await run_behaviours("censor")
     await driver.wait_for_producers(BYZANTINE_NODES)
     await run_behaviours("invalid-lane-batch")
+    # A banned node gets no block to sign a share for. A restart ends all bans, and the shares then
+    # precede the two other behaviours that cause one.
+    driver.cluster.set_behaviours("false-api")
+    await driver.restart_all_nodes()
+    await driver.run_until_action("invalid-shares")
     await run_behaviours("forge-transactions invalid-shares invalid-votes")
-    # The restart also ends the bans that those behaviours caused.
     driver.cluster.set_behaviours("false-api censor")
     await driver.restart_all_with_backup()
     await run_behaviours("withhold drop-relay drop-transactions late-proposal dkg-censor")

@@ -16,7 +16,7 @@ from audit.encoding import Json
 from audit.history_checks import select_answers
 from audit.record import Exchange, Record
 from audit.response_checks import parse_event_id
-from audit.state import BalanceChange
+from audit.state import COIN, BalanceChange
 
 OPENING_CAUSES = ("genesis", "opening_balance")
 FIRST_BALANCE_EVENT = 2**31
@@ -26,31 +26,32 @@ class StatementChecks:
     def __init__(self, record: Record, chain: Chain) -> None:
         self._chain = chain
         self._memos = {each.id: each.get_extension("memo", None) for each in record.transactions}
-        # The rows that precede a cursor, by account, from_height, to_height and cursor.
-        self._preceding_rows: dict[tuple[int, int, int, str], list[Json]] = {}
-        self._rows_by_position: dict[tuple[int, int], Json] = {}
+        # The rows that precede a cursor, by account, asset, from_height, to_height and cursor.
+        self._preceding_rows: dict[tuple[int, int, int, int, str], list[Json]] = {}
+        # By height, index, and whether the row is in coins.
+        self._rows_by_position: dict[tuple[int, int, bool], Json] = {}
         self._whole_statements: dict[int, tuple[int, list[Json]]] = {}  # With their to_height.
-        self._changes: dict[tuple[int, int], list[BalanceChange]] = defaultdict(list)
+        self._changes: dict[tuple[int, int, int], list[BalanceChange]] = defaultdict(list)
         for height, block in enumerate(chain.blocks):
             for change in block.results.balance_changes:
-                self._changes[change.account, height].append(change)
+                self._changes[change.account, change.asset, height].append(change)
 
-    def _get_balance(self, account_id: int, height: int) -> int:
-        accounts = self._chain.get_block(height).results.tables["accounts"]
-        return int(accounts[account_id]["balance"]) if account_id < len(accounts) else 0
+    def _get_balance(self, account_id: int, asset_id: int, height: int) -> int:
+        return self._chain.get_block(height).results.get_balance(account_id, asset_id)
 
     def check_page(self, exchange: Exchange) -> None:
         page, account_id, query = exchange.response, exchange.index, exchange.query
+        asset_id = int(query.get("asset", COIN))
         if exchange.node in ARCHIVE_NODES:
             require_equal("first_height of an archive", page["first_height"], 1)
         period = {name: int(query[name]) for name in ("from_height", "to_height") if name in query}
         defaults = {"from_height": 1, "to_height": page["height"]}
         require_fields("the page", page, defaults | period)
-        closing_balance = self._get_balance(account_id, page["to_height"])
+        closing_balance = self._get_balance(account_id, asset_id, page["to_height"])
         require_equal("closing_balance", int(page["closing_balance"]), closing_balance)
         for row in page["entries"]:
-            self._check_row(account_id, row)
-        statement = account_id, page["from_height"], page["to_height"]
+            self._check_row(account_id, asset_id, row)
+        statement = account_id, asset_id, page["from_height"], page["to_height"]
         rows = page["entries"]
         if "cursor" in query:
             require_true((*statement, query["cursor"]) in self._preceding_rows, "unknown cursor")
@@ -58,7 +59,7 @@ class StatementChecks:
         if page["next_cursor"] is None:
             self._check_sums(rows, closing_balance)
             self._check_changes(*statement, rows)
-            if page["from_height"] == 1:
+            if page["from_height"] == 1 and asset_id == COIN:
                 self._whole_statements[account_id] = page["to_height"], rows
         else:
             self._preceding_rows[*statement, page["next_cursor"]] = rows
@@ -81,10 +82,11 @@ class StatementChecks:
         ]
         require_equal("the list of balance events", events, expected)
 
-    def _check_row(self, account_id: int, row: Json) -> None:
+    def _check_row(self, account_id: int, asset_id: int, row: Json) -> None:
         position = row["height"], row["index"]
         expected = {
             "account": account_id,
+            "asset": asset_id,
             "timestamp_ms": self._chain.get_block(row["height"]).timestamp_ms,
             "memo": self._memos.get(row["transaction_id"]),
         }
@@ -93,7 +95,7 @@ class StatementChecks:
         if row["cause"] == "fee":
             require_equal(f"the amount of fee row {position}", int(row["amount"]), -int(row["fee"]))
         if row["cause"] not in OPENING_CAUSES:
-            first_copy = self._rows_by_position.setdefault(position, row)
+            first_copy = self._rows_by_position.setdefault((*position, asset_id == COIN), row)
             require_equal(f"another copy of row {position}", row, first_copy)
 
     def _check_sums(self, rows: list[Json], closing_balance: int) -> None:
@@ -106,17 +108,17 @@ class StatementChecks:
         require_equal("the sum of the rows", balance, closing_balance)
 
     def _check_changes(
-        self, account_id: int, from_height: int, to_height: int, rows: list[Json]
+        self, account_id: int, asset_id: int, from_height: int, to_height: int, rows: list[Json]
     ) -> None:
         """Compares the total of each height, transaction, cause, item and draw with the model's."""
         opening_balance = 0
         if rows and rows[0]["cause"] in OPENING_CAUSES:
             opening_balance, rows = int(rows[0]["amount"]), rows[1:]
-        expected_balance = self._get_balance(account_id, from_height - 1)
+        expected_balance = self._get_balance(account_id, asset_id, from_height - 1)
         require_equal("the opening balance", opening_balance, expected_balance)
         totals: Counter[tuple[object, ...]] = Counter()
         for height in range(from_height, to_height + 1):
-            for _, amount, *attributes in self._changes[account_id, height]:
+            for _, _, amount, *attributes in self._changes[account_id, asset_id, height]:
                 totals[height, *attributes] -= amount
         for row in rows:
             origin, fee = (row["height"], row["transaction_id"]), int(row["fee"])
@@ -134,7 +136,7 @@ def check_statements(record: Record, chain: Chain) -> Iterator[str]:
         try:
             if exchange.route != "events":
                 checks.check_page(exchange)
-            elif "account" in exchange.query and exchange.response:
+            elif exchange.query["topics"] == "balance" and exchange.response:
                 checks.check_stream(exchange)
         except ViolationError as error:
             # After a timeout, the reference archive may lag behind other nodes.

@@ -1,32 +1,24 @@
-"""Checks that the audit refuses the market's values, instead of encoding them as others."""
+"""Checks the audit's sampling against the specification, and its refusal of unknown values."""
 
 import unittest
 
 from audit import encoding
 from audit.encoding import Encoder, Json
-
-ITEM: Json = {
-    "owner": {"account": 1},
-    "issuer": 0,
-    "price": None,
-    "name": "",
-    "version": 0,
-    "edition": None,
-}
+from audit.prize_stock import sample_outcome
 
 
-class RefusalTest(unittest.TestCase):
+class EncodingTest(unittest.TestCase):
     def test_names_each_unsupported_value(self) -> None:
         cases: dict[str, tuple[Encoder, Json]] = {
-            "market": (encoding.OPERATION, {"market": {"close_table": {"table": 3}}}),
-            "scoped_key": (encoding.EXTENSIONS, [{"scoped_key": {"grant": 0}}]),
-            "fixed_odds": (encoding.RULE, "fixed_odds"),
-            "asset": (encoding.RULE, {"asset": 1}),
-            "plays": (encoding.CREATED, {"plays": {"play_index": 0}}),
-            "budget_exceeded": (encoding.FAILURE, "budget_exceeded"),
-            "table": (encoding.ITEM, ITEM | {"owner": {"table": 0}}),
-            "listing": (encoding.ITEM, ITEM | {"listing": {"asset": 1, "price": "9"}}),
+            "withdraw_income": (encoding.OPERATION, {"withdraw_income": {"validator": 3}}),
+            "lend_item": (encoding.OPERATION, {"market": {"lend_item": {"item": 3}}}),
+            "other": (encoding.FAILURE, "other"),
         }
         for name, (encode, value) in cases.items():
             with self.subTest(name), self.assertRaisesRegex(NotImplementedError, f"lacks '{name}'"):
                 encode(value)
+
+    def test_samples_the_outcomes_of_the_specification(self) -> None:
+        for kind, expected in {"fixed_odds": "2112221122", "series": "2112120222"}.items():
+            outcomes = (sample_outcome(b"\1" * 32, 7, kind, [1, 3, 6], each) for each in range(10))
+            self.assertEqual("".join(map(str, outcomes)), expected)

@@ -38,8 +38,21 @@ class Body:
         return self.get_extension("preconditions", [])
 
     @property
+    def scoped_key(self) -> Json:
+        return self.get_extension("scoped_key", None)
+
+    @property
     def signers(self) -> list[Json]:
         return [{"account": self.sender}, *self.group["cosigners"]]
+
+    @property
+    def payer(self) -> int:
+        return int(self.signers[self.group["payer_index"]]["account"])
+
+    @property
+    def is_fee_budgeted(self) -> bool:
+        """Whether the grant of a scoped key pays the fee."""
+        return bool(self.scoped_key) and self.payer == self.sender
 
     @property
     def operations(self) -> list[Json]:

@@ -1,6 +1,7 @@
 """Signs and submits every account transaction of the chain, so that the model can replay it."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import replace
 from random import Random
@@ -22,6 +23,8 @@ UNKNOWN_ID = 10**6
 TICKET_CAPS = (25, 1000)
 MAX_FEE = 10_000
 MAX_EXPIRY_DISTANCE = 12
+RECEIPT_DELAY_S = 2
+RECEIPT_WAIT_MS = 3000
 
 
 def format_receipt_request(transactions: list[Transaction], wait_ms: int) -> Json:
@@ -44,6 +47,7 @@ class Workload:
         # The highest values that correct nodes have reported.
         self.height, self.item_count, self.draw_count = 0, GENESIS_ITEM_COUNT, 0
         self.account_count, self.collection_count = GENESIS_ACCOUNT_COUNT, 0
+        self.market_leaf_counts: Counter[str] = Counter()  # By the name of the tree.
         # By kind of precondition and ID, the last version that was read.
         self.known_versions: dict[tuple[str, int], str] = {}
         # By item, the version of the last listing that was signed.
@@ -57,6 +61,10 @@ class Workload:
     def generate_key(self) -> str:
         """Returns the public key of a new key pair."""
         return self._store_key(SigningKey(self.random.randbytes(32)))
+
+    def generate_document(self) -> Json:
+        uri = f"urn:audit:{len(self.transactions)}"
+        return {"uri": uri, "hash": self.random.randbytes(32).hex()}
 
     def repeat_action(
         self, interval_s: float, action: Callable[[], Coroutine[None, None, None]]
@@ -105,7 +113,16 @@ class Workload:
     def sign_group(
         self, steps: list[Step], payer: int | None = None, cosigners: list[Signer] | None = None
     ) -> Transaction:
-        """Omits a `group` extension that would add nothing."""
+        return self.sign_body(self.build_group_body(steps, payer, cosigners))
+
+    def build_group_body(
+        self,
+        steps: list[Step],
+        payer: int | None = None,
+        cosigners: list[Signer] | None = None,
+        scoped_key: Json = None,
+    ) -> Body:
+        """Omits a `group` extension that would add nothing. Sign the body before the next one."""
         group = build_group(steps, payer, cosigners or [])
         extensions: list[Json] = [] if group == EMPTY_GROUP else [{"group": group}]
         body = Body(
@@ -116,7 +133,10 @@ class Workload:
             operation=steps[0].operation,
             extensions=extensions,
         )
-        return self.sign_body(self._add_versions(body))
+        body = self._add_versions(body)
+        if scoped_key:
+            return replace(body, extensions=[*body.extensions, {"scoped_key": scoped_key}])
+        return body
 
     def _add_versions(self, body: Body) -> Body:
         """Adds the required preconditions, with the last known versions."""
@@ -140,6 +160,8 @@ class Workload:
             public_keys = [
                 each.get("key") or self.account_keys[each["account"]] for each in body.signers
             ]
+            if body.scoped_key:
+                public_keys[0] = body.scoped_key["public_key"]
         keys = [self._secret_keys[public_key] for public_key in public_keys]
         chain_id = bytes.fromhex(self.client.record.chain_id)
         self.transactions.append(sign_transaction(chain_id, keys, body))
@@ -153,6 +175,46 @@ class Workload:
         (node_count,) = self.random.choices(range(4), weights=(1, 12, 4, 3))
         nodes = self.random.sample(self.cluster.all_nodes, node_count)
         await asyncio.gather(*(self.submit_transactions(node, transactions) for node in nodes))
+
+    async def submit_concurrently(self, transactions: list[Transaction]) -> None:
+        """Submits three random subsets to different nodes, and later requests all receipts."""
+        shuffled = self.random.sample(transactions, len(transactions))
+        subsets = filter(None, (shuffled[index::3] for index in range(3)))
+        await asyncio.gather(*map(self.submit_to_random_nodes, subsets))
+        await asyncio.sleep(RECEIPT_DELAY_S)
+        node = self.random.choice(self.cluster.all_nodes)
+        await self.client.fetch_json(node, "receipts", format_receipt_request(transactions, 0))
+
+    async def submit_and_wait(self, transaction: Transaction) -> Json:
+        """Returns what `transaction` created, or None unless it applies within RECEIPT_WAIT_MS."""
+        await self.submit_to_random_nodes([transaction])
+        node = self.random.choice(self.cluster.correct_nodes)
+        request = format_receipt_request([transaction], RECEIPT_WAIT_MS)
+        response = await self.client.fetch_json(node, "receipts", request)
+        proof = response and response["results"][0].get("receipt_proof")
+        return proof and proof["receipt"]["leaf"]["outcome"].get("applied")
+
+    async def send_malformed_body(self, body: Body, violation: str) -> None:
+        encoded = self.sign_body(body).encoded
+        self.transactions.pop()
+        self.client.record.malformed_transactions[encoded] = violation
+        node = self.random.choice(self.cluster.all_nodes)
+        await self.client.send_request(node, "transactions", {"transaction": encoded})
+
+    async def fetch_record(self, path: str) -> Json:
+        node = self.random.choice(self.cluster.correct_nodes)
+        return await self.client.fetch_json(node, f"{path}?allow_stale=true")
+
+    async def fetch_item(self, item_id: int) -> Json:
+        if item := await self.fetch_record(f"items/{item_id}"):
+            self.known_versions["item", item_id] = item["version"]
+        return item
+
+    async def fetch_list(self, path: str, query: str = "") -> list[Json]:
+        """Returns the entries of the first page, or none after an error."""
+        node = self.random.choice(self.cluster.correct_indexed_nodes)
+        page = await self.client.fetch_json(node, f"{path}?allow_stale=true&{query}".rstrip("&"))
+        return page["entries"] if page else []
 
     async def execute_operation(self, nodes: list[int], sender: int, operation: Json) -> Json:
         """Resends to `nodes`, signs again after an expiry, and returns the final outcome."""
@@ -184,6 +246,14 @@ class Workload:
 
     def choose_account(self) -> int:
         return self.random.choice(self.funded_accounts)
+
+    def choose_sponsor(self) -> int:
+        return self.random.randrange(GENESIS_ACCOUNT_COUNT)
+
+    def choose_market_id(self, tree_name: str) -> int:
+        """Returns one of the newest IDs of a market tree, or the first unused one."""
+        unused_id = self.market_leaf_counts[tree_name] + (tree_name == "assets")
+        return self.random.randint(max(int(tree_name == "assets"), unused_id - 6), unused_id)
 
     def choose_key_holder(self) -> int:
         """Prefers the accounts whose keys change."""

@@ -43,7 +43,18 @@ With rounds of at most `D`, views 0 and 1 had `d = 0.6D`, and so a hold of 500 m
 
 The inclusion age passed its check. With `withhold-batches` and 1% loss, most of 100 nodes found 1 of 220 proposals of rank 0 incomplete, and at least one node 4.
 
-But the timers failed three fault tests of the simulator. Paused share collectors and producers gave a p99 of 5.57 s, against a limit of 5 s. Without lanes, a height ended in view 7 instead of 3. `late-body` split no view among 20 validators. The causes were not found, and may be changes of the random schedule: before any change of this page, the last row ranged from 3.65 to 5.91 s. The gain justifies another attempt.
+But the timers failed three fault tests of the simulator. Paused share collectors and producers gave a p99 of 5.57 s, against a limit of 5 s. Without lanes, a height ended in view 7 instead of 3. `late-body` split no view among 20 validators. The causes were not found, and may be changes of the random schedule: before any change of this page, the last row ranged from 3.65 to 5.91 s. 
+A second attempt measured each timer by itself, also on slow hosts, where each poll and job waits for up to 100 ms and a commit takes 1.07 s. Cells are the mean / p99 of receipts in seconds, averaged over two seeds of 64 validators and 50 heights.
+
+| Shorter | Crashed | `late-body`\* | Slow hosts: healthy | Crashed | `late-body`\* |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 1.40 / 2.19 | 2.22 / 4.45 | 2.03 / 2.65 | 2.60 / 3.67 | 3.10 / 5.46 |
+| Turns and view timer | 1.35 / 2.10 | 2.25 / 4.33 | 2.10 / 2.78 | 2.72 / 3.73 | 3.28 / 5.22 |
+| Hold and inclusion age | 1.40 / 2.19 | 2.12 / 4.11 | 2.02 / 2.64 | 2.62 / 3.68 | 3.13 / 4.96 |
+| Wait for the next share | 1.40 / 2.19 | 2.22 / 4.33 | 2.03 / 2.65 | 2.62 / 3.71 | 3.17 / 5.32 |
+| All | 1.35 / 2.10 | 2.13 / 3.80 | 2.11 / 2.83 | 2.70 / 3.65 | 3.24 / 5.00 |
+
+Only the turns shorten the heights with crashes, and they slow those of slow hosts: rank 0's proposal then probably misses the 300 ms in which nodes prepare it without a notarization. The shorter wait for a share changes less than a seed does. The shorter hold gains 0.3 to 0.5 s against `late-body`\*, and is the one to try again. Its risk is late verification of batches, which the simulator does not charge, and which busy hosts have. **No part is adopted.**
 
 `late-body` is the worst of these four mixes, and misses the target of 4.5 s with either timers. `plans/liars.toml` runs it.
 

@@ -48,3 +48,21 @@ None was built. The assessments are arithmetic.
 A body is written to the safety log and to the block log, and its results add 0.8 of its size, mostly as two copies of each ID. A rewrite of the safety log copied the prepared body again once the log had grown fivefold, which added a quarter of a copy or less. The factor is now 32, with at most 64 MiB of growth.
 
 The gain is not established. Two devnets of four nodes ran at once at 8,000 tx/s, which overloaded the shared machine. A validator wrote 3.21 bytes for each byte of its block log before the change, and 3.09 after it. Over the last 40 s the figures were 3.42 and 3.98: throughput had fallen, while the earlier IDs were retiring.
+
+## Under load
+
+The 35% above measured a single node that served every client on a busy machine. The next runs have five nodes with four threads and two load processes, on one idle machine of 32 cores without AVX-512 IFMA. They use loopback without any delay, and `f70d3d55` before its rebase, without LTO. The two states alternated, three times each, at 30,000 tx/s.
+
+| Measure | Reference state | Large state |
+| --- | --- | --- |
+| Seconds of load | 40 | 20, 31 and 35, because the nodes started late |
+| Applied | 99% | 99% |
+| p99 at the first load process | 0.97, 0.91 and 0.87 s | 1.49, 1.03 and 1.04 s |
+| Execution, in cores | 0.19 to 0.25 | 0.30 to 0.37 |
+| Peak memory without an index | 324 to 353 MiB | 4.0 to 4.2 GiB |
+| Peak memory with an index | 505 to 532 MiB | 6.8 to 7.1 GiB |
+| First start, until a node follows the chain | 3 to 4 s | over 80, 49 and 45 s |
+
+No answer was wrong. In the first large run, the second load process had at least one transaction without a receipt. A snapshot had started in each large run, and none had finished, so the memory at its end is unknown. A validator took about two cores, half of that for clients and forwarding, which a larger network divides.
+
+Sixteen emulated nodes with packet delay did not fit that machine. With the reference state and 30,000 tx/s offered, they reached 15,300 to 16,400 and refused the rest with 429, while nearly all cores were busy. Signature checks alone take about 26 µs for each transaction on such a processor, or 1.4 cores at 55,000 tx/s.

@@ -39,7 +39,7 @@ impl Runner {
     /// Waits until each of `nodes` serves every block, and by itself proves a receipt of each.
     pub async fn expect_whole_history(&mut self, nodes: &[usize]) -> Result<()> {
         self.expect_ready().await?;
-        let last_height = self.known_height;
+        let last_height = self.cluster.read_height().await?;
         for &index in nodes {
             let endpoints = vec![self.cluster.get_node(index).api_url.clone()];
             let config = self.cluster.devnet.get_manifest().create_client_config();

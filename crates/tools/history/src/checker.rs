@@ -231,6 +231,10 @@ impl Checker {
             let detail = format!("height {height} has {total} coins; genesis has {expected}");
             self.report_violation(Source::Replay, CoinsNotConserved, detail);
         }
+        if let Some(asset) = model.find_unconserved_asset() {
+            let detail = format!("at height {height}, asset {asset} does not sum to its supply");
+            self.report_violation(Source::Replay, CoinsNotConserved, detail);
+        }
     }
 
     fn is_trusted(&self, source: Source) -> bool {
@@ -356,9 +360,16 @@ impl Checker {
                 self.unretained_read_count += u64::from(source == Source::Client);
             }
             Observation::State(_, summary) => {
-                self.compare_root(&sample, "account", &model.accounts, summary);
-                self.compare_root(&sample, "item", &model.items, summary);
-                self.compare_root(&sample, "draw", &model.draws, summary);
+                for (name, actual, expected) in
+                    pair_roots(model, height, &summary.ledger, summary.get_roots())
+                {
+                    if actual != expected {
+                        let detail = format!(
+                            "{name} at height {height} has {actual:?}; the replay has {expected:?}"
+                        );
+                        self.report_violation(source, RecordMismatch, detail);
+                    }
+                }
             }
             Observation::Account(_, id, account) => {
                 self.compare_record(&sample, &model.accounts, id.to_index(), account);
@@ -372,24 +383,7 @@ impl Checker {
         }
     }
 
-    fn compare_root<R: Record + Clone + Send + Sync>(
-        &mut self,
-        sample: &Sample,
-        table_name: &str,
-        table: &Table<R>,
-        summary: &LedgerSummary,
-    ) {
-        let height = sample.observation.get_height();
-        let (actual, expected) = (&R::get_table_root(summary, &[]), table.compute_root_at(height));
-        if *actual != expected {
-            let detail = format!(
-                "{table_name} table at height {height} has {actual:?}; the replay has {expected:?}"
-            );
-            self.report_violation(sample.source, RecordMismatch, detail);
-        }
-    }
-
-    fn compare_record<R: Record + Clone + PartialEq + Debug>(
+    fn compare_record<R: Clone + PartialEq + Debug>(
         &mut self,
         sample: &Sample,
         table: &Table<R>,
@@ -405,6 +399,25 @@ impl Checker {
             self.report_violation(sample.source, RecordMismatch, detail);
         }
     }
+}
+
+/// Returns the name of each table, its root in `ledger` or `roots`, and its root in `model` at `height`.
+pub(crate) fn pair_roots(
+    model: &Model,
+    height: Height,
+    ledger: &LedgerSummary,
+    roots: &[ExtensionRoot],
+) -> Vec<(String, MerkleRoot, MerkleRoot)> {
+    let tables = [
+        ("account", ledger.accounts, model.accounts.compute_root_at(height)),
+        ("item", ledger.items, model.items.compute_root_at(height)),
+        ("draw", ledger.draws, model.draws.compute_root_at(height)),
+        ("collection", ledger.collections, model.collections.compute_root_at(height)),
+    ]
+    .map(|(name, actual, expected)| (format!("{name} table"), actual, expected));
+    let trees = (model.market.compute_roots_at(height))
+        .map(|(kind, expected)| (format!("tree {}", kind.0), kind.find_root(roots), expected));
+    tables.into_iter().chain(trees).collect()
 }
 
 /// Returns whether the answer claims to describe the present.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, ClientError, SendOutcome};
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{AccountId, DrawId, ItemId, Record};
+use dervanta_types::{AccountId, DrawId, ItemId};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
@@ -110,10 +110,7 @@ impl History {
     }
 }
 
-fn sample_changed_ids<R: Record + Clone>(
-    table: &Table<R>,
-    count: usize,
-) -> impl Iterator<Item = u32> {
+fn sample_changed_ids<R: Clone>(table: &Table<R>, count: usize) -> impl Iterator<Item = u32> {
     let indices = table.get_changed_indices().iter().map(|&index| index as u32);
     indices.sample(&mut rand::rng(), count).into_iter()
 }
@@ -122,7 +119,7 @@ async fn execute_read(client: &Client, read: Read) -> Result<Observation, Client
     Ok(match read {
         Read::State => {
             let state = client.get_state().await?.value;
-            Observation::State(*state.get_statement(), Box::new(*state.get_ledger()))
+            Observation::State(*state.get_statement(), Box::new(*state.get_summary()))
         }
         Read::Account(id) => {
             let account = client.get_account(id).await?;

@@ -5,6 +5,7 @@ use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, bl
 use dervanta_ledger::{BlockContext, Ledger, LedgerBuilder};
 use dervanta_types::*;
 
+use crate::checker::pair_roots;
 use crate::replay::{BlockInput, Model, ReplayedBlock};
 
 pub const GENESIS_TIME_MS: u64 = 1_000_000;
@@ -38,6 +39,16 @@ impl TestChain {
         balance: u64,
         parameters: Parameters,
     ) -> Self {
+        Self::with_genesis_time(account_count, item_count, balance, parameters, GENESIS_TIME_MS)
+    }
+
+    pub fn with_genesis_time(
+        account_count: u32,
+        item_count: u32,
+        balance: u64,
+        parameters: Parameters,
+        timestamp_ms: u64,
+    ) -> Self {
         let account = Account::new(Ed25519PublicKey([9; 32]), Amount(balance));
         let accounts = vec![account; account_count as usize];
         let create_item = |index| {
@@ -57,7 +68,7 @@ impl TestChain {
             version: GENESIS_VERSION,
             previous_chains: Vec::new(),
             parameters,
-            timestamp_ms: GENESIS_TIME_MS,
+            timestamp_ms,
             genesis_dealer_count: 1,
             state: GenesisState::Version2(StateSummary {
                 ledger: ledger.get_summary(),
@@ -138,14 +149,12 @@ impl TestChain {
             assert_eq!(receipt, expected, "height {height}: {body:?}");
         }
         let summary = self.ledger.get_summary();
-        assert_eq!(
-            self.model.accounts.compute_root_at(height),
-            summary.accounts,
-            "height {height}"
-        );
-        assert_eq!(self.model.items.compute_root_at(height), summary.items, "height {height}");
-        assert_eq!(self.model.draws.compute_root_at(height), summary.draws, "height {height}");
-        assert_eq!(self.model.collections.compute_root_at(height), summary.collections);
+        for (name, expected, actual) in
+            pair_roots(&self.model, height, &summary, &self.ledger.list_roots())
+        {
+            assert_eq!(actual, expected, "{name} at height {height}");
+        }
+        assert_eq!(self.model.find_unconserved_asset(), None, "height {height}");
         assert_eq!(self.model.state_bytes, summary.state_bytes, "height {height}");
         assert_eq!(
             self.model.get_confirmed_time_ms(height),

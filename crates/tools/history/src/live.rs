@@ -1,7 +1,7 @@
 //! The replay and the checker of a running chain.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,10 +17,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::{BlockStatistics, Checker, Observation, Sample, Source, ViolationKind};
-use crate::replay::{
-    BlockInput, BlockSource, BlockVerifier, Model, RecordList, ReplayedBlock,
-    UnsupportedTransaction, check_support,
-};
+use crate::replay::{BlockInput, BlockSource, BlockVerifier, Model, RecordList, ReplayedBlock};
 
 /// State that the replay, the monitor and the load share. The order of locks is membership, model,
 /// checker.
@@ -33,8 +30,6 @@ pub struct History {
     blocks: Mutex<Vec<BlockStatistics>>,
     certificate_signers: Mutex<BTreeSet<ValidatorId>>,
     replayed_height: watch::Sender<Height>,
-    /// The reason that the replay has ended before the next block.
-    refusal: OnceLock<UnsupportedTransaction>,
 }
 
 impl History {
@@ -80,7 +75,6 @@ impl History {
             blocks: Mutex::default(),
             certificate_signers: Mutex::default(),
             replayed_height: watch::Sender::default(),
-            refusal: OnceLock::new(),
         };
         Ok((Arc::new(history), verifier))
     }
@@ -125,7 +119,7 @@ impl History {
                 source.fetch_block(height, move |index, error| _ = sender.send((index, error)));
             let confirm_verifier = async {
                 match replay.join_next().await {
-                    None | Some(Ok(Ok(None))) => {}
+                    None | Some(Ok(None)) => {}
                     Some(result) => return Err(result),
                 }
                 while let Some((index, error)) = invalid_blocks.recv().await {
@@ -143,12 +137,8 @@ impl History {
                     });
                     height = height.get_next();
                 }
-                Err(Ok(Ok(verifier))) => {
+                Err(Ok(verifier)) => {
                     verifier.into_iter().for_each(|next| source.set_verifier(next))
-                }
-                Err(Ok(Err(refusal))) => {
-                    self.refusal.get_or_init(|| refusal);
-                    return;
                 }
                 Err(Err(_panic)) => return,
             }
@@ -166,12 +156,7 @@ impl History {
             tokio::time::timeout(stall_timeout, receiver.changed()).await.with_context(
                 || {
                     let next_height = replayed_height.get_next();
-                    match self.refusal.get() {
-                        Some(refusal) => format!("cannot replay block {next_height}: {refusal}"),
-                        None => format!(
-                            "no node returned final block {next_height} within {stall_timeout:?}"
-                        ),
-                    }
+                    format!("no node returned final block {next_height} within {stall_timeout:?}")
                 },
             )??;
         }
@@ -200,16 +185,16 @@ impl History {
         final_block: &FinalBlock,
         input: &BlockInput,
         on_block: &impl Fn(&Model, &ReplayedBlock<'_>),
-    ) -> Result<Option<BlockVerifier>, UnsupportedTransaction> {
+    ) -> Option<BlockVerifier> {
         let (header, now_ms) = (&final_block.block.header, get_unix_time_ms());
         let transactions =
             Vec::from_iter(final_block.block.iter_identified_transactions(&self.chain_id));
-        transactions.iter().try_for_each(|transaction| check_support(&transaction.body))?;
         let bodies =
             transactions.iter().map(|transaction| (transaction.check_height, &transaction.body));
         let confirmed_time_ms =
             self.read_model().compute_next_confirmed_time_ms(header.version, header.timestamp_ms);
         let mut membership = self.membership.lock();
+        activate_version(&mut membership, header);
         // The parent's group signs the beacon.
         let signer = membership.get_tip_group().cloned();
         let previous_keys = membership.get_group_keys();
@@ -275,9 +260,17 @@ impl History {
         let positions = final_block.certificate.signers.iter_positions();
         self.certificate_signers.lock().extend(positions.map(|position| validator_set[position]));
         self.replayed_height.send_replace(header.height);
-        Ok(is_set_changed.then(|| {
+        is_set_changed.then(|| {
             BlockVerifier::from_membership(self.chain_id, &membership)
                 .expect("keys are validated before they enter the state")
-        }))
+        })
+    }
+}
+
+/// Applies the upgrade to version 4, which starts with a header of that version and needs no signals.
+fn activate_version(membership: &mut Membership, header: &Header) {
+    if membership.get_upgrade().get_version(header.height) < header.version {
+        membership.schedule_version(header.version);
+        membership.start_version(membership.get_parameters().clone());
     }
 }

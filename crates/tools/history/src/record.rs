@@ -41,7 +41,7 @@ pub enum Observation {
     /// A beacon.
     Beacon(BeaconResponse),
     /// A certified state.
-    State(StateStatement, Box<LedgerSummary>),
+    State(StateStatement, Box<StateSummary>),
     /// An account at a height.
     Account(Height, AccountId, Account),
     /// An item at a height.

@@ -28,9 +28,9 @@ pub enum ViolationKind {
     ReceiptMismatch,
     /// A transaction that was reported as expired or refused is in a final block.
     UnexpectedInclusion,
-    /// An account, item or draw differs from the replay.
+    /// A record or the root of a table differs from the replay.
     RecordMismatch,
-    /// The total number of coins differs from that of genesis.
+    /// The total number of coins differs from that of genesis, or an asset's from its supply.
     CoinsNotConserved,
 }
 

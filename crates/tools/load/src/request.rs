@@ -16,22 +16,25 @@ pub struct Request {
     pub group: Option<Box<AtomicGroup>>,
     /// The versions that the request states, in any order.
     pub preconditions: Vec<Precondition>,
+    /// The key that signs instead of the sender's.
+    pub scoped_key: Option<ScopedKey>,
 }
 
 impl Request {
     /// Returns a request without a group.
     pub fn new(sender: AccountId, operation: Operation) -> Self {
-        Self { sender, operation, group: None, preconditions: Vec::new() }
+        Self { sender, operation, group: None, preconditions: Vec::new(), scoped_key: None }
     }
 
     /// Returns the body of a new transaction for the request.
     pub fn create_body(self, quote: &Quote, expiry: Height) -> TransactionBody {
-        let Self { sender, operation, group, mut preconditions } = self;
+        let Self { sender, operation, group, mut preconditions, scoped_key } = self;
         preconditions.sort_by_key(Precondition::get_key);
         let mut extensions = Vec::from_iter(group.map(TransactionExtension::Group));
         if !preconditions.is_empty() {
             extensions.push(TransactionExtension::Preconditions(preconditions));
         }
+        extensions.extend(scoped_key.map(|key| TransactionExtension::ScopedKey(key.into())));
         quote.create_extended_body(sender, expiry, operation, extensions)
     }
 

@@ -34,7 +34,7 @@ pub(crate) struct ScheduledRequest {
     /// Send time after the sender's start.
     offset: Duration,
     request: Request,
-    /// Seed of the sender's signing key.
+    /// Seed of the sender's signing key, or of its scoped key.
     seed: [u8; 32],
     cosigner_seeds: Vec<[u8; 32]>,
     /// For a purchase, the close time of its draw.
@@ -58,9 +58,12 @@ impl ScheduledRequest {
     ) -> Self {
         let cosigners = request.group.iter().flat_map(|group| &group.cosigners);
         let time_ms = start_ms + offset.as_millis() as u64;
+        let signer = request
+            .scoped_key
+            .map_or(Cosigner::Account(request.sender), |key| Cosigner::Key(key.public_key));
         Self {
             offset,
-            seed: workload.get_seed(Cosigner::Account(request.sender)),
+            seed: workload.get_seed(signer),
             cosigner_seeds: cosigners.map(|&signer| workload.get_seed(signer)).collect(),
             close_time_ms: workload.find_close_time_ms(&request.operation),
             is_closing_purchase: workload.is_closing_purchase(&request.operation, time_ms),

@@ -1,14 +1,12 @@
 //! Plays, a scoped key and fixed odds on a devnet, across a restart of every node.
 
-use std::time::Duration;
-
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::{Client, NodeClient, SendOptions, SendOutcome, TransactionBuilder};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_devnet::testing::{WAIT_TIMEOUT, create_test_options, wait_until};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetManifest};
 use dervanta_history::History;
-use dervanta_history::replay::{BlockSource, UnsupportedTransaction};
+use dervanta_history::replay::BlockSource;
 use dervanta_ledger_fixture::market::*;
 use dervanta_types::*;
 use serde_json::json;
@@ -18,28 +16,26 @@ use crate::support::Workspace;
 const CARD_PRICE: u64 = 10;
 const CARD_PRIZE: u64 = 7;
 
-/// Returns the height and the failure of a transaction that must be final.
-fn get_result(outcome: SendOutcome) -> (Height, Option<Failure>) {
-    let SendOutcome::Final { height, outcome, .. } = outcome else { panic!("{outcome:?}") };
-    (height, get_failure(outcome))
+/// Returns the failure of a transaction that must be final.
+fn get_final_failure(outcome: SendOutcome) -> Option<Failure> {
+    let SendOutcome::Final { outcome, .. } = outcome else { panic!("{outcome:?}") };
+    get_failure(outcome)
 }
 
-/// Waits until the replay has ended before `height`, with an error that names the cause.
-async fn wait_for_replay_refusal(manifest: &DevnetManifest, height: Height) {
+/// Replays the chain from genesis, and compares the receipt roots and the final state with it.
+async fn check_history(manifest: &DevnetManifest, client: &Client) {
     let genesis = Genesis::open(&manifest.genesis_directory).unwrap();
     let (history, verifier) = History::load_genesis(&genesis, [].into()).unwrap();
     let source = BlockSource::new(NodeClient::create_clients(&manifest.list_api_urls()), verifier);
-    let replay = history.clone().follow_blocks(source, |_, _| {});
-    tokio::time::timeout(WAIT_TIMEOUT, replay).await.unwrap();
-    let error = history.wait_for_height(height, Duration::ZERO).await.unwrap_err();
-    assert_eq!(
-        error.to_string(),
-        format!("cannot replay block {height}: {UnsupportedTransaction}")
-    );
+    let replay = tokio::spawn(history.clone().follow_blocks(source, |_, _| {}));
+    history.check_final_state(client, 100, WAIT_TIMEOUT).await.unwrap();
+    replay.abort();
+    assert_eq!(history.lock_checker().get_violations(), []);
+    assert_eq!(history.read_model().market.tables.get_records()[0].settled_count, 64);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn market_survives_a_restart_and_the_replay_refuses_it() {
+async fn market_survives_a_restart_and_agrees_with_the_replay() {
     let workspace = Workspace::new();
     let executable = env!("CARGO_BIN_EXE_dervanta");
     let options = create_test_options(&workspace.get_path(""), executable, ChainFlags::default());
@@ -54,9 +50,7 @@ async fn market_survives_a_restart_and_the_replay_refuses_it() {
     let apply_operation = async |sender, operation| {
         let signer = manifest.create_signer(AccountId(sender));
         let execution = client.execute_operation(&signer, operation).await.unwrap();
-        let (height, failure) = get_result(execution.outcome);
-        assert_eq!(failure, None);
-        height
+        assert_eq!(get_final_failure(execution.outcome), None);
     };
     let (key, cost) = (SigningKey::from_seed(&[7; 32]), u64::from(MAX_PLAY_COUNT) * CARD_PRICE);
     let play_with_grant = async || {
@@ -68,10 +62,10 @@ async fn market_survives_a_restart_and_the_replay_refuses_it() {
         body.set_extension(TransactionExtension::ScopedKey(scoped_key.into()));
         let transaction = body.sign(&manifest.chain_id, &key);
         let options = SendOptions { timeout: WAIT_TIMEOUT, first_endpoint_index: None };
-        get_result(client.send_transaction(&transaction, options).await).1
+        get_final_failure(client.send_transaction(&transaction, options).await)
     };
 
-    let first_height = apply_operation(0, build_asset(None)).await;
+    apply_operation(0, build_asset(None)).await;
     let budgets = [(BudgetKind::COINS, 10_000), (BudgetKind::Spending(AssetId(1)), 2 * cost)];
     let terms = build_grant_terms(&budgets, &[0], 1 << 40);
     let terms = GrantTerms { public_key: key.get_public_key(), ..terms };
@@ -110,5 +104,5 @@ async fn market_survives_a_restart_and_the_replay_refuses_it() {
         assert_eq!(result["winners"], json!([]));
         result["settled"] == true
     });
-    wait_for_replay_refusal(&manifest, first_height).await;
+    check_history(&manifest, &client).await;
 }

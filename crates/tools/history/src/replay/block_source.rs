@@ -1,28 +1,21 @@
 //! Fetches final blocks from untrusted nodes and verifies their commit certificates.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use dervanta_client::{NodeClient, NodeError};
+use dervanta_client::NodeClient;
 use dervanta_crypto::bls::{KeySet, VoteScheme};
 use dervanta_crypto::{BlsPublicKey, CryptoError};
-use dervanta_devnet::ARCHIVE_NODE_COUNT;
 use dervanta_membership::Membership;
-use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 
 use super::BlockInput;
+use super::block_download::BlockDownloader;
 
-/// Time between requests for a block that no node has returned yet.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Time after which a further node is asked for a body that is still downloading.
-const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// Time after which a request for a block body is abandoned.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// Number of blocks that download, or wait for the replay, at once.
+const PREFETCHED_BLOCK_COUNT: u64 = 8;
 
 /// Reason that a block is not the final block of the requested height.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -117,18 +110,19 @@ impl BlockVerifier {
     }
 }
 
-/// Obtains each final block from whichever node returns it first.
+/// Obtains the final blocks in order, and downloads ahead of the replay.
 pub struct BlockSource {
-    nodes: Vec<NodeClient>,
+    downloader: Arc<BlockDownloader>,
     verifier: BlockVerifier,
-    /// The node that returned the previous block.
-    preferred_index: usize,
+    /// Each yields a block with the index of its node. Dropping one ends its task.
+    downloads: BTreeMap<Height, RemoteHandle<(usize, FinalBlock)>>,
 }
 
 impl BlockSource {
     /// Takes the nodes in order of index. `nodes` must not be empty.
     pub fn new(nodes: Vec<NodeClient>, verifier: BlockVerifier) -> Self {
-        Self { nodes, verifier, preferred_index: 0 }
+        let downloader = Arc::new(BlockDownloader::new(verifier.chain_id, nodes));
+        Self { downloader, verifier, downloads: BTreeMap::new() }
     }
 
     /// Replaces the verifier, after the validator set has changed.
@@ -138,98 +132,33 @@ impl BlockSource {
 
     /// Waits for the final block of `height`. Calls `on_invalid` with the index of each node that
     /// returns a block that does not verify.
-    ///
-    /// Requests overlap, so a node that does not respond costs one `POLL_INTERVAL`. Each
-    /// node has at most one in flight. Every replay shares the archives, so they get more requests
-    /// than other nodes only for a block that some node has pruned.
     pub async fn fetch_block(
         &mut self,
         height: Height,
         mut on_invalid: impl FnMut(usize, BlockError),
     ) -> (FinalBlock, BlockInput) {
-        let next_download_time = &Mutex::new(Instant::now());
-        let mut requests = FuturesUnordered::new();
-        let mut pending_indices = BTreeSet::new();
-        let (mut attempt, mut is_pruned) = (0, false);
-        loop {
-            let index = match attempt % 4 {
-                0 => self.preferred_index,
-                2 if is_pruned => attempt / 4 % ARCHIVE_NODE_COUNT.min(self.nodes.len()),
-                _ => rand::random_range(0..self.nodes.len()),
-            };
-            attempt += 1;
-            if *next_download_time.lock() <= Instant::now() && pending_indices.insert(index) {
-                let (node, verifier) = (&self.nodes[index], &self.verifier);
-                let request = request_block(node, verifier, height, next_download_time);
-                requests.push(async move { (index, request.await) });
-            }
-
-            let mut poll_timer = std::pin::pin!(sleep(POLL_INTERVAL));
-            loop {
-                let (index, response) = tokio::select! {
-                    Some(completion) = requests.next() => completion,
-                    () = &mut poll_timer => break,
+        for parent_height in (height.0..height.0 + PREFETCHED_BLOCK_COUNT - 1).map(Height) {
+            self.downloads.entry(parent_height.get_next()).or_insert_with(|| {
+                let downloader = self.downloader.clone();
+                let download = async move {
+                    downloader.wait_for_report(parent_height).await;
+                    downloader.download_block(parent_height.get_next()).await
                 };
-                pending_indices.remove(&index);
-                match response {
-                    Response::Valid(block) => {
-                        self.preferred_index = index;
-                        return *block;
-                    }
-                    Response::Invalid(error) => on_invalid(index, error),
-                    Response::Pruned => is_pruned = true,
-                    Response::Unavailable => {}
-                }
+                let (task, handle) = download.remote_handle();
+                tokio::spawn(task);
+                handle
+            });
+        }
+        loop {
+            let (index, final_block) = match self.downloads.remove(&height) {
+                Some(download) => download.await,
+                None => self.downloader.download_block(height).await,
+            };
+            match self.verifier.verify_block(height, &final_block) {
+                Ok(input) => return (final_block, input),
+                Err(error) => on_invalid(index, error),
             }
+            self.downloader.reject_node(index).await;
         }
     }
-}
-
-/// The result of asking one node for a block.
-enum Response {
-    Valid(Box<(FinalBlock, BlockInput)>),
-    Invalid(BlockError),
-    Pruned,
-    Unavailable,
-}
-
-async fn request_block(
-    node: &NodeClient,
-    verifier: &BlockVerifier,
-    height: Height,
-    next_download_time: &Mutex<Instant>,
-) -> Response {
-    // Until this chain starts, an earlier test network may listen at the same addresses.
-    let is_expected = |genesis: GenesisHeader| genesis.compute_chain_id() == verifier.chain_id;
-    if height == Height(1) && !node.get_genesis().await.is_ok_and(is_expected) {
-        return Response::Unavailable;
-    }
-    let final_block = match timeout(FETCH_TIMEOUT, download_block(node, height, next_download_time))
-        .await
-    {
-        Ok(Ok(Some(final_block))) => final_block,
-        Ok(Err(error)) if error.get_code() == Some(ErrorCode::Pruned) => return Response::Pruned,
-        _ => return Response::Unavailable,
-    };
-    match verifier.verify_block(height, &final_block) {
-        Ok(input) => Response::Valid(Box::new((final_block, input))),
-        Err(error) => Response::Invalid(error),
-    }
-}
-
-/// Returns `None` if `node` has the block, but another download has started too recently. Asking
-/// each polled node for the body would take a large part of the measured nodes' uplinks.
-async fn download_block(
-    node: &NodeClient,
-    height: Height,
-    next_download_time: &Mutex<Instant>,
-) -> Result<Option<FinalBlock>, NodeError> {
-    node.get_block(height).await?;
-    if *next_download_time.lock() > Instant::now() {
-        return Ok(None);
-    }
-    *next_download_time.lock() = Instant::now() + DOWNLOAD_HEDGE_DELAY;
-    let result = node.get_block_body(height).await;
-    *next_download_time.lock() = Instant::now();
-    result.map(Some)
 }

@@ -5,8 +5,19 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use super::model::Model;
+use super::operations::require;
 use super::preconditions::measure_new_channels;
-use super::sizes::{measure_operation, measure_purchase, measure_reservation};
+use super::sizes::{measure_operation, measure_purchase, measure_reservation, measure_settlement};
+
+/// What a transaction pays for if it applies. Each operation adds its metered bytes.
+pub(super) struct Meter {
+    payer: AccountId,
+    /// The grant whose budget of coins also pays the fee.
+    paying_grant: Option<GrantId>,
+    max_fee: u128,
+    fee: u128,
+    created_bytes: u64,
+}
 
 impl Model {
     /// Executes `body`, which is not a replay. Returns its receipt, or `None` for a no-op.
@@ -16,17 +27,27 @@ impl Model {
         body: &TransactionBody,
         registry: &mut dyn ValidatorRegistry,
     ) -> Option<Receipt> {
-        body.check_form()
-            .ok()
-            .filter(|()| self.version >= 4 || body.get_preconditions().is_empty())?;
+        body.check_form().ok().filter(|()| {
+            self.version >= 4 || (body.get_preconditions().is_empty() && !body.uses_market())
+        })?;
         let payer = body.get_payer();
-        let balance = u128::from(self.accounts.get_record(payer.to_index())?.balance.0);
+        let scoped_key = body.get_scoped_key();
+        if scoped_key.is_some_and(|key| !self.is_scoped_key_valid(body.sender, key)) {
+            return None;
+        }
+        let paying_grant = scoped_key.filter(|_| payer == body.sender).map(|key| key.grant);
+        let budget = paying_grant.map_or(u64::MAX, |id| self.get_budget(id, BudgetKind::COINS));
+        let balance = u128::from(self.accounts.get_record(payer.to_index())?.balance.0.min(budget));
         let replay_bytes = self.measure_replay_entry(body)?;
         let new_bytes: u64 = body.iter_operations().map(measure_operation).sum();
         let new_bytes = new_bytes + measure_new_channels(body);
         let operation_count = body.get_group_operations().len() as u64;
         let group_bytes = 128 * (operation_count + body.get_cosigners().len() as u64);
-        let size_bytes = 1 + get_encoded_size(body) as u64 + 64 + group_bytes;
+        let size_bytes = 1
+            + get_encoded_size(body) as u64
+            + 64
+            + group_bytes
+            + body.iter_operations().map(measure_settlement).sum::<u64>();
         let unit_count = size_bytes.div_ceil(SPACE_UNIT_BYTES);
         let compute_fee = |Prices { space_unit, state_byte }, state_bytes: u64| {
             u128::from(unit_count) * u128::from(space_unit.0)
@@ -47,6 +68,8 @@ impl Model {
             return None;
         }
         let (mut created, mut group) = (Vec::new(), None);
+        let mut meter =
+            Meter { payer, paying_grant, max_fee, fee: full_fee, created_bytes: new_bytes };
         let result = if max_fee < full_fee {
             Err(FeeBelowPrice)
         } else if balance < full_fee {
@@ -59,20 +82,21 @@ impl Model {
             Err(failure)
         } else {
             self.debit_account(payer, full_fee).expect("the balance covers full_fee");
-            let result = self.apply_operations(body, &mut created, registry);
+            let result = self.apply_operations(body, &mut created, &mut meter, registry);
             self.totals.group_operation_count += operation_count * u64::from(needs_budget);
             group = (operation_count > 0).then(|| match result {
                 Ok(()) => GroupOutcome::Applied(created.clone()),
                 Err(_) => GroupOutcome::Failed { operation_index: created.len() as u8 },
             });
-            self.credit_account(payer, full_fee as u64);
-            result
+            result.inspect_err(|_| self.credit_account(payer, full_fee as u64))
         };
-        let fee = if result.is_ok() { full_fee } else { inclusion_fee.min(max_fee).min(balance) };
-        self.debit_account(payer, fee).expect("the balance covers fee");
+        let fee = if result.is_ok() { meter.fee } else { inclusion_fee.min(max_fee).min(balance) };
         if result.is_ok() {
-            self.totals.created_bytes += new_bytes;
+            self.totals.created_bytes += meter.created_bytes;
             self.advance_channels(body);
+        } else {
+            self.debit_account(payer, fee).expect("the balance covers fee");
+            self.debit_fee_budget(&meter, fee).expect("the budget covers fee");
         }
         self.burned += fee as u64;
         if fee >= inclusion_fee {
@@ -91,11 +115,40 @@ impl Model {
         })
     }
 
+    /// Debits the budgets of the scoped key of `body`, if it has one.
+    pub(super) fn charge_grant(
+        &mut self,
+        body: &TransactionBody,
+        meter: &Meter,
+    ) -> Result<(), Failure> {
+        self.debit_fee_budget(meter, meter.fee)?;
+        body.get_scoped_key().map_or(Ok(()), |key| self.use_grant(key.grant, &body.operation))
+    }
+
+    /// Takes the fee for the metered bytes that an operation has just added.
+    pub(super) fn charge_metered_bytes(&mut self, meter: &mut Meter) -> Result<(), Failure> {
+        if self.metered_bytes == 0 {
+            return Ok(());
+        }
+        let fee = u128::from(self.metered_bytes) * u128::from(self.prices.state_byte.0);
+        meter.fee += fee;
+        meter.created_bytes += self.metered_bytes;
+        require(meter.fee <= meter.max_fee, FeeBelowPrice)?;
+        self.debit_account(meter.payer, fee).or(Err(InsufficientFee))?;
+        self.debit_fee_budget(meter, fee)?;
+        require(self.state_bytes <= self.parameters.max_state_bytes, StateFull)?;
+        let block_bytes = self.totals.created_bytes + meter.created_bytes;
+        require(block_bytes <= self.parameters.max_block_bytes.into(), BlockLimitExceeded)
+    }
+
+    fn debit_fee_budget(&mut self, meter: &Meter, fee: u128) -> Result<(), Failure> {
+        meter.paying_grant.map_or(Ok(()), |id| self.debit_budget(id, BudgetKind::COINS, fee))
+    }
+
     /// Returns the bytes that the purchases of `body` pay for.
     fn measure_purchases(&self, body: &TransactionBody) -> u64 {
         let default_bytes = body.iter_operations().fold(10, |bytes, operation| match operation {
             Operation::CreateDrawWithRules { rules, .. } => measure_purchase(rules).max(bytes),
-            Operation::Market(_) => unreachable!("check_support has passed"),
             Operation::CreateAccount { .. }
             | Operation::Transfer { .. }
             | Operation::MintItem { .. }
@@ -117,15 +170,15 @@ impl Model {
             | Operation::RecoverAccount { .. }
             | Operation::CreateCollection(_)
             | Operation::MintEditions { .. }
-            | Operation::BuyTicketsWithTotal { .. } => bytes,
+            | Operation::BuyTicketsWithTotal { .. }
+            | Operation::Market(_) => bytes,
         });
         let masks = [0]
             .into_iter()
             .chain(body.get_group_operations().iter().map(|entry| entry.reference_mask));
         let sizes = body.iter_operations().zip(masks).filter_map(|(operation, mask)| {
             let index = operation.get_purchase()?.0.to_index();
-            let draw =
-                self.draws.get_record(index).filter(|_| mask == 0 && !self.draws.is_removed(index));
+            let draw = self.draws.get_live_record(index).filter(|_| mask % 2 == 0);
             Some(draw.map_or(default_bytes, |draw| measure_purchase(&draw.rules)))
         });
         if self.version < 4 { 0 } else { sizes.sum() }

@@ -4,10 +4,13 @@ use std::collections::HashMap;
 
 use dervanta_types::*;
 
+use super::fees::Meter;
 use super::model::{KeyHistory, Model};
 use super::operations::require;
+use super::references::replace_references;
 use super::royalties::is_royalty_bypassed;
 use super::sizes::measure_operation;
+use super::table::UndoLog;
 
 impl Model {
     /// Returns whether each account that signs `body` exists, with the key it had at `check_height`.
@@ -25,25 +28,20 @@ impl Model {
         &mut self,
         body: &TransactionBody,
         created: &mut Vec<Created>,
+        meter: &mut Meter,
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
         self.ordered_records.clear();
         self.previous_sequences.clear();
-        if body.get_group().is_none() {
+        if body.get_group().is_none() && !body.uses_market() {
             created.push(self.apply_operation(body, body.sender, &body.operation, registry)?);
             return Ok(());
         }
         let state_bytes = self.state_bytes;
-        self.accounts.begin_group();
-        self.items.begin_group();
-        self.collections.begin_group();
-        self.draws.begin_group();
+        self.iter_undo_logs().for_each(UndoLog::begin_savepoint);
         let mut old_histories = Vec::new();
-        let result = self.apply_group(body, created, &mut old_histories, registry);
-        self.accounts.end_group(result.is_ok());
-        self.items.end_group(result.is_ok());
-        self.collections.end_group(result.is_ok());
-        self.draws.end_group(result.is_ok());
+        let result = self.apply_group(body, created, &mut old_histories, meter, registry);
+        self.iter_undo_logs().for_each(|log| log.end_savepoint(result.is_ok()));
         if result.is_err() {
             self.state_bytes = state_bytes;
             self.key_histories.extend(old_histories.into_iter().rev());
@@ -61,8 +59,10 @@ impl Model {
         body: &TransactionBody,
         created: &mut Vec<Created>,
         old_histories: &mut Vec<(AccountId, KeyHistory)>,
+        meter: &mut Meter,
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
+        self.charge_grant(body, meter)?;
         let operation = body.operation.clone();
         let mut entries = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
         entries.extend_from_slice(body.get_group_operations());
@@ -79,7 +79,6 @@ impl Model {
             require(new_bytes == 0 || has_space, Failure::StateFull)?;
             let next_account = AccountId(self.accounts.get_records().len() as u32);
             match operation {
-                Operation::Market(_) => unreachable!("check_support has passed"),
                 Operation::CreateAccount { public_key, .. } => {
                     _ = accounts_by_key.insert(public_key, next_account)
                 }
@@ -108,10 +107,10 @@ impl Model {
                 | Operation::CreateCollection(_)
                 | Operation::MintEditions { .. }
                 | Operation::CreateDrawWithRules { .. }
-                | Operation::BuyTicketsWithTotal { .. } => {}
+                | Operation::BuyTicketsWithTotal { .. }
+                | Operation::Market(_) => {}
             }
             let key_holder = match operation {
-                Operation::Market(_) => unreachable!("check_support has passed"),
                 Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. } => Some(signer),
                 Operation::RecoverAccount { account, .. } => Some(account),
                 Operation::CreateAccount { .. }
@@ -133,69 +132,20 @@ impl Model {
                 | Operation::CreateCollection(_)
                 | Operation::MintEditions { .. }
                 | Operation::CreateDrawWithRules { .. }
-                | Operation::BuyTicketsWithTotal { .. } => None,
+                | Operation::BuyTicketsWithTotal { .. }
+                | Operation::Market(_) => None,
             };
             let copy_history = |id| (id, self.key_histories.get(&id).cloned().unwrap_or_default());
             old_histories.extend(key_holder.map(copy_history));
             self.record_trades(&mut trades, signer, &operation);
+            self.metered_bytes = 0;
             let result = self.apply_operation(body, signer, &operation, registry)?;
-            require(!is_royalty_bypassed(&trades, self.version), Failure::RoyaltyBypassed)?;
+            self.charge_metered_bytes(meter)?;
+            let is_bypassed = !body.get_group_operations().is_empty()
+                && is_royalty_bypassed(&trades, self.version);
+            require(!is_bypassed, Failure::RoyaltyBypassed)?;
             created.push(result);
         }
         Ok(())
-    }
-}
-
-/// The form check has verified the index and the kind of each reference.
-fn replace_references(operation: &mut Operation, mut reference_mask: u32, created: &[Created]) {
-    use Operation::*;
-
-    let mut resolve_id = |id: u64| {
-        let is_reference = reference_mask % 2 == 1;
-        reference_mask /= 2;
-        match is_reference.then(|| created[id as usize]) {
-            Some(Created::Account(account)) => account.0.into(),
-            Some(Created::Item(item) | Created::Items { first_item: item }) => item.0,
-            Some(Created::Draw(draw)) => draw.0,
-            Some(Created::Collection(collection)) => collection.0,
-            _ => id,
-        }
-    };
-    match operation {
-        Market(_) => unreachable!("check_support has passed"),
-        Transfer { recipient: account, .. } | RecoverAccount { account, .. } => {
-            account.0 = resolve_id(account.0.into()) as u32;
-        }
-        TransferItem { item: ItemId(id), recipient }
-        | MintEditions { collection: CollectionId(id), recipient, .. } => {
-            *id = resolve_id(*id);
-            recipient.0 = resolve_id(recipient.0.into()) as u32;
-        }
-        ListItem { item, .. }
-        | CancelListing { item }
-        | BuyItem { item, .. }
-        | BurnItem { item } => {
-            item.0 = resolve_id(item.0);
-        }
-        BuyTickets { draw, .. } | BuyTicketsWithTotal { draw, .. } | CancelDraw { draw } => {
-            draw.0 = resolve_id(draw.0);
-        }
-        CreateDraw(terms) | CreateDrawWithRules { terms, .. } => {
-            for prize in &mut terms.prizes {
-                if let Prize::Item(item) = prize {
-                    item.0 = resolve_id(item.0);
-                }
-            }
-        }
-        CreateAccount { .. }
-        | MintItem { .. }
-        | Bond(_)
-        | Exit { .. }
-        | Withdraw { .. }
-        | WithdrawIncome { .. }
-        | SubmitEvidence(_)
-        | ChangeKey { .. }
-        | SetRecoveryKey { .. }
-        | CreateCollection(_) => {}
     }
 }

@@ -38,6 +38,7 @@ impl Model {
                 replaced_keys.push((old_key, height.0, authority));
             }
         }
+        self.end_all_grants(id);
         self.edit_key_change(id).height = height;
         self.accounts.edit_record(id.to_index()).public_key = key;
         Ok(())

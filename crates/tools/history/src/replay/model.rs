@@ -6,11 +6,12 @@ use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::*;
 
+use super::market_records::MarketRecords;
 use super::record_list::RecordList;
 use super::sizes::{
-    count_prizes, measure_draw, measure_item, measure_purchase, measure_reservation,
+    LISTING_BYTES, count_prizes, measure_draw, measure_item, measure_purchase, measure_reservation,
 };
-use super::table::Table;
+use super::table::{Table, UndoLog};
 use super::time::Timeline;
 use super::winners::compute_winners;
 
@@ -31,19 +32,6 @@ pub struct BlockInput {
     pub batch_headers: Vec<LaneBatchHeader>,
 }
 
-/// A transaction that the model cannot execute.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the replay does not implement assets, prize tables, offers, listings with terms, fixed odds \
-     or scoped keys"
-)]
-pub struct UnsupportedTransaction;
-
-/// Fails unless the model implements every operation of `body`.
-pub fn check_support(body: &TransactionBody) -> Result<(), UnsupportedTransaction> {
-    if body.uses_market() { Err(UnsupportedTransaction) } else { Ok(()) }
-}
-
 /// The result of replaying one block.
 pub struct ReplayedBlock<'a> {
     /// Each transaction that was not a no-op, with its receipt, in execution order.
@@ -60,6 +48,8 @@ pub struct Model {
     pub collections: Table<Collection>,
     /// The draw table.
     pub draws: Table<Draw>,
+    /// The records of the market.
+    pub market: MarketRecords,
     /// The coins that are bonded or forfeited.
     pub bonds: BondTotals,
     /// The ticket list of each draw that is open or closed.
@@ -85,6 +75,8 @@ pub struct Model {
     pub(super) pooled: u64,
     /// Size of the live state.
     pub state_bytes: u64,
+    /// The part of `state_bytes` that the current operation has added and has yet to pay for.
+    pub(super) metered_bytes: u64,
     pub(super) congestion: u64,
     /// The prices of the next block.
     pub prices: Prices,
@@ -128,8 +120,10 @@ impl Model {
             state_bytes: ACCOUNT_STATE_BYTES * accounts.len() as u64 + item_bytes,
             accounts: Table::new(accounts),
             items: Table::new(items),
-            collections: Table::new(Vec::new().into()),
-            draws: Table::new(Vec::new().into()),
+            collections: Table::default(),
+            draws: Table::default(),
+            market: MarketRecords::default(),
+            metered_bytes: 0,
             bonds: header.state.get_summary().expect("genesis has version 2").ledger.bonds,
             ticket_lists: BTreeMap::new(),
             finished_draws: BTreeSet::new(),
@@ -153,6 +147,12 @@ impl Model {
         };
         model.update_prices();
         model
+    }
+
+    /// Returns the finished draws that are still in the state, oldest first.
+    pub fn iter_finished_draws(&self) -> impl Iterator<Item = (DrawId, &Draw)> {
+        (self.finished_draws.iter())
+            .filter_map(|&(_, id)| Some((id, self.draws.get_record(id.0 as usize)?)))
     }
 
     /// Returns the height of the last replayed block.
@@ -184,13 +184,8 @@ impl Model {
     /// Returns the sum of all balances, escrowed prizes, unsettled revenue and deposits, bonds and
     /// burned and pooled fees.
     pub fn compute_total_coins(&self) -> u128 {
-        let mut total = self.accounts.get_records().sum_values(|account| account.balance.0);
-        for id in self.ticket_lists.keys() {
-            let draw = &self.draws.get_records()[id.to_index()];
-            total += u128::from(draw.ticket_count) * u128::from(draw.terms.ticket_price.0);
-            total += sum_coin_prizes(&draw.terms, &draw.rules) + u128::from(draw.deposit.0);
-        }
-        total
+        self.accounts.get_records().sum_values(|account| account.balance.0)
+            + self.sum_held_amounts()[0]
             + u128::from(self.bonds.bonded.0)
             + u128::from(self.bonds.forfeited.0)
             + u128::from(self.burned)
@@ -205,10 +200,6 @@ impl Model {
 
     /// Executes the next block, whose `transactions` come with their batches' check heights.
     /// `registry` decides who may bond, exit and withdraw.
-    ///
-    /// # Panics
-    ///
-    /// Panics if [`check_support`] fails for a transaction.
     pub fn apply_block<'a>(
         &mut self,
         input: &BlockInput,
@@ -222,10 +213,8 @@ impl Model {
             &input.segments,
             &input.batch_headers,
         );
-        self.accounts.begin_block();
-        self.items.begin_block();
-        self.collections.begin_block();
-        self.draws.begin_block();
+        let closing_tables = self.list_closing_tables();
+        self.iter_undo_logs().for_each(UndoLog::begin_block);
         let height = self.get_height();
 
         if self.version < 4 && input.version >= 4 {
@@ -235,12 +224,13 @@ impl Model {
         self.randomness = input.randomness;
         self.remove_finished_draws();
         self.settle_closed_draws(&input.randomness);
+        self.settle_plays();
+        closing_tables.into_iter().for_each(|index| self.return_stock(index));
         if self.version < 4 {
             self.close_sold_out_draws();
         }
         let mut executions = Vec::new();
         for (check_height, body) in transactions {
-            check_support(body).unwrap_or_else(|error| panic!("block {height}: {error}"));
             let transaction_id = body.compute_id(&self.chain_id);
             if !self.receipts.contains_key(&transaction_id)
                 && self.has_current_signers(body, check_height)
@@ -254,6 +244,8 @@ impl Model {
         self.hash_ticket_lists();
         self.close_sold_out_draws();
         self.close_due_draws();
+        self.refund_expired_offers();
+        self.remove_expired_grants();
         let proposer_part = registry.split_reward(Amount(self.totals.reward)).0;
         self.pooled += self.totals.reward - proposer_part;
         self.credit_account(input.fee_recipient, proposer_part);
@@ -261,6 +253,12 @@ impl Model {
         self.state_bytes -= REPLAY_STATE_BYTES * self.counts_by_expiry.remove(&height).unwrap_or(0);
         self.update_prices();
         ReplayedBlock { executions }
+    }
+
+    pub(super) fn iter_undo_logs(&mut self) -> impl Iterator<Item = &mut dyn UndoLog> {
+        let tables: [&mut dyn UndoLog; 4] =
+            [&mut self.accounts, &mut self.items, &mut self.collections, &mut self.draws];
+        tables.into_iter().chain(self.market.list_undo_logs())
     }
 
     fn return_deposits(&mut self) {
@@ -303,12 +301,13 @@ impl Model {
         for id in self.ticket_lists.keys().copied().collect::<Vec<_>>() {
             let draw = &self.draws.get_records()[id.to_index()];
             let DrawStatus::Closed { closing_height } = draw.status else { continue };
-            let winners = compute_winners(
-                randomness,
-                id,
-                &self.ticket_lists[&id],
-                count_prizes(&draw.terms, &draw.rules),
-            );
+            let mut purchases = self.ticket_lists[&id].clone();
+            if draw.rules.contains(&DrawRule::FixedOdds) {
+                let ticket_count = draw.terms.ticket_cap - draw.ticket_count;
+                purchases.push(Purchase { buyer: draw.creator, ticket_count });
+            }
+            let prize_count = count_prizes(&draw.terms, &draw.rules);
+            let winners = compute_winners(randomness, id, &purchases, prize_count);
             self.finish_draw(id, DrawStatus::Settled { closing_height, winners });
         }
     }
@@ -325,10 +324,11 @@ impl Model {
             4.. => purchases.len() as u64 * measure_purchase(&rules),
         };
         let revenue = u64::from(ticket_count) * terms.ticket_price.0;
-        let mut remainder = revenue + deposit.0;
+        let (asset, mut remainder) = (find_draw_asset(&rules), revenue);
+        self.credit_account(creator, deposit.0);
         if let DrawStatus::Refunded { .. } = status {
             for Purchase { buyer, ticket_count } in purchases {
-                self.credit_account(buyer, u64::from(ticket_count) * terms.ticket_price.0);
+                self.credit_asset(buyer, asset, u64::from(ticket_count) * terms.ticket_price.0);
             }
             remainder -= revenue;
         }
@@ -339,7 +339,7 @@ impl Model {
             match *prize {
                 Prize::Coins(amount) => self.credit_account(recipient, amount.0),
                 Prize::Item(item) => self.move_item(item, creator, recipient),
-                Prize::Asset { .. } => unreachable!("check_support has passed"),
+                Prize::Asset { asset, amount } => self.credit_asset(recipient, asset, amount.0),
             }
         }
         let mut later_winners = winners.iter().skip(terms.prizes.len());
@@ -350,24 +350,49 @@ impl Model {
             let winners: Vec<_> = later_winners.by_ref().take(tier.winner_count as usize).collect();
             for winner in &winners {
                 let amount = tier.amount.0 + share as u64 / winners.len() as u64;
-                self.credit_account(winner.account, amount);
+                self.credit_asset(winner.account, asset, amount);
                 remainder -= amount;
             }
         }
-        self.credit_account(creator, remainder);
+        self.credit_asset(creator, asset, remainder);
         self.finished_draws.insert((height, id));
         self.finished_draw_bytes += measure_draw(&terms, &rules);
     }
 
     /// Gives the item `id`, which `holder` held last, to `recipient` and cancels its listing.
     pub(super) fn move_item(&mut self, id: ItemId, holder: AccountId, recipient: AccountId) {
-        let item = self.items.edit_record(id.to_index());
+        let resets_sequence = self.version < 4 && recipient != holder;
+        let item = self.remove_listing(id);
         item.owner = Owner::Account(recipient);
-        item.price = None;
-        if self.version < 4 && recipient != holder {
+        if resets_sequence {
             item.version.0 = 0;
         }
         self.replace_item_version(id);
+    }
+
+    /// Gives the item `id` to the draw or prize table `owner`.
+    pub(super) fn escrow_item(&mut self, id: ItemId, owner: Owner) {
+        self.remove_listing(id).owner = owner;
+        self.replace_item_version(id);
+    }
+
+    /// Returns the item `id` for modification, without its price or listing.
+    pub(super) fn remove_listing(&mut self, id: ItemId) -> &mut Item {
+        let item = self.items.edit_record(id.to_index());
+        item.price = None;
+        self.state_bytes -= item.listing.take().map_or(0, |_| LISTING_BYTES);
+        item
+    }
+
+    pub(super) fn add_metered_bytes(&mut self, size_bytes: u64) {
+        self.state_bytes += size_bytes;
+        self.metered_bytes += size_bytes;
+    }
+
+    pub(super) fn check_account(&self, id: AccountId) -> Result<(), Failure> {
+        (id.to_index() < self.accounts.get_records().len())
+            .then_some(())
+            .ok_or(Failure::UnknownAccount)
     }
 
     /// Cannot overflow, because genesis limits the total supply to `u64::MAX`.
@@ -389,14 +414,25 @@ impl Model {
     }
 }
 
-pub(super) fn sum_coin_prizes(terms: &DrawTerms, rules: &[DrawRule]) -> u128 {
-    let get_coins = |prize: &Prize| match prize {
-        Prize::Coins(amount) => u128::from(amount.0),
-        Prize::Item(_) | Prize::Asset { .. } => 0,
-    };
-    let get_tier_coins = |rule: &DrawRule| match rule {
-        DrawRule::PrizeTier(tier) => u128::from(tier.amount.0) * u128::from(tier.winner_count),
-        _ => 0,
-    };
-    terms.prizes.iter().map(get_coins).chain(rules.iter().map(get_tier_coins)).sum()
+/// Returns the asset of a draw's tickets and tiers.
+pub(super) fn find_draw_asset(rules: &[DrawRule]) -> AssetId {
+    let find_asset =
+        |rule: &DrawRule| if let DrawRule::Asset(id) = *rule { Some(id) } else { None };
+    rules.iter().find_map(find_asset).unwrap_or(AssetId::COIN)
+}
+
+/// Returns the asset, the amount and the number of winners of each prize that is not an item.
+pub(super) fn iter_prize_amounts(
+    terms: &DrawTerms,
+    rules: &[DrawRule],
+) -> impl Iterator<Item = (AssetId, Amount, u32)> {
+    let prizes = terms.prizes.iter().filter_map(|prize| match *prize {
+        Prize::Coins(amount) => Some((AssetId::COIN, amount, 1)),
+        Prize::Asset { asset, amount } => Some((asset, amount, 1)),
+        Prize::Item(_) => None,
+    });
+    prizes.chain(rules.iter().filter_map(|rule| match rule {
+        DrawRule::PrizeTier(tier) => Some((find_draw_asset(rules), tier.amount, tier.winner_count)),
+        _ => None,
+    }))
 }

@@ -1,6 +1,8 @@
-//! The operations. Each runs all of its checks before its first write.
+//! The operations. Unless it uses the market, each runs all of its checks before its first write.
 //!
 //! The model omits `CapacityExceeded`, since it cannot hold 2^32 - 1 records in memory.
+
+use std::collections::BTreeMap;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::is_weak_key;
@@ -8,7 +10,7 @@ use dervanta_types::Failure::*;
 use dervanta_types::*;
 
 use super::closing::{compute_cost, is_sold_out};
-use super::model::{Model, sum_coin_prizes};
+use super::model::{Model, find_draw_asset, iter_prize_amounts};
 use super::sizes::{
     measure_draw, measure_item, measure_operation, measure_purchase, measure_reservation,
 };
@@ -37,7 +39,9 @@ impl Model {
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<Created, Failure> {
         match *operation {
-            Operation::Market(_) => unreachable!("check_support has passed"),
+            Operation::Market(ref operation) => {
+                return self.apply_market_operation(body, sender, operation);
+            }
             Operation::CreateAccount { public_key, amount } => {
                 require(!is_weak_key(&public_key), WeakPublicKey)?;
                 self.debit_account(sender, amount.0.into())?;
@@ -45,7 +49,7 @@ impl Model {
                 return Ok(Created::Account(AccountId(index as u32)));
             }
             Operation::Transfer { recipient, amount } => {
-                self.accounts.get_record(recipient.to_index()).ok_or(UnknownAccount)?;
+                self.check_account(recipient)?;
                 self.debit_account(sender, amount.0.into())?;
                 self.credit_account(recipient, amount.0);
             }
@@ -55,12 +59,12 @@ impl Model {
             }
             Operation::TransferItem { item, recipient } => {
                 self.get_owned_item(sender, item)?;
-                self.accounts.get_record(recipient.to_index()).ok_or(UnknownAccount)?;
+                self.check_account(recipient)?;
                 self.trade_item(item, sender, recipient);
             }
             Operation::BurnItem { item } => {
                 self.state_bytes -= measure_item(&self.get_owned_item(sender, item)?.name);
-                *self.items.edit_record(item.to_index()) = Item::BURNED;
+                *self.remove_listing(item) = Item::BURNED;
                 self.items.remove_record(item.to_index());
             }
             Operation::ListItem { item, price } => {
@@ -68,26 +72,14 @@ impl Model {
                 self.set_price(body, item, Some(price))?;
             }
             Operation::CancelListing { item } => {
-                let is_listed = self.get_owned_item(sender, item)?.price.is_some();
+                let record = self.get_owned_item(sender, item)?;
+                let is_listed = record.price.is_some() || record.listing.is_some();
                 require(is_listed || body.max_fee.is_some(), ItemNotListed)?;
                 self.set_price(body, item, None)?;
             }
             Operation::BuyItem { item, price } => {
-                let record = self.items.get_record(item.to_index()).ok_or(UnknownItem)?;
-                require(record.owner != Owner::Burned, UnknownItem)?;
-                let (Owner::Account(seller), Some(asking_price)) = (record.owner, record.price)
-                else {
-                    return Err(ItemNotListed);
-                };
-                require(price == asking_price, PriceMismatch)?;
-                let collection = self.find_royalty_collection(record);
-                let royalty_ppm = collection.map_or(0, |collection| collection.terms.royalty_ppm);
-                let royalty = (u128::from(price.0) * u128::from(royalty_ppm) / 1_000_000) as u64;
-                let payee = collection.map_or(seller, |collection| collection.issuer);
-                self.debit_account(sender, price.0.into())?;
-                self.credit_account(payee, royalty);
-                self.credit_account(seller, price.0 - royalty);
-                self.trade_item(item, seller, sender);
+                self.get_live_item(item)?.price.ok_or(ItemNotListed)?;
+                self.buy_item(sender, item, AssetId::COIN, price)?;
             }
             Operation::ChangeKey { public_key } => {
                 self.set_key(sender, public_key, KeyAuthority::AccountKey)?
@@ -117,12 +109,13 @@ impl Model {
                     body,
                     draw,
                     Purchase { buyer: sender, ticket_count },
+                    AssetId::COIN,
                     None,
                 );
             }
             Operation::BuyTicketsWithTotal { draw, ticket_count, total } => {
                 let purchase = Purchase { buyer: sender, ticket_count };
-                return self.buy_tickets(body, draw, purchase, Some(total));
+                return self.buy_tickets(body, draw, purchase, AssetId::COIN, Some(total));
             }
             Operation::CancelDraw { draw } => self.cancel_draw(sender, draw)?,
             Operation::Bond(ref request) => {
@@ -155,7 +148,7 @@ impl Model {
     }
 
     /// Returns the collection of `item`, if its sale by its current owner pays a royalty.
-    pub(super) fn find_royalty_collection(&self, item: &Item) -> Option<&Collection> {
+    pub fn find_royalty_collection(&self, item: &Item) -> Option<&Collection> {
         let collection = &self.collections.get_records()[item.edition?.collection.to_index()];
         (collection.terms.royalty_ppm > 0 && item.owner != Owner::Account(collection.issuer))
             .then_some(collection)
@@ -168,32 +161,37 @@ impl Model {
         count: u32,
         recipient: AccountId,
     ) -> Result<Created, Failure> {
-        let collection = self.collections.get_record(id.to_index()).ok_or(UnknownCollection)?;
-        require(collection.issuer == sender, NotCollectionIssuer)?;
-        let remaining_count = collection.terms.supply_cap - collection.minted_count;
-        require(u64::from(count) <= remaining_count, SupplyCapExceeded)?;
-        self.accounts.get_record(recipient.to_index()).ok_or(UnknownAccount)?;
+        self.check_mint(sender, PrizeSource::Collection(id), count.into())?;
+        self.check_account(recipient)?;
         let first_item = ItemId(self.items.get_records().len() as u64);
         for _ in 0..count {
-            let collection = self.collections.edit_record(id.to_index());
-            let mut item = Item::new(sender, String::new());
-            item.owner = Owner::Account(recipient);
-            item.edition = Some(Edition { collection: id, serial: collection.minted_count });
-            collection.minted_count += 1;
-            self.items.push_record(item);
+            self.mint_edition(id, recipient);
         }
         Ok(Created::Items { first_item })
     }
 
-    fn get_owned_item(&self, sender: AccountId, id: ItemId) -> Result<&Item, Failure> {
-        let item = self.items.get_record(id.to_index()).ok_or(UnknownItem)?;
-        require(item.owner != Owner::Burned, UnknownItem)?;
+    pub(super) fn mint_edition(&mut self, id: CollectionId, recipient: AccountId) -> ItemId {
+        let collection = self.collections.edit_record(id.to_index());
+        let mut item = Item::new(collection.issuer, String::new());
+        item.owner = Owner::Account(recipient);
+        item.edition = Some(Edition { collection: id, serial: collection.minted_count });
+        collection.minted_count += 1;
+        ItemId(self.items.push_record(item))
+    }
+
+    pub(super) fn get_live_item(&self, id: ItemId) -> Result<&Item, Failure> {
+        let item = self.items.get_record(id.to_index());
+        item.filter(|item| item.owner != Owner::Burned).ok_or(UnknownItem)
+    }
+
+    pub(super) fn get_owned_item(&self, sender: AccountId, id: ItemId) -> Result<&Item, Failure> {
+        let item = self.get_live_item(id)?;
         require(item.owner == Owner::Account(sender), NotItemOwner)?;
         Ok(item)
     }
 
     /// Performs [`Self::move_item`] within a transaction.
-    fn trade_item(&mut self, id: ItemId, owner: AccountId, recipient: AccountId) {
+    pub(super) fn trade_item(&mut self, id: ItemId, owner: AccountId, recipient: AccountId) {
         let sequence = self.items.get_records()[id.to_index()].version.0;
         self.move_item(id, owner, recipient);
         if self.version == 3 && recipient != owner {
@@ -203,7 +201,7 @@ impl Model {
         }
     }
 
-    fn set_price(
+    pub(super) fn set_price(
         &mut self,
         body: &TransactionBody,
         id: ItemId,
@@ -211,10 +209,10 @@ impl Model {
     ) -> Result<(), Failure> {
         if self.version >= 4 {
             self.replace_item_version(id);
-            let item = self.items.edit_record(id.to_index());
-            item.price = price;
+            self.remove_listing(id).price = price;
             if price.is_some() {
-                item.version.0 = read_version(&body.compute_id(&self.chain_id).0);
+                self.items.edit_record(id.to_index()).version.0 =
+                    read_version(&body.compute_id(&self.chain_id).0);
             }
             return Ok(());
         }
@@ -258,7 +256,7 @@ impl Model {
         terms: &DrawTerms,
         rules: &[DrawRule],
     ) -> Result<Created, Failure> {
-        let timestamp_ms = self.get_timestamp_ms(self.get_height()).expect("the block has begun");
+        let timestamp_ms = self.timeline.get_current_times().timestamp_ms;
         require(terms.close_time_ms > timestamp_ms, CloseTimePassed)?;
         let mut prize_items = Vec::new();
         for prize in &terms.prizes {
@@ -266,7 +264,13 @@ impl Model {
                 self.get_owned_item(creator, item)?;
                 require(!prize_items.contains(&item), NotItemOwner)?;
                 prize_items.push(item);
+            } else if let Prize::Asset { asset, .. } = *prize {
+                self.get_asset(asset)?;
             }
+        }
+        for rule in rules {
+            let DrawRule::Asset(asset) = *rule else { continue };
+            self.get_asset(asset)?;
         }
         let reserved_bytes = if self.version < 4 { measure_reservation(terms, rules) } else { 0 };
         let state_bytes = self.state_bytes + measure_draw(terms, rules) + reserved_bytes;
@@ -277,7 +281,12 @@ impl Model {
         }
         let deposit =
             u128::from(reserved_bytes) * u128::from(self.get_byte_price(state_bytes, 0).0);
-        self.debit_account(creator, sum_coin_prizes(terms, rules) + deposit)?;
+        let mut escrows = BTreeMap::from([(AssetId::COIN, deposit)]);
+        for (asset, amount, count) in iter_prize_amounts(terms, rules) {
+            *escrows.entry(asset).or_default() += u128::from(amount.0) * u128::from(count);
+        }
+        escrows.into_iter().try_for_each(|(asset, sum)| self.debit_asset(creator, asset, sum))?;
+        self.add_holding(creator, find_draw_asset(rules));
         self.state_bytes += reserved_bytes;
         let id = DrawId(self.draws.push_record(Draw {
             creator,
@@ -293,19 +302,16 @@ impl Model {
             rules: rules.to_vec(),
         }));
         self.ticket_lists.insert(id, Vec::new());
-        for item in prize_items {
-            self.replace_item_version(item);
-            let item = self.items.edit_record(item.to_index());
-            (item.owner, item.price) = (Owner::Draw(id), None);
-        }
+        prize_items.into_iter().for_each(|item| self.escrow_item(item, Owner::Draw(id)));
         Ok(Created::Draw(id))
     }
 
-    fn buy_tickets(
+    pub(super) fn buy_tickets(
         &mut self,
         body: &TransactionBody,
         id: DrawId,
         purchase: Purchase,
+        asset: AssetId,
         total: Option<Amount>,
     ) -> Result<Created, Failure> {
         let draw = self.draws.get_record(id.to_index()).ok_or(UnknownDraw)?;
@@ -315,6 +321,7 @@ impl Model {
         require(!is_sold_out(draw), SoldOut)?;
         self.check_sale_period(draw)?;
         require(purchase.ticket_count <= remaining_count, SoldOut)?;
+        require(asset == find_draw_asset(&draw.rules), AssetMismatch)?;
         let cost = u128::from(draw.terms.ticket_price.0) * u128::from(purchase.ticket_count);
         require(total.is_none_or(|total| cost == total.0.into()), PriceMismatch)?;
         let lacks_signature = |rule: &DrawRule| matches!(*rule, DrawRule::AdmissionKey(key) if !body.has_cosigning_key(key));
@@ -330,7 +337,8 @@ impl Model {
         let excess_bytes =
             (self.state_bytes + new_bytes).saturating_sub(self.parameters.max_state_bytes);
         require(new_bytes == 0 || 8 * excess_bytes <= self.parameters.max_state_bytes, StateFull)?;
-        self.debit_account(purchase.buyer, cost)?;
+        self.debit_asset(purchase.buyer, asset, cost)?;
+        self.add_holding(purchase.buyer, asset);
         self.state_bytes += new_bytes;
 
         self.ticket_lists.entry(id).or_default().push(purchase);

@@ -14,10 +14,7 @@ impl Model {
             PreconditionKey::Channel(account, channel) => {
                 Ok(self.channels.get(&(account, channel)).copied().unwrap_or(0))
             }
-            PreconditionKey::Item(id) => {
-                let item = self.items.get_record(id.to_index()).ok_or(UnknownItem)?;
-                require(item.owner != Owner::Burned, UnknownItem).map(|()| item.version.0)
-            }
+            PreconditionKey::Item(id) => Ok(self.get_live_item(id)?.version.0),
             PreconditionKey::Recovery(id) => {
                 self.accounts.get_record(id.to_index()).ok_or(UnknownAccount)?;
                 Ok(self.key_histories.get(&id).map_or(0, |history| history.recovery_version))

@@ -6,11 +6,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_types::{Height, Record, hash_leaf_value};
 use rayon::prelude::*;
+use serde::Serialize;
 
 use super::record_list::RecordList;
 
 /// Number of blocks that a [`Table`] can look back.
 pub const MAX_UNDO_DEPTH: usize = 256;
+
+/// A part of the state that can undo the writes of a transaction.
+pub(super) trait UndoLog {
+    fn begin_block(&mut self);
+
+    fn begin_savepoint(&mut self);
+
+    /// Undoes the writes since [`Self::begin_savepoint`], unless the transaction `is_applied`.
+    fn end_savepoint(&mut self, is_applied: bool);
+}
 
 /// What one block overwrote.
 struct UndoEntry<R> {
@@ -24,14 +35,20 @@ pub struct Table<R> {
     height: Height,
     /// One entry for each recent block, the newest last.
     undo_log: VecDeque<UndoEntry<R>>,
-    /// What the group in progress overwrote.
+    /// What the transaction in progress overwrote.
     savepoint: Option<UndoEntry<R>>,
     changed_indices: BTreeSet<usize>,
     /// The height at which each removed record left the state. It stays in `records`.
     removal_heights: BTreeMap<usize, Height>,
 }
 
-impl<R: Record + Clone> Table<R> {
+impl<R: Clone + Send + Sync + 'static> Default for Table<R> {
+    fn default() -> Self {
+        Self::new(Vec::new().into())
+    }
+}
+
+impl<R: Clone> Table<R> {
     pub(super) fn new(records: RecordList<R>) -> Self {
         let (undo_log, changed_indices, removal_heights) = Default::default();
         Self {
@@ -52,6 +69,11 @@ impl<R: Record + Clone> Table<R> {
     /// Returns the current record at `index`.
     pub fn get_record(&self, index: usize) -> Option<&R> {
         (index < self.records.len()).then(|| &self.records[index])
+    }
+
+    /// Returns the current record at `index`, unless it has left the state.
+    pub fn get_live_record(&self, index: usize) -> Option<&R> {
+        self.get_record(index).filter(|_| !self.is_removed(index))
     }
 
     /// Returns the indices of all records that any block created or wrote.
@@ -77,7 +99,15 @@ impl<R: Record + Clone> Table<R> {
     /// Returns the Merkle root of the table after block `height`, which must be retained.
     pub fn compute_root_at(&self, height: Height) -> MerkleRoot
     where
-        R: Send + Sync,
+        R: Record + Send + Sync,
+    {
+        self.compute_grouped_root_at(height, R::RECORDS_PER_LEAF)
+    }
+
+    /// Performs [`Self::compute_root_at`] with leaves of `leaf_length` records.
+    pub(super) fn compute_grouped_root_at(&self, height: Height, leaf_length: usize) -> MerkleRoot
+    where
+        R: Serialize + Send + Sync,
     {
         let length = self.get_length_at(height);
         let is_removed = |index| self.removal_heights.get(&index).is_some_and(|at| *at <= height);
@@ -88,7 +118,7 @@ impl<R: Record + Clone> Table<R> {
             previous_records.entry(index).or_insert(record);
         }
         let hash_records = |start: usize| {
-            let indices = start..length.min(start + R::RECORDS_PER_LEAF);
+            let indices = start..length.min(start + leaf_length);
             let is_empty = indices.clone().all(is_removed);
             let mut changes = previous_records.range(indices.clone()).peekable();
             let records = indices.filter(|_| !is_empty).map(|index| {
@@ -99,7 +129,7 @@ impl<R: Record + Clone> Table<R> {
             });
             hash_leaf_value(&records.collect::<Vec<_>>()[..])
         };
-        let starts = (0..length).into_par_iter().step_by(R::RECORDS_PER_LEAF);
+        let starts = (0..length).into_par_iter().step_by(leaf_length);
         MerkleTree::from_leaves(starts.map(hash_records).collect::<Vec<_>>()).get_root()
     }
 
@@ -110,34 +140,9 @@ impl<R: Record + Clone> Table<R> {
     /// Marks the record at `index` as having left the state in the current block.
     pub(super) fn remove_record(&mut self, index: usize) {
         self.removal_heights.insert(index, self.height);
-    }
-
-    pub(super) fn begin_block(&mut self) {
-        if self.undo_log.len() == MAX_UNDO_DEPTH {
-            self.undo_log.pop_front();
+        if let Some(savepoint) = &mut self.savepoint {
+            savepoint.previous_records.entry(index).or_insert_with(|| self.records[index].clone());
         }
-        self.height = self.height.get_next();
-        let previous_length = self.records.len();
-        self.undo_log.push_back(UndoEntry { previous_length, previous_records: BTreeMap::new() });
-    }
-
-    pub(super) fn begin_group(&mut self) {
-        let previous_length = self.records.len();
-        self.savepoint = Some(UndoEntry { previous_length, previous_records: BTreeMap::new() });
-    }
-
-    /// Undoes the writes since [`Self::begin_group`], unless the group `is_applied`.
-    pub(super) fn end_group(&mut self, is_applied: bool) {
-        let Some(savepoint) = self.savepoint.take().filter(|_| !is_applied) else { return };
-        for (index, record) in savepoint.previous_records {
-            self.records[index] = record;
-            self.removal_heights.remove(&index);
-        }
-        let length = savepoint.previous_length;
-        self.records.truncate_records(length);
-        self.changed_indices.split_off(&length);
-        let entry = self.undo_log.back_mut().expect("begin_block precedes every group");
-        entry.previous_records.split_off(&length);
     }
 
     /// Appends `record` and returns its index.
@@ -171,5 +176,34 @@ impl<R: Record + Clone> Table<R> {
     fn iter_entries_after(&self, height: Height) -> impl Iterator<Item = &UndoEntry<R>> {
         assert!(self.is_retained(height), "height {height} is not retained at {}", self.height);
         self.undo_log.range(self.undo_log.len() - (self.height.0 - height.0) as usize..)
+    }
+}
+
+impl<R: Clone> UndoLog for Table<R> {
+    fn begin_block(&mut self) {
+        if self.undo_log.len() == MAX_UNDO_DEPTH {
+            self.undo_log.pop_front();
+        }
+        self.height = self.height.get_next();
+        let previous_length = self.records.len();
+        self.undo_log.push_back(UndoEntry { previous_length, previous_records: BTreeMap::new() });
+    }
+
+    fn begin_savepoint(&mut self) {
+        let previous_length = self.records.len();
+        self.savepoint = Some(UndoEntry { previous_length, previous_records: BTreeMap::new() });
+    }
+
+    fn end_savepoint(&mut self, is_applied: bool) {
+        let Some(savepoint) = self.savepoint.take().filter(|_| !is_applied) else { return };
+        for (index, record) in savepoint.previous_records {
+            self.records[index] = record;
+            self.removal_heights.remove(&index);
+        }
+        let length = savepoint.previous_length;
+        self.records.truncate_records(length);
+        self.changed_indices.split_off(&length);
+        let entry = self.undo_log.back_mut().expect("begin_block precedes every savepoint");
+        entry.previous_records.split_off(&length);
     }
 }

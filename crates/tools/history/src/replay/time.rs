@@ -40,6 +40,10 @@ impl Timeline {
         self.blocks.get(height.to_index()).copied()
     }
 
+    pub fn get_current_times(&self) -> BlockTimes {
+        self.blocks[self.blocks.len() - 1]
+    }
+
     /// Returns the jumps that are held after a next block with `version` and `timestamp_ms`.
     pub fn compute_jumps(
         &self,
@@ -50,7 +54,7 @@ impl Timeline {
         if version < 4 {
             return BTreeMap::new();
         }
-        let (height, parent) = (self.blocks.len() as u64, self.blocks[self.blocks.len() - 1]);
+        let (height, parent) = (self.blocks.len() as u64, self.get_current_times());
         let period_ms = parameters.evidence_period * parameters.round_interval_ms;
         let max_age_ms = period_ms - period_ms / 32;
         if timestamp_ms > parent.confirmed_time_ms + max_age_ms {
@@ -84,7 +88,7 @@ impl Timeline {
         segments: &[LaneSegment],
         batch_headers: &[LaneBatchHeader],
     ) {
-        let parent = self.blocks[self.blocks.len() - 1];
+        let parent = self.get_current_times();
         self.jumps_ms = self.compute_jumps(parameters, version, timestamp_ms);
         let confirmed_time_ms = timestamp_ms - self.jumps_ms.values().sum::<u64>();
         let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;

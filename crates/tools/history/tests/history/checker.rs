@@ -119,10 +119,16 @@ impl TestHistory {
     }
 
     fn record_state(&mut self, ledger: LedgerSummary) {
+        self.record_summary(ledger, None);
+    }
+
+    fn record_summary(&mut self, ledger: LedgerSummary, extension: Option<SummaryExtension>) {
         let (block_id, state_root) = (self.header.compute_id(), Hash::ZERO);
         let statement =
             StateStatement { height: Height(1), block_id, timestamp_ms: BLOCK_TIME_MS, state_root };
-        self.record_answer(Observation::State(statement, Box::new(ledger)));
+        let summary =
+            StateSummary { ledger, extension, ..self.chain.header.state.get_summary().unwrap() };
+        self.record_answer(Observation::State(statement, Box::new(summary)));
     }
 
     fn record_outcome(&mut self, salt: u64, outcome: SendOutcome) {
@@ -321,6 +327,11 @@ fn flags_wrong_records() {
     });
     assert_violations(&[RecordMismatch], |history| {
         history.record_state(history.chain.header.state.get_summary().unwrap().ledger)
+    });
+    assert_violations(&[RecordMismatch], |history| {
+        let ledger = history.chain.ledger.get_summary();
+        let extension = SummaryExtension::new(0, [(RootKind::HOLDINGS, ledger.accounts)]);
+        history.record_summary(ledger, Some(extension));
     });
     assert_violations(&[CoinsNotConserved], |history| {
         history.chain = TestChain::new(3, 1, 1001);

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, hash_bytes};
 use dervanta_history::fixture::{GENESIS_TIME_MS, TestChain, create_transfer};
-use dervanta_history::replay::{MAX_UNDO_DEPTH, Model, check_support, compute_winners};
+use dervanta_history::replay::{MAX_UNDO_DEPTH, Model, compute_winners};
 use dervanta_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -170,12 +170,4 @@ fn reads_records_at_retained_heights() {
     for height in [1, 2, 100, MAX_UNDO_DEPTH] {
         assert_eq!(chain.model.accounts.compute_root_at(Height(height as u64)), roots[height]);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: the replay refuses market transactions")]
-fn known_issue_replay_refuses_market_transactions() {
-    let operation = serde_json::from_str(r#"{"market": {"close_table": {"table": 3}}}"#).unwrap();
-    let body = TransactionBody { max_fee: Some(Amount(1000)), operation, ..create_transfer(0) };
-    check_support(&body).expect("known issue: the replay refuses market transactions");
 }

@@ -7,4 +7,6 @@ mod checker;
 mod closing;
 mod differential;
 mod differential_groups;
+mod differential_market;
+mod differential_trades;
 mod exchange_log;

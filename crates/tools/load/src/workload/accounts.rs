@@ -85,13 +85,18 @@ impl AccountPool {
         }
     }
 
+    /// Returns whether `account`, which is in the pool, can pay for a further request.
+    pub fn is_funded(&self, account: AccountId) -> bool {
+        let reserve = self.space_unit_price.saturating_mul(RESERVED_SPACE_UNIT_COUNT);
+        self.get_balance(account).saturating_sub(reserve) >= MIN_BALANCE
+    }
+
     pub fn find_created_seed(&self, account: AccountId) -> Option<[u8; 32]> {
         Some(self.created_accounts.get(&account)?.seed)
     }
 
     /// Returns a funded account. Genesis accounts with low IDs are the busiest.
     pub fn sample_account(&self, rng: &mut ChaCha8Rng) -> AccountId {
-        let reserve = self.space_unit_price.saturating_mul(RESERVED_SPACE_UNIT_COUNT);
         let mut account = AccountId(0);
         for _ in 0..MAX_SAMPLE_COUNT {
             account = match self.created_ids.choose(rng) {
@@ -101,7 +106,7 @@ impl AccountPool {
                     AccountId(self.shard.get_index_at_rank(rank as u32))
                 }
             };
-            if self.get_balance(account).saturating_sub(reserve) >= MIN_BALANCE {
+            if self.is_funded(account) {
                 break;
             }
         }

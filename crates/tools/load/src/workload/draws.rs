@@ -132,8 +132,15 @@ impl DrawPool {
         Some(self.open_draws.get(&id)?.0)
     }
 
-    pub fn get_ticket_price(&self, id: DrawId) -> Option<Amount> {
-        Some(self.open_draws.get(&id)?.1)
+    /// Performs [`Self::reserve_tickets`], and returns the draw, the ticket count and the total price.
+    pub fn reserve_total(
+        &mut self,
+        rng: &mut ChaCha8Rng,
+        now_ms: u64,
+    ) -> Option<(DrawId, u32, Amount)> {
+        let (id, ticket_count) = self.reserve_tickets(rng, now_ms)?.get_purchase()?;
+        let (_, ticket_price) = self.open_draws.get(&id)?;
+        Some((id, ticket_count, Amount(ticket_price.0 * u64::from(ticket_count))))
     }
 
     pub fn take_cancellation(&mut self) -> Option<Request> {

@@ -44,9 +44,7 @@ impl Workload {
     }
 
     fn sponsor_purchase(&mut self, now_ms: u64) -> Option<Request> {
-        let (draw, ticket_count) =
-            self.draws.reserve_tickets(&mut self.rng, now_ms)?.get_purchase()?;
-        let total = Amount(self.draws.get_ticket_price(draw)?.0 * u64::from(ticket_count));
+        let (draw, ticket_count, total) = self.draws.reserve_total(&mut self.rng, now_ms)?;
         let operation = Operation::BuyTicketsWithTotal { draw, ticket_count, total };
         Some(match self.players.take_player(&mut self.rng) {
             Some((player, ..)) => self.add_sponsor(Request::new(player, operation), None),
@@ -126,21 +124,25 @@ impl Workload {
         {
             return Request::new(issuer, create_mint(collection));
         }
-        let terms = CollectionTerms {
-            name: format!("Collection {}", self.rng.random::<u16>()),
-            supply_cap: SUPPLY_CAP,
-            metadata: Document {
-                uri: "urn:example:collection".into(),
-                hash: Hash(self.rng.random()),
-            },
-            royalty_ppm: self.rng.random_range(10_000..=200_000),
-        };
+        let terms = self.generate_collection(SUPPLY_CAP);
         let mint = GroupOperation {
             signer_index: 0,
             operation: create_mint(CollectionId(0)),
             reference_mask: 1,
         };
         self.add_sender(Operation::CreateCollection(terms.into())).with_group([], 0, [mint])
+    }
+
+    pub(super) fn generate_collection(&mut self, supply_cap: u64) -> CollectionTerms {
+        CollectionTerms {
+            name: format!("Collection {}", self.rng.random::<u16>()),
+            supply_cap,
+            metadata: Document {
+                uri: "urn:example:collection".into(),
+                hash: Hash(self.rng.random()),
+            },
+            royalty_ppm: self.rng.random_range(10_000..=200_000),
+        }
     }
 
     /// A draw that closes by time needs its whole cap, so it is nearly always refunded.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use dervanta_history::replay::Model;
-use dervanta_types::{AccountId, Amount, ItemId, Operation, Owner, Precondition, RecordVersion};
+use dervanta_types::*;
 use rand_chacha::ChaCha8Rng;
 
 use super::zipf::sample_zipf_rank;
@@ -11,6 +11,8 @@ use crate::{Keyring, Request};
 
 /// Maximum number of items that enter the pools at the start.
 const MAX_INITIAL_ITEM_COUNT: usize = 200_000;
+/// Number of the most recently traded items among which a search for one ends.
+const MAX_SEARCH_LENGTH: usize = 1000;
 
 /// An item that was removed from its pool for one request.
 #[derive(Clone, Copy)]
@@ -18,6 +20,10 @@ pub(super) struct ReservedItem {
     pub id: ItemId,
     pub owner: AccountId,
     pub price: Option<Amount>,
+    pub listing: Option<Listing>,
+    pub edition: Option<Edition>,
+    /// The royalty that a sale by `owner` pays.
+    pub royalty_ppm: u32,
     version: RecordVersion,
 }
 
@@ -37,8 +43,9 @@ impl ReservedItem {
 #[derive(Default)]
 pub(super) struct ItemPools {
     listed: Vec<ItemId>,
+    listed_with_terms: Vec<ItemId>,
     unlisted: Vec<ItemId>,
-    /// The items of both pools.
+    /// The items of all pools.
     members: HashMap<ItemId, ReservedItem>,
 }
 
@@ -69,7 +76,11 @@ impl ItemPools {
             return;
         };
         if keyring.has_account(model, item.owner) && self.members.insert(item.id, item).is_none() {
-            if item.price.is_some() { &mut self.listed } else { &mut self.unlisted }.push(item.id);
+            match (item.price, item.listing) {
+                (Some(_), _) => self.listed.push(item.id),
+                (_, Some(_)) => self.listed_with_terms.push(item.id),
+                (None, None) => self.unlisted.push(item.id),
+            }
         }
     }
 
@@ -80,6 +91,24 @@ impl ItemPools {
     pub fn take_unlisted(&mut self, rng: &mut ChaCha8Rng) -> Option<ReservedItem> {
         take_item(&mut self.unlisted, &mut self.members, rng)
     }
+
+    pub fn take_listed_with_terms(&mut self, rng: &mut ChaCha8Rng) -> Option<ReservedItem> {
+        take_item(&mut self.listed_with_terms, &mut self.members, rng)
+    }
+
+    pub fn take_unlisted_if(
+        &mut self,
+        predicate: impl Fn(&ReservedItem) -> bool,
+    ) -> Option<ReservedItem> {
+        let mut candidates = self.unlisted.iter().enumerate().rev().take(MAX_SEARCH_LENGTH);
+        let (index, _) = candidates.find(|(_, id)| self.members.get(id).is_some_and(&predicate))?;
+        self.members.remove(&self.unlisted.swap_remove(index))
+    }
+
+    /// Returns an unlisted item, and leaves it in the pool.
+    pub fn sample_unlisted(&self, rng: &mut ChaCha8Rng) -> Option<ReservedItem> {
+        self.members.get(&self.unlisted[sample_index(&self.unlisted, rng)?]).copied()
+    }
 }
 
 fn take_item(
@@ -87,14 +116,21 @@ fn take_item(
     members: &mut HashMap<ItemId, ReservedItem>,
     rng: &mut ChaCha8Rng,
 ) -> Option<ReservedItem> {
-    let last_index = pool.len().checked_sub(1)?;
-    let id = pool.swap_remove(last_index - sample_zipf_rank(rng, pool.len()));
-    members.remove(&id)
+    let index = sample_index(pool, rng)?;
+    members.remove(&pool.swap_remove(index))
+}
+
+fn sample_index(pool: &[ItemId], rng: &mut ChaCha8Rng) -> Option<usize> {
+    Some(pool.len().checked_sub(1)? - sample_zipf_rank(rng, pool.len()))
 }
 
 /// Returns `None` for an item in escrow.
 fn read_item(model: &Model, id: ItemId) -> Option<ReservedItem> {
     let item = model.items.get_record(id.to_index())?;
     let Owner::Account(owner) = item.owner else { return None };
-    Some(ReservedItem { id, owner, price: item.price, version: item.version })
+    let Item { price, edition, version, .. } = *item;
+    let listing = item.listing.as_deref().copied();
+    let royalty_ppm =
+        model.find_royalty_collection(item).map_or(0, |entry| entry.terms.royalty_ppm);
+    Some(ReservedItem { id, owner, price, listing, edition, royalty_ppm, version })
 }

@@ -9,6 +9,7 @@ mod accounts;
 mod draws;
 mod extended;
 mod items;
+mod market;
 mod players;
 mod zipf;
 
@@ -17,8 +18,8 @@ use std::sync::Arc;
 
 use dervanta_history::replay::{Model, ReplayedBlock};
 use dervanta_types::{
-    AccountId, Amount, CollectionId, Cosigner, Created, DrawTerms, Operation, Outcome, Parameters,
-    Precondition, Prize,
+    AccountId, Amount, AssetId, CollectionId, Cosigner, Created, DrawTerms, Operation, Outcome,
+    Parameters, Precondition, Prize,
 };
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha8Rng;
 use self::accounts::AccountPool;
 use self::draws::{DrawKind, DrawPool};
 use self::items::ItemPools;
+use self::market::MarketPools;
 use self::players::PlayerPool;
 use crate::{Keyring, Request};
 
@@ -38,7 +40,9 @@ const MAX_AMOUNT: u64 = 100;
 const MAX_SETUP_ITEM_COUNT: usize = 5000;
 /// Number of draws in the setup, besides those that scale with the rate.
 const MIN_SETUP_DRAW_COUNT: usize = 12;
-/// Share of the requests of the extended mix that the default mix does not have.
+/// Share of the requests of the extended mix that use the market.
+const MARKET_SHARE: f64 = 0.25;
+/// Share of its other requests that the default mix does not have.
 const EXTENDED_SHARE: f64 = 0.4;
 
 /// The kinds of transactions that a workload generates.
@@ -47,7 +51,7 @@ pub enum Mix {
     /// Plain purchases, trades and transfers
     #[default]
     Default,
-    /// Also groups, sponsors, key changes, collections and draw rules
+    /// Also groups, sponsors, key changes, collections, draw rules and the market
     Extended,
 }
 
@@ -58,6 +62,9 @@ pub struct Workload {
     accounts: AccountPool,
     items: ItemPools,
     draws: DrawPool,
+    /// The draws whose tickets are not priced in coins.
+    asset_draws: DrawPool,
+    market: MarketPools,
     mix: Mix,
     players: PlayerPool,
     /// Each with its issuer.
@@ -74,6 +81,8 @@ impl Workload {
             accounts: AccountPool::new(&keyring, model),
             items: ItemPools::new(&keyring, model),
             draws: DrawPool::new(parameters.round_interval_ms),
+            asset_draws: DrawPool::new(parameters.round_interval_ms),
+            market: MarketPools::default(),
             mix: Mix::Default,
             players: PlayerPool::default(),
             collections: Vec::new(),
@@ -102,6 +111,7 @@ impl Workload {
         for _ in self.items.get_unlisted_count()..item_count {
             requests.push(self.mint_item());
         }
+        requests.extend((self.mix == Mix::Extended).then(|| self.create_studio()));
         requests
     }
 
@@ -109,6 +119,12 @@ impl Workload {
     pub fn generate_request(&mut self, now_ms: u64) -> Request {
         if let Some(operation) = self.competing_purchase.take() {
             return self.add_sender(operation);
+        }
+        if self.mix == Mix::Extended
+            && self.rng.random_bool(MARKET_SHARE)
+            && let Some(request) = self.generate_market_request(now_ms)
+        {
+            return request;
         }
         if self.mix == Mix::Extended
             && self.rng.random_bool(EXTENDED_SHARE)
@@ -140,12 +156,17 @@ impl Workload {
             if let Outcome::Applied(Created::Draw(draw)) = receipt.outcome
                 && self.keyring.has_account(model, body.sender)
             {
-                self.draws.add_draw(model, draw);
+                let is_in_coins =
+                    model.draws.get_records()[draw.to_index()].get_asset() == AssetId::COIN;
+                if is_in_coins { &mut self.draws } else { &mut self.asset_draws }
+                    .add_draw(model, draw);
             }
         }
         self.draws.remove_closed_draws(model);
         if self.mix == Mix::Extended {
+            self.asset_draws.remove_closed_draws(model);
             self.observe_extended_requests(model, block);
+            self.observe_market_requests(model, block);
         }
     }
 
@@ -157,7 +178,8 @@ impl Workload {
 
     /// Returns the close time of the open draw whose tickets `operation` buys.
     pub fn find_close_time_ms(&self, operation: &Operation) -> Option<u64> {
-        self.draws.get_close_time_ms(operation.get_purchase()?.0)
+        let (draw, _) = operation.get_purchase()?;
+        self.draws.get_close_time_ms(draw).or_else(|| self.asset_draws.get_close_time_ms(draw))
     }
 
     /// Returns the seed of the signing key of `signer`, which is from the last generated requests.

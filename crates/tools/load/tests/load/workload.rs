@@ -45,13 +45,14 @@ impl Simulation {
     fn create_body(
         &mut self,
         shard_index: usize,
-        Request { sender, operation, group, preconditions }: Request,
+        Request { sender, operation, group, preconditions, scoped_key }: Request,
     ) -> TransactionBody {
         self.next_salt += 1;
         let expiry = Height(self.chain.model.get_height().0 + 50);
         let mut body =
             TransactionBody::new(sender, expiry, self.next_salt, Amount(10_000), operation);
         body.extensions.extend(group.map(TransactionExtension::Group));
+        body.extensions.extend(scoped_key.map(|key| TransactionExtension::ScopedKey(key.into())));
         for (index, keyring) in self.keyrings.iter().enumerate() {
             assert_eq!(
                 keyring.find_seed(&self.chain.model, body.get_payer()).is_some(),
@@ -245,7 +246,7 @@ fn covers_groups_keys_royalties_tiers_and_refunds_in_the_extended_mix() {
     let applied = executions.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Applied(_)));
     let operations = || applied.clone().flat_map(|(body, _)| body.iter_operations());
     // All but the four of validators, and `BurnItem`.
-    assert_eq!(operations().map(discriminant).collect::<HashSet<_>>().len(), 17);
+    assert_eq!(operations().map(discriminant).collect::<HashSet<_>>().len(), 18);
     let sponsored = applied.clone().filter(|(body, _)| body.get_payer() != body.sender);
     assert!(sponsored.count() > executions.len() / 10);
 
@@ -255,4 +256,44 @@ fn covers_groups_keys_royalties_tiers_and_refunds_in_the_extended_mix() {
     let draws = || model.draws.get_records().iter().filter(|draw| draw.sum_revenue_shares().0 > 0);
     assert!(draws().any(|draw| matches!(draw.status, DrawStatus::Settled { .. })));
     assert!(draws().any(|draw| matches!(draw.status, DrawStatus::Refunded { .. })));
+}
+
+#[test]
+fn covers_the_market_in_the_extended_mix() {
+    let mut simulation =
+        Simulation { mix: Mix::Extended, ..Simulation::with_shards(1000, 1000, 2) };
+    // The second run starts from the grants and listings of the first.
+    for (seed, pause) in [(9, 0..0), (11, 5..9)] {
+        let mut executions = simulation.run_load(seed, 300, 16, pause);
+        let total_count = executions.len();
+        executions.retain(|(body, _)| body.uses_market());
+        assert!(executions.len() > total_count / 6, "{} of {total_count}", executions.len());
+        let success_rate = get_success_rate(&executions);
+        println!("{} of {total_count} requests, success rate {success_rate:.4}", executions.len());
+        assert!(success_rate > 0.95, "success rate {success_rate}");
+        executions.retain(|(_, outcome)| matches!(outcome, Outcome::Applied(_)));
+        let operations =
+            executions.iter().filter_map(|(body, _)| body.operation.get_market_operation());
+        assert_eq!(operations.map(discriminant).collect::<HashSet<_>>().len(), 16);
+        assert!(executions.iter().any(|(body, _)| body.get_scoped_key().is_some()));
+    }
+
+    let model = &simulation.chain.model;
+    let tables = model.market.tables.get_records().iter();
+    let played_tables =
+        tables.filter(|table| table.settled_count > 0 && table.status == TableStatus::Closed);
+    assert_eq!(
+        played_tables.map(|table| discriminant(&table.terms.kind)).collect::<HashSet<_>>().len(),
+        2
+    );
+    let draws = || {
+        model
+            .draws
+            .get_records()
+            .iter()
+            .filter(|draw| draw.get_asset() != AssetId::COIN && draw.ticket_count > 0)
+    };
+    assert!(draws().any(|draw| matches!(draw.status, DrawStatus::Refunded { .. })));
+    assert!(draws().any(|draw| matches!(draw.status, DrawStatus::Settled { .. })
+        && draw.rules.contains(&DrawRule::FixedOdds)));
 }
