@@ -174,9 +174,10 @@ install_server_package() (
   fi
 )
 
-# Installs the programs against which the files in deploy/ and the metrics are tested.
+# Installs the programs against which clock steps, the files in deploy/ and the metrics are tested.
 install_deployment_tools() {
   has_command curl || install_system_tools
+  has_command faketime || install_packages faketime libfaketime libfaketime libfaketime
   install_server_package nginx nginx
   install_server_package haproxy haproxy
   has_command promtool && return

@@ -74,6 +74,12 @@ impl Devnet {
     /// Starts every genesis validator that is down, waits until all are synced and either vote or
     /// have left the set, and then writes `devnet.json`.
     pub async fn start_nodes(&mut self) -> Result<()> {
+        self.start_processes().await?;
+        self.write_manifest()
+    }
+
+    /// Performs [`Self::start_nodes`] without writing the manifest, whose presence signals readiness.
+    pub(crate) async fn start_processes(&mut self) -> Result<()> {
         self.reap_nodes();
         let node_count = self.directory.configuration.get_node_count();
         eprintln!("Starting {node_count} nodes");
@@ -84,8 +90,7 @@ impl Devnet {
                 tokio::task::yield_now().await;
             }
         }
-        self.wait_for_nodes(Vec::from_iter(0..node_count), self.startup_timeout, true).await?;
-        self.write_manifest()
+        self.wait_for_nodes(Vec::from_iter(0..node_count), self.startup_timeout, true).await
     }
 
     /// Returns the current description of the devnet.

@@ -27,13 +27,14 @@ async fn supervise_devnet(options: &DevnetOptions, slot: &mut Option<Devnet>) ->
     let listener = bind_site(options.explorer_port, devnet.get_base_port()).await?;
     let site_url = format!("http://{}", listener.local_addr()?);
     devnet.set_explorer_url(site_url.clone());
-    devnet.start_nodes().await?;
+    devnet.start_processes().await?;
     if let Some(behaviours) = &options.behaviours {
         options
             .byzantine_nodes
             .iter()
             .try_for_each(|&index| devnet.set_behaviours(index, behaviours))?;
     }
+    devnet.write_manifest()?;
     let manifest = devnet.get_manifest().clone();
     println!("Devnet is ready");
     println!("  Nodes     {}", manifest.nodes.len());

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use dervanta_client::create_http_client_builder;
+use dervanta_devnet::testing::poll_until_some;
 use parking_lot::Mutex;
 use reqwest::{Method, Response, Url};
 use serde_json::{Value, json};
@@ -138,7 +139,13 @@ impl CheckedClient {
         body: Option<&Value>,
         expected_status: u16,
     ) -> Value {
-        let (status, value) = self.fetch_json(url, body).await;
+        // An index follows the chain asynchronously, so its lag is no final answer.
+        let (status, value) = poll_until_some(url, async || {
+            let (status, value) = self.fetch_json(url, body).await;
+            let is_lagging = expected_status != 503 && value["code"] == "height_not_reached";
+            (!is_lagging).then_some((status, value))
+        })
+        .await;
         assert_eq!(status, expected_status, "{url} returned {value}");
         value
     }

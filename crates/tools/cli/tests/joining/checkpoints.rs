@@ -63,7 +63,11 @@ impl EarlyHistory {
             "draw create Raffle --ticket-price 1 --ticket-cap 1 --duration 1h --prize coins:5",
         )?;
         let result = run_command("draw buy 0")?;
-        let draw_proof = serde_json::from_value(run_command("draw export 0")?).unwrap();
+        let draw_proof: DrawProof = serde_json::from_value(run_command("draw export 0")?).unwrap();
+        // An export omits the certification once the genesis keys have expired.
+        if draw_proof.anchor.as_ref().is_none_or(|anchor| anchor.certification.is_none()) {
+            return Err(r#"{"code":"checkpoint_required"}"#.into());
+        }
         let (id, expiry) = (
             result["id"].as_str().unwrap().parse().unwrap(),
             result["expiry"].as_u64().map(Height),

@@ -74,10 +74,15 @@ async fn accepted_purchase_counts_after_a_quorum_was_paused_across_the_close() {
 
 /// Returns a node executable whose wall clock has the offset in the file `offset_path`.
 fn write_faketime_wrapper(offset_path: &Path) -> PathBuf {
-    let library_path = std::env::var("DERVANTA_LIBFAKETIME")
-        .expect("DERVANTA_LIBFAKETIME is the path of libfaketimeMT.so.1");
+    let output = std::process::Command::new("faketime")
+        .args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"])
+        .output()
+        .expect("`./dev setup` installs faketime");
+    let library_path = String::from_utf8(output.stdout).unwrap();
+    // The dynamic linker expands `$LIB` in this path, so the shell must not.
+    let library_path = library_path.trim();
     let script = format!(
-        "#!/bin/sh\nexec env LD_PRELOAD={library_path:?} FAKETIME_TIMESTAMP_FILE={offset_path:?} \
+        "#!/bin/sh\nexec env LD_PRELOAD='{library_path}' FAKETIME_TIMESTAMP_FILE={offset_path:?} \
          FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1 {EXECUTABLE:?} \"$@\"\n"
     );
     let path = offset_path.with_file_name("node");
@@ -87,7 +92,7 @@ fn write_faketime_wrapper(offset_path: &Path) -> PathBuf {
 }
 
 #[tokio::test]
-#[ignore = "needs DERVANTA_LIBFAKETIME"]
+#[cfg_attr(not(target_os = "linux"), ignore = "needs LD_PRELOAD")]
 async fn corrected_step_of_all_clocks_closes_no_draw_and_needs_no_restart() {
     let directory = tempfile::tempdir().unwrap();
     let offset_path = directory.path().join("offset");
