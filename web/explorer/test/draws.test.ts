@@ -3,9 +3,19 @@
 import { createHash } from 'node:crypto';
 
 import { type GroupStep, MAX_GROUP_LENGTH, verifyPlayerProof } from '@dervanta/sdk';
+import type { Route } from 'playwright-core';
 import { expect, test } from 'vitest';
 
-import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import { setUpBefore } from '../../sdk/test/support/timeliness.js';
+import {
+  ACTION_TIMEOUT_MS,
+  DESKTOP,
+  expectText,
+  modifyResponse,
+  PHONE,
+  registerSite,
+  Visitor,
+} from './support/browser.js';
 import {
   applyOperations,
   connectClient,
@@ -25,10 +35,19 @@ import {
 
 const MARKUP_URI = 'javascript:alert(1)//<img src=x>\u202e';
 const RULES_TEXT = 'Adults only.';
-/** Covers the creation of a draw, the first load of its page and one purchase. */
-const SHORT_DRAW_DURATION_MS = 20_000;
+/** Covers the creation of a player and a draw, the first load of its page and one purchase. */
+const SHORT_DRAW_DURATION_MS = 25_000;
 
 const site = registerSite();
+
+/** Answers a request for a ticket proof with only its first `leafCount` leaves. */
+function truncateLeaves(route: Route, leafCount: number): Promise<void> {
+  return modifyResponse(route, (text) => {
+    const json = JSON.parse(text) as { proof: { leaves: unknown[] } };
+    json.proof.leaves.length = leafCount;
+    return JSON.stringify(json);
+  });
+}
 
 test.each([DESKTOP, PHONE])(
   'a draw with rules is created, shown and limited on a $name',
@@ -67,7 +86,9 @@ test.each([DESKTOP, PHONE])(
     await confirmTransaction(player, 'Create the draw');
     const client = await connectClient(site.devnet);
     await expect
-      .poll(async () => (await client.getAccount(account)).value.balance)
+      .poll(async () => (await client.getAccount(account)).value.balance, {
+        timeout: ACTION_TIMEOUT_MS,
+      })
       .toBe(100_000n - BigInt(total.replace(',', '')));
 
     await player.expectSection(
@@ -150,12 +171,13 @@ test('a winner and a loser see their results despite omitted leaves, and the pro
     account: loser.account,
     result: 'lost',
   });
-  await loser.page.route('**/ticket-proof?*', async (route) => {
-    const response = await route.fetch();
-    const body = (await response.text()).replace(/"leaves":\[.*\]/s, '"leaves":[]');
-    expect(body).toContain('"leaves":[]');
-    await route.fulfill({ response, body });
-  });
+  await loser.page.route('**/ticket-proof?*', (route) =>
+    modifyResponse(route, (text) => {
+      const body = text.replace(/"leaves":\[.*\]/s, '"leaves":[]');
+      expect(body).toContain('"leaves":[]');
+      return body;
+    }),
+  );
   await loser.page.reload();
   await loser.expectSection('Your tickets', 'Verified You did not win');
   await loser.page.goto('/proof');
@@ -181,10 +203,7 @@ test('a winner and a loser see their results despite omitted leaves, and the pro
   await winner.checkPage('player-proof');
 
   // Every node omits the winning ticket.
-  await winner.page.route('**/ticket-proof?*', async (route) => {
-    const json = (await (await route.fetch()).json()) as { proof: object };
-    await route.fulfill({ json: { ...json, proof: { ...json.proof, leaves: [] } } });
-  });
+  await winner.page.route('**/ticket-proof?*', (route) => truncateLeaves(route, 0));
   await winner.page.goto(`/draw/${index}`);
   await winner.expectSection('Your tickets', 'Verification failed', 'omits a winning ticket');
 });
@@ -212,15 +231,17 @@ test('a ticket count names the first block of a pruned index', async () => {
 });
 
 test('a draw below its minimum shows the refund', async () => {
-  const player = await createPlayer(site, PHONE);
-  const closeTimeMs = BigInt(Date.now() + SHORT_DRAW_DURATION_MS);
-  const { index } = await createRecord(
-    site.devnet,
-    0,
-    defineDraw({ closeTimeMs, rules: [{ type: 'min_ticket_count', ticketCount: 5 }] }),
-  );
-  await player.page.goto(`/draw/${index}`);
-  await executeForm(player, 'Buy 3 tickets', 'Buy tickets', { 'Number of tickets': 3 });
+  const player = await setUpBefore(SHORT_DRAW_DURATION_MS, async (closeTimeMs) => {
+    const player = await createPlayer(site, PHONE);
+    const { index } = await createRecord(
+      site.devnet,
+      0,
+      defineDraw({ closeTimeMs, rules: [{ type: 'min_ticket_count', ticketCount: 5 }] }),
+    );
+    await player.page.goto(`/draw/${index}`);
+    await executeForm(player, 'Buy 3 tickets', 'Buy tickets', { 'Number of tickets': 3 });
+    return player;
+  });
   await player.expectSection('Your tickets', 'Verified You got a refund', '30 coins');
   await player.checkPage('draw-refunded');
   await player.page.goto('/wallet?list=tickets');
@@ -390,11 +411,7 @@ test('a loss in a ticket list of several pages does not claim that omitted ticke
     [1, /Ticket 0 The account may have further tickets/],
     [0, /Ticket 0 Ticket 10,017 Anybody can/],
   ] as const) {
-    await visitor.page.route('**/ticket-proof?*', async (route) => {
-      const json = (await (await route.fetch()).json()) as { proof: { leaves: unknown[] } };
-      json.proof.leaves.length = leafCount;
-      await route.fulfill({ json });
-    });
+    await visitor.page.route('**/ticket-proof?*', (route) => truncateLeaves(route, leafCount));
     await visitor.page.reload();
     await visitor.expectSection('Tickets of account 1', 'did not win', expected);
   }

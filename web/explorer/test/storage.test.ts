@@ -25,6 +25,15 @@ import {
   getAddress,
 } from './support/player.js';
 
+/** Chromium lists short-lived utility processes too, which may have exited. */
+function signalProcess(id: number, signal: string): void {
+  try {
+    process.kill(id, signal);
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code !== 'ESRCH') throw error;
+  }
+}
+
 const site = registerSite();
 
 test('a key change is sent only after strict commits of its key and its transaction', async () => {
@@ -310,7 +319,7 @@ test('a pending payment survives a killed browser, shows while no node answers, 
   ]);
   const closed = page.context().waitForEvent('close');
   for (const signal of ['SIGSTOP', 'SIGKILL'])
-    for (const { id } of processInfo.toReversed()) process.kill(id, signal);
+    for (const { id } of processInfo.toReversed()) signalProcess(id, signal);
   await closed;
 
   page = await openWallet('**/v1/**');

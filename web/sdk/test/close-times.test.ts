@@ -4,8 +4,10 @@ import { expect, test } from 'vitest';
 import { CloseTimes } from '../src/transaction/close-times.js';
 import { describeDraw, startFixture } from './support/fixture.js';
 import { startProxy } from './support/proxy.js';
+import { repeatAfterPause, setUpBefore } from './support/timeliness.js';
 
-const { client, nodeUrl, seller, buyer, connectClient, createRecord } = await startFixture();
+const { devnet, client, nodeUrl, seller, buyer, connectClient, createRecord } =
+  await startFixture();
 const PURCHASE = { type: 'buy_tickets', draw: 1, ticketCount: 1, total: 10n } as const;
 
 test.each([
@@ -28,8 +30,8 @@ test.each([
   },
 );
 
-test('a timely purchase applies, and one that misses the close expires within a few blocks', async () => {
-  const closeTimeMs = BigInt((await client.getChainTimeMs()) + 10_000);
+/** Returns a draw, and the expiry of a purchase that no node has received before `closeTimeMs`. */
+async function missDraw(closeTimeMs: bigint) {
   const draw = await createRecord(seller, { ...describeDraw(5), closeTimeMs });
   const purchase = { ...PURCHASE, draw };
   expect((await client.executeOperation(buyer, purchase)).status).toBe('applied');
@@ -43,13 +45,22 @@ test('a timely purchase applies, and one that misses the close expires within a 
     () => new Response('', { status: 502 }),
   );
   const isolatedClient = await connectClient({ endpoints: [proxyUrl] });
-  const { transaction } = await isolatedClient.executeOperation(buyer, purchase, {
+  const { transaction, status } = await isolatedClient.executeOperation(buyer, purchase, {
     timeoutMs: 1000,
   });
-  // At most 20 rounds until the close, 2 of tolerance, 20 of grace and 6 of margin, instead of 120.
-  expect(transaction.body.expiry).toBeLessThanOrEqual(isolatedClient.highestHeight + 48);
-  const { statusHeight } = (await client.waitForDraw(draw)).value;
-  expect(transaction.body.expiry).toBeGreaterThan(statusHeight);
+  expect(status).toBe('unknown');
+  return { draw, expiry: transaction.body.expiry, height: isolatedClient.highestHeight };
+}
+
+test('a timely purchase applies, and one that misses the close expires within a few blocks', async () => {
+  // A gap above one round plus the tolerance starts a grace period, which delays the close.
+  await repeatAfterPause(devnet, 1500, async () => {
+    const { draw, expiry, height } = await setUpBefore(10_000, missDraw);
+    // At most 20 rounds until the close, 2 of tolerance, 20 of grace and 6 of margin, instead of 120.
+    expect(expiry).toBeLessThanOrEqual(height + 48);
+    const { statusHeight } = (await client.waitForDraw(draw)).value;
+    expect(expiry).toBeGreaterThan(statusHeight);
+  });
 });
 
 test('consecutive salts give different expiries', () => {

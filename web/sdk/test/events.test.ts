@@ -5,6 +5,7 @@ import { beforeEach, expect, test, vi } from 'vitest';
 import type { ChainEvent } from '../src/index.js';
 import { collectElements, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, changeEvents, type ProxyHandler, startProxy } from './support/proxy.js';
+import { repeatAfterPause } from './support/timeliness.js';
 
 const { devnet, nodeUrl, client, seller, connectClient, settleDraw } = await startFixture();
 const drawId = await settleDraw(2);
@@ -73,13 +74,16 @@ test.each<[string, ProxyHandler, string]>([
   ['slow beacons', changeEvents((event) => sleep(2000, event)), 'transport'],
   ['pruned', answerWithError(410, 'pruned'), 'pruned'],
 ])('fails over without a gap after %s', async (_name, handler, code) => {
-  const errorCodes: string[] = [];
-  const other = await connectClient({
-    endpoints: [await startProxy(nodeUrl, /events/, handler), nodeUrl],
-    onEndpointError: (_endpoint, error) => errorCodes.push(error.code),
+  // The stream also leaves the correct node if that stalls for the request timeout.
+  await repeatAfterPause(devnet, 5000, async () => {
+    const errorCodes: string[] = [];
+    const other = await connectClient({
+      endpoints: [await startProxy(nodeUrl, /events/, handler), nodeUrl],
+      onEndpointError: (_endpoint, error) => errorCodes.push(error.code),
+    });
+    const events = await collectElements(other.streamEvents({ after: 0 }), pastEvents.length);
+    expect([events, errorCodes]).toEqual([pastEvents, [code]]);
   });
-  const events = await collectElements(other.streamEvents({ after: 0 }), pastEvents.length);
-  expect([events, errorCodes]).toEqual([pastEvents, [code]]);
 });
 
 test('fails once every node has pruned the position', async () => {

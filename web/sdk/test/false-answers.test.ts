@@ -193,11 +193,15 @@ describe('sending', () => {
   test('reports unknown at the timeout instead of a false expiry', async () => {
     const { client, errorCodes } = await connectThroughProxy(/receipts/, ({ body }) => {
       const [{ id }] = (JSON.parse(body) as { queries: [{ id: string }] }).queries;
-      return fetch(`${nodeUrl}/v1/receipts/${id}?expiry=1`);
+      return fetch(`${nodeUrl}/v1/receipts/${id}?expiry=1&wait_ms=1000`);
     });
     const transaction = await honestClient.signOperation(seller, TRANSFER);
+    const controller = new AbortController();
+    const result = client.sendTransaction(transaction, controller);
+    await vi.waitFor(() => expect(errorCodes).toContain('height_mismatch'), 60_000);
+    controller.abort();
+    expect((await result).status).toBe('unknown');
     expect((await client.sendTransaction(transaction, { timeoutMs: 3000 })).status).toBe('unknown');
-    expect(errorCodes).toContain('height_mismatch');
   });
 
   test.each<[string, RegExp, ProxyHandler]>([

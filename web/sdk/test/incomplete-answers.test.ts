@@ -6,6 +6,7 @@ import { BEACON } from '../src/schema/chain.js';
 import { verifyBeaconByHeader } from '../src/verify/beacon.js';
 import { collectElements, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
+import { setUpBefore } from './support/timeliness.js';
 
 const { client, nodeUrl, seller, buyer, connectClient, applyOperation, createRecord, runCli } =
   await startFixture();
@@ -57,12 +58,15 @@ test('omitted leaves hide no loss, and give no empty proof', async () => {
 });
 
 test('an omitted leaf does not shrink a refund', async () => {
-  const closeTimeMs = BigInt((await client.getChainTimeMs()) + 15_000);
   const rules = [{ type: 'min_ticket_count', ticketCount: 100 } as const];
-  const draw = await createRecord(seller, { ...describeDraw(100), closeTimeMs, rules });
-  const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
-  const transactions = Array.from({ length: 70 }, () => client.signOperation(buyer, purchase));
-  await client.sendTransactions(await Promise.all(transactions));
+  const draw = await setUpBefore(15_000, async (closeTimeMs) => {
+    const draw = await createRecord(seller, { ...describeDraw(100), closeTimeMs, rules });
+    const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
+    const transactions = Array.from({ length: 70 }, () => client.signOperation(buyer, purchase));
+    const results = await client.sendTransactions(await Promise.all(transactions));
+    expect(results.filter(({ status }) => status !== 'applied')).toEqual([]);
+    return draw;
+  });
   const { value } = await client.waitForDraw(draw);
   const other = await connectProxy(
     /ticket-proof/,

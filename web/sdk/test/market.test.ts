@@ -260,17 +260,20 @@ test('a listing pays its commission, and the best offer is that with the highest
 });
 
 test('with fixed odds, the unsold tickets return their prizes and win nothing', async () => {
-  const draw = await createRecord(seller, {
-    ...describeDraw(3),
-    closeTimeMs: BigInt((await client.getChainTimeMs()) + 15_000),
-    prizes: [],
-    rules: [
-      { type: 'prize_tier', winnerCount: 3, amount: 50n, revenueSharePpm: 0 },
-      { type: 'asset', asset },
-      { type: 'fixed_odds' },
-    ],
+  const draw = await setUpBefore(15_000, async (closeTimeMs) => {
+    const draw = await createRecord(seller, {
+      ...describeDraw(3),
+      closeTimeMs,
+      prizes: [],
+      rules: [
+        { type: 'prize_tier', winnerCount: 3, amount: 50n, revenueSharePpm: 0 },
+        { type: 'asset', asset },
+        { type: 'fixed_odds' },
+      ],
+    });
+    await applyOperation(buyer, { type: 'buy_tickets', draw, ticketCount: 1, asset, total: 10n });
+    return draw;
   });
-  await applyOperation(buyer, { type: 'buy_tickets', draw, ticketCount: 1, asset, total: 10n });
   await client.waitForDraw(draw);
   const { winners } = await client.verifyDraw(draw);
   expect(winners.map(({ account }) => account).sort()).toEqual([

@@ -2,15 +2,16 @@
 
 import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { cp, mkdtemp, readdir, rm, writeFile } from 'node:fs/promises';
+import { cp, mkdir, mkdtemp, readdir, readFile, rm, symlink, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
-import { join } from 'node:path';
+import { dirname, join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
 import { formatTransaction } from '../src/index.js';
 import { describeDraw, startFixture } from './support/fixture.js';
 import { type ProxyHandler, startProxy } from './support/proxy.js';
+import { setUpBefore } from './support/timeliness.js';
 
 const PACKAGE_DIRECTORY = fileURLToPath(new URL('..', import.meta.url));
 const PLAYER_COUNT = 1000;
@@ -37,15 +38,30 @@ function runPackedExample(name: string) {
   );
 }
 
+/** Links only what the package in `directory` declares, so that an undeclared import fails. */
+async function linkDependencies(directory: string, field: 'dependencies' | 'devDependencies') {
+  const text = await readFile(join(directory, 'package.json'), 'utf8');
+  for (const name of Object.keys((JSON.parse(text) as Record<typeof field, object>)[field])) {
+    const path = join(projectDirectory, 'node_modules', name);
+    await mkdir(dirname(path), { recursive: true });
+    await symlink(join(PACKAGE_DIRECTORY, '../node_modules', name), path);
+  }
+}
+
 beforeAll(async () => {
   await runProgram('npm', 'pack', PACKAGE_DIRECTORY);
-  const archiveNames = await readdir(projectDirectory);
+  const [archiveName = ''] = await readdir(projectDirectory);
   await cp(join(PACKAGE_DIRECTORY, '../examples/game-backend'), projectDirectory, {
     recursive: true,
   });
-  await runProgram('npm', 'install', '--prefer-offline', '--no-audit', ...archiveNames);
-  await runProgram('npm', 'run', 'build');
-});
+  // The workspace's locked versions replace an installation, which would need a registry.
+  const sdkDirectory = join(projectDirectory, 'node_modules/@dervanta/sdk');
+  await mkdir(sdkDirectory, { recursive: true });
+  await runProgram('tar', '-xzf', archiveName, '--strip-components=1', '-C', sdkDirectory);
+  await linkDependencies(sdkDirectory, 'dependencies');
+  await linkDependencies(projectDirectory, 'devDependencies');
+  await runProgram(process.execPath, 'node_modules/typescript/bin/tsc');
+}, 600_000);
 
 test('runs the draw example', async () => {
   expect(await runPackedExample('run-draw.js')).toMatch(
@@ -129,8 +145,10 @@ test(
   'finishes a season whose draws closed while the game was down',
   { timeout: 600_000 },
   async () => {
-    const closeTimeMs = BigInt((await client.getChainTimeMs()) + 10_000);
-    const id = await createRecord(seller, { ...describeDraw(PLAYER_COUNT), closeTimeMs });
+    const { id, closeTimeMs } = await setUpBefore(10_000, async (closeTimeMs) => ({
+      id: await createRecord(seller, { ...describeDraw(PLAYER_COUNT), closeTimeMs }),
+      closeTimeMs,
+    }));
     const lateLottery = await client.signOperation(
       seller,
       { ...describeDraw(5), closeTimeMs },

@@ -4,6 +4,7 @@ import { expect, onTestFinished, test, vi } from 'vitest';
 import { type ExecuteOptions, type Operation, type Signer, Wallet } from '../src/index.js';
 import { describeDraw, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, type ProxyHandler, startProxy } from './support/proxy.js';
+import { setUpBefore } from './support/timeliness.js';
 
 const {
   client,
@@ -55,9 +56,8 @@ test('a transaction that nodes refuse even after its expiry ends with a proof', 
 });
 
 test('a first send predicts each refusal, and sends nothing', async () => {
-  const closeTimeMs = BigInt((await client.getChainTimeMs()) + 8000);
   const [draw, { signer: emptySigner }] = await Promise.all([
-    createRecord(seller, { ...describeDraw(5), closeTimeMs }),
+    setUpBefore(8000, (closeTimeMs) => createRecord(seller, { ...describeDraw(5), closeTimeMs })),
     createAccount(0n),
   ]);
   await client.waitForDraw(draw);

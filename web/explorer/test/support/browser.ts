@@ -6,8 +6,8 @@ import { delimiter, join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 
 import axe from 'axe-core';
-import { type Browser, chromium, type Locator, type Page } from 'playwright-core';
-import { afterAll, beforeAll, expect, onTestFinished } from 'vitest';
+import { type Browser, chromium, type Locator, type Page, type Route } from 'playwright-core';
+import { afterAll, beforeAll, expect, onTestFinished, vi } from 'vitest';
 
 import { type Devnet, startDevnet } from '../../../sdk/test/support/devnet.js';
 
@@ -18,6 +18,7 @@ export const ACTION_TIMEOUT_MS = 45_000;
 const FAILED_REQUEST = /^Failed to load resource/;
 /** On a loaded machine any node can fall behind for a moment, and the SDK then asks another. */
 const BUSY_NODE = /^Failed to load resource.* status of 503/;
+const DENIED_REQUEST = /^Failed to load resource.* status of 404/;
 
 export const DESKTOP = { name: 'desktop', width: 1280, height: 800 };
 export const PHONE = { name: 'phone', width: 360, height: 740 };
@@ -75,6 +76,8 @@ export class Visitor {
   /** Chromium logs each failed request as an error. Set this before a test causes one. */
   allowsFailedRequests = false;
   readonly #problems: string[] = [];
+  /** The API requests that got 404, which is correct only for a node that lagged. */
+  readonly #deniedUrls = new Set<string>();
   /** Proxies that the test has started, which the page may contact. */
   readonly proxyUrls: string[] = [];
 
@@ -98,6 +101,11 @@ export class Visitor {
       const problems = [...visitor.#problems];
       await context.close();
       expect(problems).toEqual([]);
+      for (const url of visitor.#deniedUrls)
+        await vi.waitFor(
+          async () => expect((await fetch(url)).status, url).toBe(200),
+          ACTION_TIMEOUT_MS,
+        );
     });
     return visitor;
   }
@@ -203,8 +211,13 @@ export class Visitor {
       const isAllowed = (this.allowsFailedRequests ? FAILED_REQUEST : BUSY_NODE).test(
         message.text(),
       );
-      if (message.type() === 'error' && !isAllowed)
-        this.#problems.push(`${message.text()} (${message.location().url})`);
+      if (message.type() !== 'error' || isAllowed) return;
+      const { url } = message.location();
+      const isNodeUrl = this.site.devnet.endpoints.some((endpoint) =>
+        url.startsWith(`${endpoint}/`),
+      );
+      if (isNodeUrl && DENIED_REQUEST.test(message.text())) this.#deniedUrls.add(url);
+      else this.#problems.push(`${message.text()} (${url})`);
     });
   }
 }
@@ -214,4 +227,14 @@ export async function expectText(locator: Locator, ...texts: (string | RegExp)[]
   const readText = async () => (await locator.allInnerTexts()).join(' ').replace(/\s+/g, ' ');
   for (const text of texts)
     await expect.poll(readText, { timeout: ACTION_TIMEOUT_MS }).toMatch(text);
+}
+
+/** Answers `route` with the node's response, whose body `modify` replaces unless it is an error. */
+export async function modifyResponse(
+  route: Route,
+  modify: (text: string) => string,
+): Promise<void> {
+  const response = await route.fetch();
+  const text = await response.text();
+  await route.fulfill({ response, body: response.ok() ? modify(text) : text });
 }
