@@ -31,7 +31,7 @@ async function createPasskeyVisitor(viewport: Viewport, hasPrf: boolean) {
   visitor.proxyUrls.push(new URL(site.url).origin);
   const session = await visitor.page.context().newCDPSession(visitor.page);
   await session.send('WebAuthn.enable');
-  await session.send('WebAuthn.addVirtualAuthenticator', {
+  const { authenticatorId } = await session.send('WebAuthn.addVirtualAuthenticator', {
     options: {
       protocol: 'ctap2',
       ctap2Version: 'ctap2_1',
@@ -43,7 +43,7 @@ async function createPasskeyVisitor(viewport: Viewport, hasPrf: boolean) {
     },
   });
   await visitor.page.goto('/wallet');
-  return Object.assign(visitor, { session });
+  return Object.assign(visitor, { session, authenticatorId });
 }
 
 test.each([PHONE, DESKTOP])(
@@ -115,6 +115,21 @@ test.each([PHONE, DESKTOP])(
   },
 );
 
+test('the browser stores no secret of a passkey, and signs only with it after a reload', async () => {
+  const player = await createPasskeyVisitor(PHONE, true);
+  const { page, session, authenticatorId } = player;
+  await player.clickButton('Sign up with a passkey');
+  await player.expectContent('Your passkey holds the key');
+  await page.reload();
+  await executeForm(player, 'Mint', 'Mint', { 'Item name': 'Sword' });
+
+  await page.reload();
+  await session.send('WebAuthn.setUserVerified', { authenticatorId, isUserVerified: false });
+  await player.submitForm('Mint', { 'Item name': 'Crown' });
+  await player.clickButton('Confirm');
+  await player.expectContent('passkey request was cancelled');
+});
+
 test('without the PRF extension, the page says so and offers a key in the browser', async () => {
   const player = await createPasskeyVisitor(PHONE, false);
   await player.clickButton('Sign up with a passkey');
@@ -165,7 +180,11 @@ test(
     await studio.page.waitForURL(/table\/\d/);
     await player.page.goto(studio.page.url());
     await player.submitForm('Play', { 'Number of plays': 4 });
-    await expectText(getConfirmation(player), `Payment ${formatGems('1.00')}`);
+    await expectText(
+      getConfirmation(player),
+      `Payment ${formatGems('1.00')}`,
+      `Top prize: ${formatGems('1.50')}`,
+    );
     await player.checkPage('play-confirmation');
     await confirmTransaction(player, 'Buy 4 plays');
     await player.expectSection('Your last result', formatGems('1.50'));

@@ -90,7 +90,7 @@ import type { DrawOptions, VerifiedDraw } from './verify/draw.js';
 import type { VerifiedHeader } from './verify/header.js';
 import type { VerifiedPlay } from './verify/play.js';
 import type { Verified, VerifiedReceipt } from './verify/proofs.js';
-import type { Wallet } from './wallet.js';
+import type { PublicWallet } from './wallet.js';
 
 const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
 /** The coin has no record. */
@@ -226,7 +226,10 @@ export class Client {
    * Returns the account of `wallet`, and fails if it has another key, as after a key change. It sees
    * every change that was final before the call, and may wait for a block to be sure of that.
    */
-  async getWalletAccount(wallet: Wallet, options: CallOptions = {}): Promise<Verified<Account>> {
+  async getWalletAccount(
+    wallet: PublicWallet,
+    options: CallOptions = {},
+  ): Promise<Verified<Account>> {
     checkOptions(options, {});
     return getWalletAccount(this.#reader, wallet, options);
   }

@@ -219,4 +219,4 @@ export type { VerifiedHeader } from './verify/header.js';
 export type { VerifiedPlay } from './verify/play.js';
 export type { Verified, VerifiedReceipt } from './verify/proofs.js';
 export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';
-export { Wallet } from './wallet.js';
+export { type PublicWallet, Wallet } from './wallet.js';

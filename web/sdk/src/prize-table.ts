@@ -47,15 +47,26 @@ export function countUnsoldPlays({
     : Infinity;
 }
 
-/** Returns the stock of the top prize of a series: the remaining prize with the lowest initial count. */
+/**
+ * Returns the stock of the top prize of a series: the remaining prize with the lowest initial count. Of
+ * the amounts of one asset only the largest counts, so a rare small one cannot displace it.
+ */
 export function findTopPrizeStock({ terms, remainingCounts }: PrizeTable): MinStock | null {
-  const [top] = terms.outcomes
+  const stock = terms.outcomes
     .map((outcome, outcomeIndex) => ({
       ...outcome,
       outcomeIndex,
       count: remainingCounts[outcomeIndex] ?? 0,
     }))
-    .filter(({ prize, count }) => prize.type !== 'nothing' && count > 0)
+    .filter(({ prize, count }) => prize.type !== 'nothing' && count > 0);
+  const isExceeded = (prize: TablePrize) =>
+    prize.type === 'amount' &&
+    stock.some(
+      ({ prize: other }) =>
+        other.type === 'amount' && other.asset === prize.asset && other.amount > prize.amount,
+    );
+  const [top] = stock
+    .filter(({ prize }) => !isExceeded(prize))
     .sort((left, right) => left.weight - right.weight);
   return top ? { outcomeIndex: top.outcomeIndex, count: top.count } : null;
 }

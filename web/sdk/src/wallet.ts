@@ -118,15 +118,22 @@ export class Wallet {
 
   /** Returns a signer for the wallet's account. */
   createSigner(): Signer {
-    if (this.account === null)
-      throw new WalletError('no_account', 'the wallet has no account index');
-    return new Signer(this.account, this.#key);
+    return new Signer(requireAccount(this), this.#key);
   }
 
   /** Returns a signer for `account`, which has given this key the grant with the ID `grant`. */
   createScopedSigner(account: number, grant: number): Signer {
     return new Signer(account, this.#key, checkArgument('grant', U32, grant));
   }
+}
+
+/** The part of a wallet that is not secret. */
+export type PublicWallet = Pick<Wallet, 'account' | 'publicKey'>;
+
+/** Returns the account of `wallet`, and fails if it has none. */
+export function requireAccount({ account }: PublicWallet): number {
+  if (account === null) throw new WalletError('no_account', 'the wallet has no account index');
+  return account;
 }
 
 function parseWalletFile(text: string) {

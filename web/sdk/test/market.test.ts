@@ -28,6 +28,7 @@ import {
   describeDraw,
   startFixture,
 } from './support/fixture.js';
+import { setUpBefore } from './support/timeliness.js';
 
 const NEVER_MS = 2 ** 52;
 const COMMISSION = { recipient: 3, sharePpm: 50_000 };
@@ -86,6 +87,18 @@ test.each([
   ).toBe(expected);
 });
 
+test('a rare small amount does not displace the top prize', () => {
+  const outcomes = [
+    { weight: 1, prize: { type: 'amount', asset: COIN, amount: 1n } },
+    { weight: 3, prize: { type: 'amount', asset: COIN, amount: 5000n } },
+    { weight: 4, prize: { type: 'amount', asset, amount: 9000n } },
+  ];
+  const getMinStock = (remainingCounts: number[]) =>
+    buildPlay(0, { terms: { price: 1n, outcomes }, remainingCounts } as PrizeTable, 0).minStock;
+  expect(getMinStock([1, 3, 4])).toEqual({ outcomeIndex: 1, count: 3 });
+  expect(getMinStock([1, 0, 4])).toEqual({ outcomeIndex: 0, count: 1 });
+});
+
 test.each<[string, Operation]>([
   ['decimals', { type: 'create_asset', name: '', decimals: 19 }],
   ['supplyCap', { type: 'create_asset', name: '', decimals: 0, supplyCap: 0n }],
@@ -134,6 +147,8 @@ test.each(['series', 'fixed_odds'] as const)(
     const quote = await client.quoteOperation(buyer.account, operation);
     const result = await applyOperation(buyer, operation);
     expect(result.fee).toBe(quote.fee);
+    // It covers 13 units of space, one holding and 10 items.
+    expect(result.transaction.body.maxFee).toBe(4n * 13n + 2n * (64n + 320n));
     const [play, settled] = await Promise.all([
       client.waitForPlay(result),
       client.waitForPlay(result, { settled: true }),

@@ -45,13 +45,13 @@ afterEach(() => {
 function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0, nearCount = 0) {
   const chain = { height: 10 };
   const startTimeMs = performance.now();
-  const submissions: { nodeIndex: number; timeMs: number }[] = [];
+  const submissions: { nodeIndex: number; timeMs: number; isRetry: boolean }[] = [];
   const counts = { openPolls: 0, maxOpenPolls: 0, maxQueries: 0 };
   const probedIndices: number[] = [];
   const isNear = (nodeIndex: number) => nodeIndex >= nodeCount - nearCount;
 
   vi.spyOn(globalThis, 'fetch').mockImplementation(async (url, options) => {
-    const [{ port, pathname }, signal] = [url as URL, options?.signal ?? undefined];
+    const [{ port, pathname, searchParams }, signal] = [url as URL, options?.signal ?? undefined];
     const nodeIndex = Number(port) - 1;
     const fault = faults[nodeIndex];
     if (pathname === '/v1/status') {
@@ -77,7 +77,10 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0, 
       await waitUntil(performance.now() + request.wait_ms, signal).finally(
         () => counts.openPolls--,
       );
-    } else submissions.push({ nodeIndex, timeMs: performance.now() - startTimeMs });
+    } else {
+      const timeMs = performance.now() - startTimeMs;
+      submissions.push({ nodeIndex, timeMs, isRetry: searchParams.has('retry') });
+    }
     await waitUntil(fault === 'silent' ? Infinity : performance.now() + roundTripMs, signal);
     const height = fault === 'lagging' ? chain.height - 2 : chain.height;
     if (fault === 'overloaded') {
@@ -151,7 +154,7 @@ test('probes a second node of each region beside a silent one, once for all send
   );
   await sendUntilTimeout(200, 10);
   expect(probedIndices).toEqual([0, 2, 1, 3]);
-  expect(submissions[0]).toEqual({ nodeIndex: 3, timeMs: 100 });
+  expect(submissions[0]).toEqual({ nodeIndex: 3, timeMs: 100, isRetry: false });
   expect(submissions).toHaveLength(20);
 });
 
@@ -255,6 +258,15 @@ test.each<Fault>(['overloaded', 'proxy_delay', 'proxy_date'])(
     expect(listTimes()).toEqual([0, 1000, 2000]);
   },
 );
+
+test('marks a throttled transaction as a retry only after 4 s', async () => {
+  const { submissions, sendUntilTimeout } = simulateNetwork(Array<Fault>(12).fill('overloaded'));
+  await sendUntilTimeout(9000);
+  const throttledSubmissions = submissions.slice(5);
+  const flags = throttledSubmissions.map(({ isRetry }) => isRetry);
+  expect(flags).toEqual(throttledSubmissions.map(({ timeMs }) => timeMs >= 4000));
+  expect(new Set(flags).size).toBe(2);
+});
 
 test('adds jitter to Retry-After and to the backoff', async () => {
   vi.spyOn(Math, 'random').mockReturnValue(0.8);

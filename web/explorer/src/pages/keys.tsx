@@ -16,6 +16,7 @@ import {
   type TransactionRequest,
 } from '../wallet/action-form.js';
 import type { Player } from '../wallet/player.js';
+import { StoredWallet } from '../wallet/stored-wallet.js';
 import { readWallet, WalletDownloadForm, WalletFileFields } from '../wallet/wallet-file.js';
 
 const ADDRESS_HINT = 'Optional. It is needed if several accounts name the key.';
@@ -95,7 +96,7 @@ function WalletImport({ player }: { player: Player }) {
     wallet.account = await selectAccount(client, values, 'Address to import', async () =>
       wallet.account === null ? client.findAccounts(wallet.publicKey) : [{ id: wallet.account }],
     );
-    await player.importWallet(wallet);
+    await player.importWallet(StoredWallet.fromWallet(wallet));
     route('/wallet');
   }
   return (
@@ -144,7 +145,7 @@ function KeyChange({ player }: { player: Player }) {
           </p>
         </Notice>
       ),
-      onConfirmed: () => player.storeFutureWallet(wallet),
+      onConfirmed: () => player.storeFutureWallet(StoredWallet.fromWallet(wallet)),
       onApplied: () => player.checkKey(),
     };
   }
@@ -247,8 +248,9 @@ function AccountRecovery({ player }: { player: Player }) {
           <p>Keep both files until the recovery is final, and keep them off this device.</p>
         </Notice>
       ),
-      onConfirmed: () => player.storeFutureWallet(wallet),
-      onApplied: () => player.importWallet(wallet).then(() => route('/wallet')),
+      onConfirmed: () => player.storeFutureWallet(StoredWallet.fromWallet(wallet)),
+      onApplied: () =>
+        player.importWallet(StoredWallet.fromWallet(wallet)).then(() => route('/wallet')),
     };
   }
   return (

@@ -213,14 +213,16 @@ function PlayForm({ index, height, value: table }: Verified<PrizeTable> & { inde
       signer,
       readCount(values, 'Number of plays', 1, maxCount),
     );
+    const topOutcome = operation.minStock && table.terms.outcomes[operation.minStock.outcomeIndex];
     return {
       createSteps: () => [{ signer, operation }],
       details: (
         <>
           <TableOdds height={height} value={table} />
-          {operation.minStock && (
+          {topOutcome && (
             <p class="small">
-              If an earlier block has paid one of the rarest prizes meanwhile, you pay only the fee.
+              Top prize: <TablePrizeLabel prize={topOutcome.prize} />. If somebody has won it
+              meanwhile, you pay only the fee. Any other prize may be gone before your purchase.
             </p>
           )}
         </>

@@ -30,8 +30,17 @@ export function WalletPage() {
       title="Wallet"
       subtitle={
         <>
-          This browser holds the key of <IndexLink kind="address" index={account} />, and clearing
-          its site data deletes it. Only a passkey or a backup restores it.
+          {player.hasPasskey.value ? (
+            <>
+              Your passkey holds the key of <IndexLink kind="address" index={account} />. This
+              browser forgets the key when you close the page.
+            </>
+          ) : (
+            <>
+              This browser holds the key of <IndexLink kind="address" index={account} />, and
+              clearing its site data deletes it. Only a backup restores it.
+            </>
+          )}
           {prices && ` A transfer costs a fee of ${formatCoins(prices.spaceUnit)}.`}
         </>
       }

@@ -102,6 +102,8 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       );
       setConfirmation(undefined);
       if (!isConfirmed) return;
+      // The prompt of a passkey must not consume the transaction's validity.
+      await player.getWallet().openWallet();
       await onConfirmed?.();
       const transaction = await player.signTransaction(
         await client.signGroup(createSteps(), { ...createOptions(), maxFee: quote.maxFee }),

@@ -1,4 +1,4 @@
-import type { Wallet } from '@dervanta/sdk';
+import type { PublicWallet } from '@dervanta/sdk';
 
 const FAUCET_TIMEOUT_MS = 90_000;
 
@@ -9,7 +9,7 @@ export interface Grant {
 }
 
 /** Asks the faucet to pay `wallet`. A repeat joins a payment that is still pending. */
-export async function fetchGrant(faucetUrl: string, wallet: Wallet): Promise<Grant> {
+export async function fetchGrant(faucetUrl: string, wallet: PublicWallet): Promise<Grant> {
   const response = await fetch(faucetUrl, {
     method: 'POST',
     body: JSON.stringify({ public_key: wallet.publicKey, account: wallet.account ?? undefined }),

@@ -1,12 +1,13 @@
-import type { Hex, Wallet } from '@dervanta/sdk';
+import type { Hex } from '@dervanta/sdk';
 
 import { loadVerifiedTimestamp } from '../chain/verified-height.js';
+import type { StoredWallet } from './stored-wallet.js';
 import { SubmissionStore } from './submission-store.js';
 import { WalletStore } from './wallet-store.js';
 
 /** What this browser has stored for a chain that the site served earlier. */
 export interface OtherChain {
-  wallets: Wallet[];
+  wallets: StoredWallet[];
   submissionStore: SubmissionStore | undefined;
 }
 

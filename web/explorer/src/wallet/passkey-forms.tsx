@@ -7,6 +7,7 @@ import { useExplorer } from '../context.js';
 import { formatTimestamp } from '../text/format.js';
 import { getErrorMessage } from '../text/sanitize.js';
 import type { Player } from './player.js';
+import { StoredWallet } from './stored-wallet.js';
 
 /** Creates an account for a new passkey, or finds that of an existing one. */
 export function PasskeyForms({ player }: { player: Player }) {
@@ -20,16 +21,18 @@ export function PasskeyForms({ player }: { player: Player }) {
 
   async function createAccount() {
     await player.createAccount(
-      await createPasskeyWallet(`Dervanta, ${formatTimestamp(Date.now())}`),
+      StoredWallet.fromPasskey(
+        await createPasskeyWallet(`Dervanta, ${formatTimestamp(Date.now())}`),
+      ),
     );
   }
 
   async function findAccount() {
-    const wallet = await openPasskeyWallet();
+    const wallet = StoredWallet.fromPasskey(await openPasskeyWallet());
     // Anybody can create further accounts for a key, but only once the first has published it.
     const [account] = await client.findAccounts(wallet.publicKey);
     if (!account) throw new Error('No account on this network has the key of this passkey.');
-    await player.importWallet(Object.assign(wallet, { account: account.id }));
+    await player.importWallet(wallet.withAccount(account.id));
   }
 
   if (unsupportedReason !== undefined) {

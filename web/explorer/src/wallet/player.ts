@@ -15,6 +15,7 @@ import { waitForDelay } from '../timing.js';
 import { fetchGrant, type Grant } from './faucet.js';
 import { loadOtherChains, type OtherChain } from './other-chains.js';
 import { Outbox } from './outbox.js';
+import { StoredWallet } from './stored-wallet.js';
 import { WalletStore } from './wallet-store.js';
 
 const VERIFICATION_TIMEOUT_MS = 60_000;
@@ -28,10 +29,11 @@ const ADOPTION_RETRY_INTERVAL_MS = 5000;
 
 /** The visitor's key and account. */
 export class Player {
-  readonly #wallet = signal<Wallet | undefined>(undefined);
+  readonly #wallet = signal<StoredWallet | undefined>(undefined);
   /** Index of the visitor's account, once the faucet has created it or a wallet is imported. */
   readonly account = computed(() => this.#wallet.value?.account ?? undefined);
   readonly publicKey = computed(() => this.#wallet.value?.publicKey);
+  readonly hasPasskey = computed(() => this.#wallet.value?.isPasskey ?? false);
   /** The other accounts for which this browser has stored a key. */
   readonly otherAccounts = signal<number[]>([]);
   /** Every key in this browser. One that an account has replaced can still be a draw's admission key. */
@@ -72,7 +74,7 @@ export class Player {
         'This browser holds a wallet of an earlier chain, and no node has proven yet whether its account still exists. Try again later.',
       );
     }
-    const newWallet = Wallet.generate();
+    const newWallet = StoredWallet.fromWallet(Wallet.generate());
     // The key is stored before it can own anything.
     const isNew = await this.store.storeFirstWallet(newWallet);
     const wallet = (await this.store.loadActiveWallet()) ?? newWallet;
@@ -90,7 +92,7 @@ export class Player {
   }
 
   /** Has the faucet create an account for the new key of `wallet`, and activates it. */
-  async createAccount(wallet: Wallet): Promise<void> {
+  async createAccount(wallet: StoredWallet): Promise<void> {
     await this.store.storeWallet(wallet, { isActive: false });
     const account = await this.#requestGrant(wallet);
     await this.#activateWallet(await this.store.linkWallet(wallet, account, { isComplete: true }));
@@ -104,16 +106,16 @@ export class Player {
     const hasCurrentKey = await this.#hasCurrentKey();
     if (!hasCurrentKey || this.account.peek() === recoveredAccount) {
       try {
-        await this.createAccount(Wallet.generate());
+        await this.createAccount(StoredWallet.fromWallet(Wallet.generate()));
       } catch (error) {
         // The active account may still cover the fee.
         if (!hasCurrentKey) throw error;
       }
     }
-    return this.getWallet().createSigner().account;
+    return this.getWallet().getAccount();
   }
 
-  getWallet(): Wallet {
+  getWallet(): StoredWallet {
     const wallet = this.#wallet.peek();
     if (!wallet) throw new Error('the browser has no wallet');
     return wallet;
@@ -122,7 +124,7 @@ export class Player {
   /** Reads the visitor's account. After a key change that this browser prepared, it activates the new key. */
   async refreshAccount(signal?: AbortSignal): Promise<Account> {
     const wallet = this.getWallet();
-    const { account } = wallet.createSigner();
+    const account = wallet.getAccount();
     let { value } = await this.monitor.client.getAccount(account, { signal });
     // A lagging node still proves the key that another tab has replaced.
     if (value.publicKey !== wallet.publicKey) value = await this.#getCurrentAccount(wallet, signal);
@@ -143,7 +145,7 @@ export class Player {
 
   /** Returns the wallet that has the account's key, and fails while that key may be replaced. */
   async getExportableWallet(): Promise<Wallet> {
-    if (this.outbox.hasPendingKeyChange(this.getWallet().createSigner().account)) {
+    if (this.outbox.hasPendingKeyChange(this.getWallet().getAccount())) {
       throw new Error(
         'A key change is pending, and the file would stop working. Export the wallet once it is final.',
       );
@@ -151,17 +153,17 @@ export class Player {
     // No later read accepts a lower state than this one.
     await this.#getCurrentAccount(this.getWallet());
     await this.checkKey();
-    return this.getWallet();
+    return this.getWallet().openWallet();
   }
 
   /** Stores the key that a transaction is about to give to `wallet.account`. */
-  async storeFutureWallet(wallet: Wallet): Promise<void> {
+  async storeFutureWallet(wallet: StoredWallet): Promise<void> {
     await this.store.storeWallet(wallet, { isActive: false });
     await this.#loadWallet();
   }
 
   /** Activates `wallet` if it has the current key of its account. The previous wallet stays stored. */
-  async importWallet(wallet: Wallet): Promise<void> {
+  async importWallet(wallet: StoredWallet): Promise<void> {
     await this.monitor.client.getWalletAccount(wallet);
     await this.#activateWallet(wallet);
     void this.#linkStoredKeys();
@@ -177,8 +179,8 @@ export class Player {
   }
 
   /** Adds the signature of the visitor's account to `transaction`, without sending it. */
-  signTransaction(transaction: Transaction): Promise<Transaction> {
-    return this.getWallet()
+  async signTransaction(transaction: Transaction): Promise<Transaction> {
+    return (await this.getWallet().openWallet())
       .createSigner()
       .signTransaction(this.monitor.client.chainId, transaction);
   }
@@ -189,18 +191,18 @@ export class Player {
       (wallet) => wallet.publicKey === publicKey,
     );
     if (!wallet) throw new Error(`this browser does not hold the key ${publicKey}`);
-    return wallet.cosignTransaction(this.monitor.client.chainId, transaction);
+    return (await wallet.openWallet()).cosignTransaction(this.monitor.client.chainId, transaction);
   }
 
   /** Returns the account of `wallet` after every block that was final before the call, whatever its key. */
-  async #getCurrentAccount(wallet: Wallet, signal?: AbortSignal): Promise<Account> {
+  async #getCurrentAccount(wallet: StoredWallet, signal?: AbortSignal): Promise<Account> {
     const { client } = this.monitor;
     // The client accepts stale states during a stall, but another tab may have verified a later one.
     const minHeight = loadVerifiedHeight(client.chainId);
     const readAccount = () =>
       client.getWalletAccount(wallet, { signal }).catch((error: unknown) => {
         if (!(error instanceof WalletError)) throw error;
-        return client.getAccount(wallet.createSigner().account, { signal });
+        return client.getAccount(wallet.getAccount(), { signal });
       });
     const deadlineMs = performance.now() + VERIFICATION_TIMEOUT_MS;
     while (performance.now() < deadlineMs) {
@@ -221,7 +223,7 @@ export class Player {
   }
 
   /** Returns the account of `wallet` that the faucet has paid. */
-  async #requestGrant(wallet: Wallet): Promise<number> {
+  async #requestGrant(wallet: StoredWallet): Promise<number> {
     const grant = await fetchGrant(this.faucetUrl, wallet);
     await this.#verifyGrant(grant, wallet);
     return grant.account;
@@ -274,7 +276,7 @@ export class Player {
   }
 
   /** Stores `wallet` for each account with its key. Returns their number, or `undefined` if no node tells. */
-  async #linkAccounts(wallet: Wallet): Promise<number | undefined> {
+  async #linkAccounts(wallet: StoredWallet): Promise<number | undefined> {
     const accounts = await this.monitor.client
       .findAccounts(wallet.publicKey, { signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MS) })
       .catch(() => undefined);
@@ -284,7 +286,7 @@ export class Player {
     return accounts?.length;
   }
 
-  async #verifyGrant({ account, height }: Grant, wallet: Wallet): Promise<void> {
+  async #verifyGrant({ account, height }: Grant, wallet: StoredWallet): Promise<void> {
     const [{ client }, signal] = [this.monitor, AbortSignal.timeout(VERIFICATION_TIMEOUT_MS)];
     try {
       while ((await client.getState({ signal })).height < height)
@@ -313,7 +315,7 @@ export class Player {
       .filter((account) => account !== wallet?.account);
   }
 
-  async #activateWallet(wallet: Wallet): Promise<void> {
+  async #activateWallet(wallet: StoredWallet): Promise<void> {
     await this.store.storeWallet(wallet, { isActive: true });
     await this.#loadWallet();
   }

@@ -1,6 +1,7 @@
-import { type Hex, Wallet } from '@dervanta/sdk';
+import type { Hex, PublicWallet } from '@dervanta/sdk';
 
 import { DurableStore, listLocalEntries } from './durable-store.js';
+import { StoredWallet } from './stored-wallet.js';
 
 const NAME_PREFIX = 'dervanta/wallet/';
 /** Its value is the key of the active wallet's entry. */
@@ -9,7 +10,7 @@ const ACTIVE_KEY = 'active';
 const NO_ACCOUNT = 'none';
 
 /**
- * The visitor's unencrypted wallet files. Besides the active one, it keeps every key that controlled
+ * The visitor's wallets. Besides the active one, it keeps every key that controlled
  * an account or may come to, so that no import or key change loses one. A write is on disk when it resolves.
  */
 export class WalletStore {
@@ -20,7 +21,7 @@ export class WalletStore {
     const name = NAME_PREFIX + chainId;
     const [store, oldEntries] = [await DurableStore.open(name), listLocalEntries(name)];
     const activeFile = new Map(oldEntries).get(name);
-    const activeKey = activeFile && getEntryKey(await Wallet.importFile(activeFile));
+    const activeKey = activeFile && getEntryKey(await StoredWallet.parseEntry(activeFile));
     await store.updateEntries((entries) => {
       for (const [oldKey, file] of oldEntries) {
         const key = oldKey === name ? activeKey : oldKey.slice(name.length + 1);
@@ -42,11 +43,11 @@ export class WalletStore {
   }
 
   /** Returns every wallet, the active one first. */
-  loadWallets(): Promise<Wallet[]> {
+  loadWallets(): Promise<StoredWallet[]> {
     const entries = this.store.entries.peek();
     const keys = new Set([entries.get(ACTIVE_KEY) ?? ACTIVE_KEY, ...entries.keys()]);
     keys.delete(ACTIVE_KEY);
-    return Promise.all([...keys].map((key) => Wallet.importFile(entries.get(key) ?? '')));
+    return Promise.all([...keys].map((key) => StoredWallet.parseEntry(entries.get(key) ?? '')));
   }
 
   /** Calls `listener` now, and whenever any tab changes a wallet. */
@@ -54,16 +55,16 @@ export class WalletStore {
     this.store.entries.subscribe(listener);
   }
 
-  async loadActiveWallet(): Promise<Wallet | undefined> {
+  async loadActiveWallet(): Promise<StoredWallet | undefined> {
     const entries = await this.store.loadEntries();
     return parseWallet(entries.get(entries.get(ACTIVE_KEY) ?? ''));
   }
 
-  async loadWallet(account: number, publicKey: Hex): Promise<Wallet | undefined> {
+  async loadWallet(account: number, publicKey: Hex): Promise<StoredWallet | undefined> {
     return parseWallet((await this.store.loadEntries()).get(getEntryKey({ account, publicKey })));
   }
 
-  hasWallet(wallet: Wallet): boolean {
+  hasWallet(wallet: StoredWallet): boolean {
     return this.store.entries.peek().has(getEntryKey(wallet));
   }
 
@@ -72,9 +73,9 @@ export class WalletStore {
   }
 
   /** Returns the keys that may have an account which this browser does not know. */
-  loadUnlinkedWallets(): Promise<Wallet[]> {
+  loadUnlinkedWallets(): Promise<StoredWallet[]> {
     const entries = [...this.store.entries.peek()].filter(([key]) => key.startsWith(NO_ACCOUNT));
-    return Promise.all(entries.map(([, file]) => Wallet.importFile(file)));
+    return Promise.all(entries.map(([, file]) => StoredWallet.parseEntry(file)));
   }
 
   /** Returns the accounts of all wallets, ascending. */
@@ -83,8 +84,8 @@ export class WalletStore {
     return [...new Set(accounts.filter(Number.isInteger))].sort((left, right) => left - right);
   }
 
-  async storeWallet(wallet: Wallet, { isActive }: { isActive: boolean }): Promise<void> {
-    const [key, file] = [getEntryKey(wallet), await wallet.exportFile()];
+  async storeWallet(wallet: StoredWallet, { isActive }: { isActive: boolean }): Promise<void> {
+    const [key, file] = [getEntryKey(wallet), await wallet.formatEntry()];
     requestPersistence();
     await this.store.updateEntries((entries) => {
       entries.set(key, file);
@@ -93,8 +94,8 @@ export class WalletStore {
   }
 
   /** Stores and activates `wallet` unless a wallet is active, and returns whether it did. */
-  async storeFirstWallet(wallet: Wallet): Promise<boolean> {
-    const [key, file] = [getEntryKey(wallet), await wallet.exportFile()];
+  async storeFirstWallet(wallet: StoredWallet): Promise<boolean> {
+    const [key, file] = [getEntryKey(wallet), await wallet.formatEntry()];
     requestPersistence();
     return this.store.updateEntries((entries) => {
       if (entries.has(ACTIVE_KEY)) return false;
@@ -108,13 +109,13 @@ export class WalletStore {
    * `isComplete`, the key has no unknown account, and is no longer listed as unlinked.
    */
   async linkWallet(
-    wallet: Wallet,
+    wallet: StoredWallet,
     account: number,
     { isComplete }: { isComplete: boolean },
-  ): Promise<Wallet> {
-    const linkedWallet = Wallet.importSeed(wallet.exportSeed(), account);
+  ): Promise<StoredWallet> {
+    const linkedWallet = wallet.withAccount(account);
     const [oldKey, key] = [getEntryKey(wallet), getEntryKey(linkedWallet)];
-    const file = await linkedWallet.exportFile();
+    const file = await linkedWallet.formatEntry();
     await this.store.updateEntries((entries) => {
       entries.set(key, file);
       if (entries.get(ACTIVE_KEY) === oldKey) entries.set(ACTIVE_KEY, key);
@@ -124,12 +125,12 @@ export class WalletStore {
   }
 }
 
-function getEntryKey({ account, publicKey }: Pick<Wallet, 'account' | 'publicKey'>): string {
+function getEntryKey({ account, publicKey }: PublicWallet): string {
   return `${account ?? NO_ACCOUNT}/${publicKey}`;
 }
 
-async function parseWallet(file: string | undefined): Promise<Wallet | undefined> {
-  return file === undefined ? undefined : Wallet.importFile(file);
+async function parseWallet(file: string | undefined): Promise<StoredWallet | undefined> {
+  return file === undefined ? undefined : StoredWallet.parseEntry(file);
 }
 
 /** Asks the browser not to evict the site's data. It may ask the visitor, so nothing waits for it. */

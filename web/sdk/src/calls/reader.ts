@@ -8,11 +8,13 @@ import { fetchMarketRecord, fetchRecord, type RecordLookup } from '../reads/reco
 import type { CertifiedState, StateStatement, MerkleRoot } from '../schema/chain.js';
 import { checkArgument, U32, U53 } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
-import type { MarketTable } from '../schema/market-proofs.js';
+import type { PrizeTable } from '../schema/market.js';
+import { MARKET_TABLES, type MarketTable } from '../schema/market-proofs.js';
 import type { Table } from '../schema/proofs.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { getConfirmedTimeMs } from '../trust/checkpoint.js';
 import { CloseTimes } from '../transaction/close-times.js';
+import { KnownTables } from '../transaction/known-tables.js';
 import type { Verified } from '../verify/proofs.js';
 
 /** The local checks whose failure only the caller can remove. */
@@ -23,6 +25,7 @@ const RETRY_INTERVAL_MS = 250;
 
 export class Reader {
   readonly closeTimes: CloseTimes;
+  readonly #knownTables = new KnownTables();
 
   constructor(
     readonly view: ChainView,
@@ -103,6 +106,7 @@ export class Reader {
       confirmedTimeMs: getConfirmedTimeMs({ certificate, summary }),
       roundIntervalMs: this.roundIntervalMs,
       prices: summary.ledger.prices,
+      knownTables: this.#knownTables,
       ledger: summary.ledger,
       extension: summary.extension,
     };
@@ -115,7 +119,13 @@ export class Reader {
   ): Promise<RecordLookup<R>> {
     if ('rootKind' in table) {
       checkArgument('id', table.idCodec, id);
-      return this.readWithFailover((attempt) => fetchMarketRecord(attempt, table, id), { signal });
+      const lookup = await this.readWithFailover(
+        (attempt) => fetchMarketRecord(attempt, table, id),
+        { signal },
+      );
+      if (table.rootKind === MARKET_TABLES.table.rootKind && lookup.record)
+        this.#knownTables.addTable(id, (lookup.record as unknown as PrizeTable).terms);
+      return lookup;
     }
     checkArgument('id', table.kind === 'account' ? U32 : U53, id);
     const lookup = await this.readWithFailover((attempt) => fetchRecord(attempt, table, id), {

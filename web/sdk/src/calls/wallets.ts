@@ -5,16 +5,16 @@ import type { Account } from '../schema/ledger.js';
 import { ACCOUNT_TABLE } from '../schema/proofs.js';
 import type { CallOptions } from '../timing.js';
 import type { Verified } from '../verify/proofs.js';
-import type { Wallet } from '../wallet.js';
+import { type PublicWallet, requireAccount } from '../wallet.js';
 import type { Reader } from './reader.js';
 
 /** Returns the account of `wallet`, and fails if it has another key. */
 export async function getWalletAccount(
   reader: Reader,
-  wallet: Wallet,
+  wallet: PublicWallet,
   options: CallOptions,
 ): Promise<Verified<Account>> {
-  const id = wallet.createSigner().account;
+  const id = requireAccount(wallet);
   // The key of an older state may have been replaced, or restored.
   const account = await reader.getValue(ACCOUNT_TABLE, id, options, () => false);
   if (account.value.publicKey === wallet.publicKey) return account;

@@ -8,7 +8,7 @@ import { requireNodeFault } from '../network/node-client.js';
 import { MAX_QUERY_COUNT, MIN_POLL_INTERVAL_MS } from '../network/receipt-poller.js';
 import { waitUntil } from '../timing.js';
 import type { Entry } from './entry.js';
-import type { Pacing } from './pacing.js';
+import { MIN_RETRY_AGE_MS, type Pacing } from './pacing.js';
 
 /**
  * Maximum number of queries in a standby attempt's poll. They reveal that a block is final, and
@@ -134,7 +134,8 @@ export class Attempt {
     const [{ view, endpoints }, { node, entries }] = [this.owner.context, this];
     this.#submitTimeMs = performance.now();
     const transactions = entries.map((entry) => entry.bytes);
-    const isRetry = entries.every((entry) => entry.isThrottled);
+    const ageMs = this.#submitTimeMs - this.owner.startTimeMs;
+    const isRetry = ageMs >= MIN_RETRY_AGE_MS && entries.every((entry) => entry.isThrottled);
     const admissions = await submitBatch(node, transactions, view.highestHeight, signal, isRetry);
     this.#isAnswered = true;
     const [refusedEntries, overloadedEntries]: [Entry[], Entry[]] = [[], []];

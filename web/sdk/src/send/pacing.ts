@@ -31,6 +31,11 @@ const MAX_DOUBLING_COUNT = 3;
 /** Bounds on the mean time between the submissions to an overloaded network. */
 const MIN_OVERLOAD_DELAY_MS = 1000;
 const MAX_OVERLOAD_DELAY_MS = 8000;
+/**
+ * Age of a send from which a throttled transaction is marked as a retry. Until then it keeps the
+ * priority of a new one, so a short peak does not put it behind the backlog of an earlier overload.
+ */
+export const MIN_RETRY_AGE_MS = 4000;
 
 /**
  * Returns the time until an overloaded network gets a transaction again, `ageMs` after its send

@@ -5,7 +5,7 @@ import { countPrizes, filterRules } from '../draw.js';
 import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
 import type { DrawRule } from '../schema/draw.js';
-import { MAX_PRIZE_SOURCE_COUNT } from '../schema/market.js';
+import { COIN, MAX_PRIZE_SOURCE_COUNT } from '../schema/market.js';
 import { isMarketOperation } from '../schema/market-operation.js';
 import type { Operation } from '../schema/operation.js';
 import {
@@ -15,6 +15,7 @@ import {
   type TransactionBody,
 } from '../schema/transaction.js';
 import { describeBody, listSigners } from './group.js';
+import type { KnownTables, PlayRecords } from './known-tables.js';
 import { countSettlements } from './market-form.js';
 import { isReference } from './references.js';
 
@@ -54,6 +55,7 @@ export const STATE_BYTES = {
 };
 /** Factors by which the prices may rise before the default maximum fee is too low. */
 const PRICE_MARGINS: Prices = { spaceUnit: 4n, stateByte: 2n };
+const MAX_PLAY_RECORDS: PlayRecords = { holdingCount: MAX_PRIZE_SOURCE_COUNT, hasEdition: true };
 
 /** The newest known block, with the prices of the next. */
 export interface PriceContext {
@@ -62,6 +64,8 @@ export interface PriceContext {
   prices: Prices;
   /** If set, the default maximum fee follows these prices, and covers a distant expiry at any height. */
   fixedPrices?: Prices;
+  /** The play of any other table, and each with `fixedPrices`, has the maximum fee of the most expensive one. */
+  knownTables?: KnownTables;
 }
 
 type DrawRules = ReadonlyMap<number, { rules: readonly DrawRule[] }>;
@@ -107,7 +111,7 @@ export function quoteBody(
   const maxFee = computeFee(
     { ...body, maxFee: MAX_U64 },
     { ...context, height, prices: maxPrices },
-    getMaxMeteredBytes(body),
+    getMaxMeteredBytes(body, fixedPrices ? undefined : context.knownTables),
   );
   return {
     fee: computeFee({ ...body, maxFee }, context, meteredBytes, draws),
@@ -161,12 +165,12 @@ function measureGroupSurcharge(body: TransactionBody): number {
 
 function sumOverOperations(
   body: TransactionBody,
-  measure: (operation: Operation) => number,
+  measure: (operation: Operation, referenceMask: number) => number,
 ): number {
   const { operations = [] } = findExtension(body, 'group') ?? {};
   return operations.reduce(
-    (sum, { operation }) => sum + measure(operation),
-    measure(body.operation),
+    (sum, { operation, referenceMask }) => sum + measure(operation, referenceMask),
+    measure(body.operation, 0),
   );
 }
 
@@ -230,9 +234,11 @@ function measureSettlement(operation: Operation): number {
 }
 
 /** Returns an upper bound on the size of the records that `body` creates only in some states. */
-export function getMaxMeteredBytes(body: TransactionBody): number {
+export function getMaxMeteredBytes(body: TransactionBody, knownTables?: KnownTables): number {
   const { holding, listing, item, grantStatus } = STATE_BYTES;
-  return sumOverOperations(body, (operation) => {
+  return sumOverOperations(body, (operation, referenceMask) => {
+    // A reference can have the value of the coin or of a known table.
+    const hasLiteralIds = referenceMask === 0;
     if (operation.type === 'create_draw')
       return holding * filterRules(operation.rules ?? [], 'asset').length;
     if (!isMarketOperation(operation)) return 0;
@@ -247,9 +253,12 @@ export function getMaxMeteredBytes(body: TransactionBody): number {
       case 'buy_item':
       case 'accept_offer':
         // The seller, the issuer and the recipient of the commission.
-        return 3 * holding;
-      case 'play':
-        return MAX_PRIZE_SOURCE_COUNT * holding + item * operation.count;
+        return hasLiteralIds && operation.asset === COIN ? 0 : 3 * holding;
+      case 'play': {
+        const records = hasLiteralIds ? knownTables?.findPlayRecords(operation.table) : undefined;
+        const { holdingCount, hasEdition } = records ?? MAX_PLAY_RECORDS;
+        return holdingCount * holding + (hasEdition ? item * operation.count : 0);
+      }
       case 'create_grant':
       case 'revoke_grant':
       case 'revoke_all_grants':
