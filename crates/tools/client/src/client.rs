@@ -15,8 +15,8 @@ use crate::height_store::HeightStore;
 use crate::own_listings::OwnListings;
 use crate::pacing::Pacing;
 use crate::{
-    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, VerificationError,
-    VerifiedBeacon, VerifiedState, Verifier,
+    CheckpointStore, ClientConfig, ClientError, KnownTables, NodeClient, NodeError, Quote,
+    VerificationError, VerifiedBeacon, VerifiedState, Verifier,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -54,6 +54,7 @@ pub struct Client {
     /// Makes the calls that sign for items finish in the order in which they start.
     pub(crate) signing_mutex: Arc<tokio::sync::Mutex<()>>,
     pub(crate) own_listings: Arc<Mutex<OwnListings>>,
+    pub(crate) known_tables: Arc<Mutex<KnownTables>>,
     height_store: Option<Arc<HeightStore>>,
     pub(crate) beacon_reads: Arc<HeightCache<VerifiedBeacon>>,
     pub(crate) beacon_waits: Arc<HeightCache<VerifiedBeacon>>,
@@ -100,6 +101,7 @@ impl Client {
                 highest_state: Arc::default(),
                 signing_mutex: Arc::default(),
                 own_listings: Arc::default(),
+                known_tables: Arc::default(),
                 height_store,
                 beacon_reads: Arc::default(),
                 beacon_waits: Arc::default(),
@@ -186,7 +188,8 @@ impl Client {
         let StateStatement { height, timestamp_ms, .. } = *state.get_statement();
         let parameters = self.get_genesis().parameters.clone();
         let (prices, state_bytes) = (state.get_ledger().prices, state.get_ledger().state_bytes);
-        Quote { height, timestamp_ms, prices, state_bytes, parameters }
+        let known_tables = self.known_tables.lock().clone();
+        Quote { height, timestamp_ms, prices, state_bytes, parameters, known_tables }
     }
 
     /// Returns the expiry of a new transaction that stays valid for about a minute.

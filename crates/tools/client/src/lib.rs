@@ -38,6 +38,7 @@ mod height_store;
 mod history;
 mod item_versions;
 mod keys;
+mod known_tables;
 mod market;
 mod marketplace;
 mod node;
@@ -81,6 +82,7 @@ pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
+pub use known_tables::KnownTables;
 pub use market::{
     AmountError, AssetUnit, PlayExecution, PlayProofFile, PlayStage, VerifiedPlay,
     compute_table_odds, create_play_request, find_top_prize, list_plays,

@@ -33,6 +33,9 @@ const MAX_DOUBLING_COUNT: u32 = 3;
 /// Bounds on the mean time between the submissions to an overloaded network.
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(8);
+/// Age of a send from which a throttled transaction is marked as a retry. Until then it keeps the
+/// priority of a new one, so a short peak does not put it behind the backlog of an earlier overload.
+pub(crate) const MIN_RETRY_AGE: Duration = Duration::from_secs(4);
 
 /// Returns the time until an overloaded network gets a transaction again, `age` after its send
 /// started. It grows with `age`, so the request rate does not grow with the number of waiting sends.

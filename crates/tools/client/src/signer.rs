@@ -9,6 +9,8 @@ use dervanta_crypto::ed25519::{SigningKey, verify_signature};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_types::*;
 
+use crate::KnownTables;
+
 /// The default maximum fee covers this multiple of the price of space. The price takes 28 s or more
 /// of full blocks to rise that far.
 const SPACE_PRICE_MARGIN: u64 = 4;
@@ -104,6 +106,8 @@ pub struct Quote {
     pub state_bytes: u64,
     /// The parameters of the chain.
     pub parameters: Parameters,
+    /// The play of any other table has the maximum fee of the most expensive one.
+    pub known_tables: KnownTables,
 }
 
 impl Quote {
@@ -180,7 +184,8 @@ impl Quote {
     }
 
     fn measure_usage(&self, body: &TransactionBody) -> Usage {
-        body.measure_usage(&self.parameters, self.height.get_next())
+        let metered_bytes = body.measure_metered_bytes(|id| self.known_tables.find_terms(id));
+        Usage { metered_bytes, ..body.measure_usage(&self.parameters, self.height.get_next()) }
     }
 }
 
@@ -277,6 +282,7 @@ impl Signer {
             prices: parameters.get_base_prices(),
             state_bytes: 0,
             parameters,
+            known_tables: KnownTables::default(),
         };
         let key = self.get_scoped_key().map(|key| TransactionExtension::ScopedKey(key.into()));
         self.sign_body(

@@ -32,6 +32,7 @@ impl ChainView {
             prices: history.read_model().prices,
             state_bytes,
             parameters: genesis.parameters.clone(),
+            known_tables: Default::default(),
         };
         let (workload, usages) = Default::default();
         Self { history, keyring: Arc::new(keyring), workload, quote: Mutex::new(quote), usages }

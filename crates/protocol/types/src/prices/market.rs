@@ -71,6 +71,24 @@ impl MarketOperation {
             Self::BurnAsset { .. } | Self::CloseTable { .. } | Self::CancelOffer { .. } => (0, 0),
         }
     }
+
+    /// Returns the bound of [`Self::measure_records`], or a lower one that follows from the IDs.
+    fn measure_metered_bytes<'a>(
+        &self,
+        find_terms: impl Fn(TableId) -> Option<&'a TableTerms>,
+    ) -> u64 {
+        match *self {
+            Self::BuyItem { asset: AssetId::COIN, .. }
+            | Self::AcceptOffer { asset: AssetId::COIN, .. } => 0,
+            Self::Play(PlayRequest { table, count, .. }) if let Some(terms) = find_terms(table) => {
+                let holdings = terms.list_sources().into_iter().filter(
+                    |&(source, _)| matches!(source, PrizeSource::Asset(id) if id != AssetId::COIN),
+                );
+                HOLDING_STATE_BYTES * holdings.count() as u64 + terms.measure_editions(count.into())
+            }
+            _ => self.measure_records().1,
+        }
+    }
 }
 
 impl TransactionBody {
@@ -95,14 +113,26 @@ impl TransactionBody {
     }
 }
 
-impl Operation {
-    /// Returns the operation's part of [`Usage::metered_bytes`].
+impl TransactionBody {
+    /// Returns [`Usage::metered_bytes`]. `find_terms` returns the terms of the tables that the caller
+    /// knows, which lower the bound of their plays.
     #[inline]
-    pub(crate) fn get_max_metered_bytes(&self) -> u64 {
-        if let Some(operation) = self.get_market_operation() {
-            return operation.measure_records().1;
-        }
-        let asset = self.get_draw_terms().and_then(|(_, rules)| find_asset(rules));
-        asset.map_or(0, |_| HOLDING_STATE_BYTES)
+    pub fn measure_metered_bytes<'a>(
+        &self,
+        find_terms: impl Fn(TableId) -> Option<&'a TableTerms>,
+    ) -> u64 {
+        let entries = self.get_group_operations().iter();
+        std::iter::once((&self.operation, 0))
+            .chain(entries.map(|entry| (&entry.operation, entry.reference_mask)))
+            .map(|(operation, reference_mask)| match operation.get_market_operation() {
+                // A reference can have the value of the coin or of a known table.
+                Some(operation) if reference_mask != 0 => operation.measure_records().1,
+                Some(operation) => operation.measure_metered_bytes(&find_terms),
+                None => {
+                    let asset = operation.get_draw_terms().and_then(|(_, rules)| find_asset(rules));
+                    asset.map_or(0, |_| HOLDING_STATE_BYTES)
+                }
+            })
+            .sum()
     }
 }

@@ -110,7 +110,7 @@ impl TransactionBody {
             state_bytes: operation_bytes + CHANNEL_STATE_BYTES * new_channels.count() as u64,
             ticket_bytes: MAX_PURCHASE_STATE_BYTES
                 * self.iter_operations().filter_map(Operation::get_purchase).count() as u64,
-            metered_bytes: self.iter_operations().map(Operation::get_max_metered_bytes).sum(),
+            metered_bytes: self.measure_metered_bytes(|_| None),
         }
     }
 

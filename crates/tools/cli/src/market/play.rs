@@ -1,8 +1,8 @@
 //! The `prize-table play` command.
 
 use anyhow::{Result, ensure};
-use dervanta_client::{TransactionBuilder, compute_table_odds, create_play_request};
-use dervanta_types::{AssetId, MarketOperation, MinStock, TableId};
+use dervanta_client::{Client, TransactionBuilder, compute_table_odds, create_play_request};
+use dervanta_types::{AssetId, MarketOperation, MinStock, TableId, TablePrize};
 
 use crate::address::AccountArgument;
 use crate::amounts::{DecimalAmount, describe_amount};
@@ -25,8 +25,7 @@ pub struct PlayArguments {
     /// The asset of --total; 0 is the coin
     #[arg(long, default_value = "0", requires = "total")]
     asset: AssetId,
-    /// In a series, fail unless this many of its rarest remaining prize are left [default: all that
-    /// are left now]
+    /// In a series, fail unless this many of its top prize are left [default: all that are left now]
     #[arg(long = "min-top-prizes", value_name = "COUNT")]
     min_top_prize_count: Option<u32>,
     /// Address or index of the account that gets the prizes; the default is the player
@@ -62,10 +61,14 @@ impl PlayArguments {
         if !options.json {
             eprintln!("Total: {}", escape_text(&offer));
             if let Some(MinStock { outcome_index, count }) = request.min_stock {
+                let index = usize::from(outcome_index);
+                let prize =
+                    describe_prize(&client, table.value.terms.outcomes[index].prize).await?;
                 eprintln!(
-                    "Top prize at height {}: 1 in {:.1}; the purchase fails with fewer than {count} left",
+                    "Top prize at height {}: {}, 1 in {:.1}; the purchase fails with fewer than {count} left",
                     table.height,
-                    compute_table_odds(&table.value)[usize::from(outcome_index)].recip()
+                    escape_text(&prize),
+                    compute_table_odds(&table.value)[index].recip()
                 );
             }
         }
@@ -79,4 +82,15 @@ impl PlayArguments {
         let builder = TransactionBuilder::new(player, MarketOperation::Play(request).into());
         transaction.execute_builder(options, &client, builder).await
     }
+}
+
+async fn describe_prize(client: &Client, prize: TablePrize) -> Result<String> {
+    Ok(match prize {
+        TablePrize::Nothing => "nothing".to_owned(),
+        TablePrize::Amount { asset, amount } => {
+            describe_amount(&client.get_asset_unit(asset).await?, amount)
+        }
+        TablePrize::Item(item) => format!("item {item}"),
+        TablePrize::Edition(collection) => format!("a new item of collection {collection}"),
+    })
 }

@@ -1,6 +1,7 @@
 //! The market through the command line and the Rust SDK, on a devnet.
 
 use std::fs;
+use std::time::Duration;
 
 use dervanta_client::{Client, NodeClient, PlayStage, create_play_request, list_plays};
 use dervanta_devnet::testing::{WAIT_TIMEOUT, create_test_options, poll_until_some};
@@ -9,7 +10,7 @@ use dervanta_types::market_api::{PlayId, PlayOptions, PlayResultProof};
 use dervanta_types::*;
 use serde_json::{Value, json};
 
-use crate::support::Workspace;
+use crate::support::{Workspace, start_server};
 
 struct Market {
     devnet: Devnet,
@@ -203,6 +204,13 @@ async fn demo_tables_give_proofs_that_no_node_can_alter() {
         response.filter(|response| response.height > id.height.get_next())
     })
     .await;
+    let body = json!(pending).to_string();
+    let url = start_server(axum::Router::new().fallback(|| async { body })).await;
+    let stale_client = client.clone().with_endpoints(vec![url]).unwrap();
+    let decided = stale_client.wait_for_play(id, PlayStage::Decided, WAIT_TIMEOUT).await.unwrap();
+    assert_eq!(decided.prizes, None);
+    stale_client.wait_for_play(id, PlayStage::Settled, Duration::from_secs(1)).await.unwrap_err();
+
     let other_beacon = json!(client.get_beacon(id.height).await.unwrap().signature);
     for (response, pointer, false_value) in [
         (&pending, "/pending/beacon", other_beacon.clone()),

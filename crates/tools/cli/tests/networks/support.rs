@@ -85,3 +85,11 @@ impl Drop for BackgroundCommand {
         self.0.wait().unwrap();
     }
 }
+
+/// Serves `router` on a free loopback port, and returns its URL.
+pub async fn start_server(router: axum::Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}

@@ -4,10 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dervanta_types::api::ErrorCode;
-use dervanta_types::market_api::{PlayId, PlayOptions};
+use dervanta_types::market_api::{PlayId, PlayOptions, PlayResultProof};
 use dervanta_types::*;
 
 use super::play_proof::VerifiedPlay;
+use crate::VerificationError::MissingField;
 use crate::read::is_transient;
 use crate::{Client, ClientError, Execution, NodeClient, NodeError, SendOutcome, Signer};
 
@@ -120,6 +121,9 @@ impl Client {
         options: PlayOptions,
     ) -> Result<VerifiedPlay, NodeError> {
         let response = node.get_play(id, options).await?;
+        if options.settled && matches!(response.proof, PlayResultProof::Pending(_)) {
+            return Err(MissingField("settled play").into());
+        }
         let state = self.accept_state(node, &response.state).await?;
         Ok(self.verifier.verify_play(&state, id, &response.proof)?)
     }

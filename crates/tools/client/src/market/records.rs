@@ -49,7 +49,9 @@ impl Client {
         table: TableId,
     ) -> Result<Verified<PrizeTable>, ClientError> {
         let record = self.find_record(format!("prize-tables/{table}"), table.0).await?;
-        require_record("prize table", table.0, record)
+        let record: Verified<PrizeTable> = require_record("prize table", table.0, record)?;
+        self.known_tables.lock().insert_terms(table, &record.value.terms);
+        Ok(record)
     }
 
     /// Returns the current value of `offer`, unless it is filled or refunded.

@@ -18,9 +18,18 @@ pub fn compute_table_odds(table: &PrizeTable) -> Vec<f64> {
 }
 
 /// Returns the top prize of a series with its count: the remaining prize that had the lowest weight.
+/// Of the amounts of one asset only the largest counts, so a rare small one cannot displace it.
 pub fn find_top_prize(table: &PrizeTable) -> Option<MinStock> {
+    let is_candidate = |prize| match prize {
+        TablePrize::Nothing => false,
+        TablePrize::Amount { asset, amount } => !table.iter_stock().any(|(other, _)| {
+            matches!(other, TablePrize::Amount { asset: other_asset, amount: other_amount }
+                if other_asset == asset && other_amount > amount)
+        }),
+        TablePrize::Item(_) | TablePrize::Edition(_) => true,
+    };
     (table.terms.outcomes.iter().zip(&table.remaining_counts).zip(0..))
-        .filter(|&((outcome, &count), _)| count > 0 && outcome.prize != TablePrize::Nothing)
+        .filter(|&((outcome, &count), _)| count > 0 && is_candidate(outcome.prize))
         .min_by_key(|((outcome, _), _)| outcome.weight)
         .map(|((_, &count), outcome_index)| MinStock { outcome_index, count })
 }

@@ -45,6 +45,15 @@ pub(super) fn explain_market_failure(
         GrantLimitExceeded => {
             return Some(format!("the account has {MAX_LIVE_GRANT_COUNT} grants"));
         }
+        // The asset that a play names is that of its price.
+        SupplyCapExceeded
+            if let Some(MarketOperation::Play(request)) = operation.get_market_operation() =>
+        {
+            let PlayRequest { table, count, .. } = request;
+            return Some(format!(
+                "table {table} cannot reserve its largest prizes for count {count}"
+            ));
+        }
         _ => {}
     }
     let mut causes = Vec::new();
@@ -58,6 +67,9 @@ pub(super) fn explain_market_failure(
         };
         causes.extend(cause.filter(|cause| !causes.contains(cause)));
     }
+    if failure == UnknownAsset && causes.is_empty() {
+        causes.push("asset 0 is the coin, which has no issuer".to_owned());
+    }
     (!causes.is_empty()).then(|| causes.join("; "))
 }
 
@@ -69,11 +81,14 @@ fn explain_asset(
 ) -> Option<String> {
     let asset = ledger.get_asset(id);
     Some(match failure {
-        UnknownAsset if asset.is_none() => format!("asset {id} has no record"),
+        UnknownAsset if asset.is_none() && id != AssetId::COIN => {
+            format!("asset {id} has no record")
+        }
         NotAssetIssuer => format!("account {} issues asset {id}", asset?.issuer),
         SupplyCapExceeded => {
             let Asset { terms, supply, .. } = asset?;
-            format!("asset {id} has supply {supply} and supply_cap {}", terms.supply_cap?)
+            let cap = terms.supply_cap.unwrap_or(Amount(u64::MAX));
+            format!("asset {id} has supply {supply} and supply_cap {cap}")
         }
         InsufficientBalance => {
             let balance = ledger.get_balance(HoldingKey { account: requester?, asset: id });

@@ -49,14 +49,14 @@ impl<'a> Attempt<'a> {
         (endpoint_index, start_time): (usize, Instant),
         entry_indices: Vec<usize>,
         transactions: Vec<EncodedTransaction>,
-        is_throttled: bool,
+        is_retry: bool,
         redundancy_permit: Option<Permit<'a>>,
     ) -> Self {
         let request = async move {
             wait_until(start_time).await;
             let node = client.endpoints.get_node(endpoint_index);
             Reply::Submission(
-                submit_batch(node, transactions, is_throttled, client.get_highest_height()).await,
+                submit_batch(node, transactions, is_retry, client.get_highest_height()).await,
             )
         };
         Self {

@@ -17,7 +17,7 @@ use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
 use super::{SendEvent, SendOptions, SendOutcome};
 use crate::endpoints::Rotation;
-use crate::pacing::{sample_overload_delay, wait_until};
+use crate::pacing::{MIN_RETRY_AGE, sample_overload_delay, wait_until};
 use crate::{Client, NodeError, VerificationError};
 
 /// Maximum number of concurrent attempts, and so of connections, of one chunk.
@@ -148,9 +148,10 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             entry_indices.iter().map(|&index| self.entries[index].transaction.into()).collect();
         let busy_indices: Vec<_> = self.attempts.iter().map(|value| value.endpoint_index).collect();
         let target = self.rotation.schedule_attempt(&busy_indices);
-        let is_throttled = entry_indices.iter().all(|&index| self.entries[index].is_throttled());
+        let is_retry = age >= MIN_RETRY_AGE
+            && entry_indices.iter().all(|&index| self.entries[index].is_throttled());
         let attempt =
-            Attempt::new(self.client, target, entry_indices, transactions, is_throttled, permit);
+            Attempt::new(self.client, target, entry_indices, transactions, is_retry, permit);
         self.attempts.push(attempt);
         true
     }

@@ -9,6 +9,7 @@ mod marketplace;
 mod ordering;
 mod outbox;
 mod payouts;
+mod plays;
 mod precheck;
 mod quote;
 mod read;

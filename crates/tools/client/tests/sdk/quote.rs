@@ -18,6 +18,7 @@ fn maximum_fee_follows_the_quoted_prices_and_the_validity() {
         prices,
         state_bytes: 0,
         parameters: Parameters::default(),
+        known_tables: Default::default(),
     };
     assert_eq!(quote.get_default_expiry(), Height(112));
     for (expiry, operation, state_bytes) in [
