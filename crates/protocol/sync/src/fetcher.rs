@@ -230,7 +230,8 @@ impl Fetcher {
         self.results_import.request_import(&mut self.env, heights, read_max_bytes);
     }
 
-    /// Bans the `supporters` of the snapshot of `height`, which did not match its anchor.
+    /// Searches for another snapshot than the staged one of `height`, and bans `supporters`. The
+    /// host passes none if its own disk has damaged the snapshot.
     pub fn reject_snapshot(&mut self, height: Height, supporters: &[ValidatorId]) {
         for &peer in supporters {
             self.env.ban_peer(peer, BanCause::InvalidSnapshot(height));
@@ -254,6 +255,13 @@ impl Fetcher {
             self.unconfirmed_block
                 .take_if(|pinned_block| new_heights.contains(&pinned_block.height));
             (self.height, self.progress_time) = (local.height, now);
+        }
+        // A renewal repeats the manifests, so it waits until a download has failed.
+        if self.has_unfinished_download
+            && self.download.is_none()
+            && let Some(survey) = &mut self.survey
+        {
+            survey.renew_offers(&mut self.env, self.survey_timeout);
         }
         if let Some(survey) =
             self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))

@@ -1,6 +1,6 @@
 //! Asks a sample of validators, and the seeds, for their snapshots, and ranks the offers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_crypto::Ed25519PublicKey;
@@ -29,13 +29,13 @@ pub(crate) struct Candidate {
     pub offer: SnapshotOffer,
     pub supporters: BTreeSet<ValidatorId>,
     /// Each supporter's [`SnapshotOffer::skipped_bytes`].
-    skipped_sizes: Vec<Option<u64>>,
+    skipped_sizes: BTreeMap<ValidatorId, Option<u64>>,
 }
 
 pub(crate) struct Survey {
     pub candidates: Vec<Candidate>,
     /// For each respondent, the lowest height whose block it claims to retain.
-    oldest_heights: Vec<Height>,
+    oldest_heights: BTreeMap<ValidatorId, Height>,
     /// Whether a respondent sent new keys, and has more than one response holds.
     pub has_more_keys: bool,
     /// The proven ID of the final block at the pinned height.
@@ -48,6 +48,9 @@ pub(crate) struct Survey {
     pub start_time: Duration,
     pub pinned_block: Option<PinnedBlock>,
     has_reported_offer: bool,
+    request: SyncRequest,
+    /// The deadline of [`Self::renew_offers`], and the respondents that have yet to answer again.
+    renewal: Option<(Duration, BTreeSet<ValidatorId>)>,
 }
 
 impl Survey {
@@ -73,7 +76,7 @@ impl Survey {
         peers.iter().for_each(|&peer| env.send_request(peer, request));
         Self {
             candidates: Vec::new(),
-            oldest_heights: Vec::new(),
+            oldest_heights: BTreeMap::new(),
             has_more_keys: false,
             pinned_block_id: None,
             sample_size: peers.len(),
@@ -83,6 +86,8 @@ impl Survey {
             start_time: env.now,
             pinned_block,
             has_reported_offer: false,
+            request,
+            renewal: None,
         }
     }
 
@@ -107,11 +112,29 @@ impl Survey {
     }
 
     pub fn is_complete(&self, now: Duration, timeout: Duration) -> bool {
+        if let Some((deadline, peers)) = &self.renewal {
+            return peers.is_empty() || now >= *deadline;
+        }
         let timeout = if self.has_enough_answers() { MAJORITY_TIMEOUT } else { timeout };
         self.pending_peers.is_empty() || now >= self.start_time + timeout
     }
 
-    /// Counts the first response of a sampled peer.
+    /// Asks the respondents once more, if `timeout` has passed without enough answers. They may have
+    /// deleted the snapshots that they offered at the start.
+    pub fn renew_offers(&mut self, env: &mut Environment, timeout: Duration) {
+        if self.renewal.is_none()
+            && !self.has_enough_answers()
+            && env.now >= self.start_time + timeout
+        {
+            let peers = BTreeSet::from_iter(
+                env.iter_peers().filter(|peer| self.respondents.contains(peer)),
+            );
+            peers.iter().for_each(|&peer| env.send_request(peer, self.request));
+            self.renewal = Some((env.now + MAJORITY_TIMEOUT, peers));
+        }
+    }
+
+    /// Counts the first response of a sampled peer, or replaces it with its renewal.
     pub fn handle_offers(
         &mut self,
         env: &mut Environment,
@@ -119,7 +142,8 @@ impl Survey {
         peer: ValidatorId,
         Offers { oldest_height, snapshots, certification, pinned_proof }: Offers,
     ) {
-        if !self.pending_peers.remove(&peer) {
+        let is_renewal = self.renewal.as_mut().is_some_and(|(_, peers)| peers.remove(&peer));
+        if !is_renewal && !self.pending_peers.remove(&peer) {
             return;
         }
         let malformed_offer = snapshots.iter().find(|offer| !is_well_formed(offer));
@@ -144,17 +168,25 @@ impl Survey {
             }
         }
         self.respondents.insert(peer);
-        self.oldest_heights.push(oldest_height);
+        self.oldest_heights.insert(peer, oldest_height);
+        if is_renewal {
+            self.candidates.retain_mut(|candidate| {
+                candidate.supporters.remove(&peer);
+                candidate.skipped_sizes.remove(&peer);
+                !candidate.supporters.is_empty()
+            });
+        }
         for offer in proven_offers {
             match self.candidates.iter_mut().find(|candidate| candidate.has_snapshot(&offer)) {
                 Some(candidate) => {
                     if candidate.supporters.insert(peer) {
-                        candidate.skipped_sizes.push(offer.skipped_bytes);
+                        candidate.skipped_sizes.insert(peer, offer.skipped_bytes);
                     }
                 }
                 None => {
                     env.effects.push(Effect::ReportFinalHeight(offer.anchor.height));
-                    let (supporters, skipped_sizes) = ([peer].into(), vec![offer.skipped_bytes]);
+                    let (supporters, skipped_sizes) =
+                        ([peer].into(), [(peer, offer.skipped_bytes)].into());
                     self.candidates.push(Candidate { offer, supporters, skipped_sizes });
                 }
             }
@@ -163,7 +195,7 @@ impl Survey {
 
     /// Returns how many respondents claim to retain the block of `height`.
     pub fn count_retaining_peers(&self, height: Height) -> usize {
-        self.oldest_heights.iter().filter(|&&oldest_height| oldest_height <= height).count()
+        self.oldest_heights.values().filter(|&&oldest_height| oldest_height <= height).count()
     }
 
     /// Returns whether more than a third of the respondents offer `candidate`, so that one of them
@@ -232,7 +264,7 @@ impl Candidate {
         let snapshot_bytes = self.offer.manifest.size_bytes;
         // Blocks that few peers retain save no bytes, since those peers could serve them slowly.
         let mut sizes =
-            Vec::from_iter(self.skipped_sizes.iter().map(|size| size.unwrap_or(snapshot_bytes)));
+            Vec::from_iter(self.skipped_sizes.values().map(|size| size.unwrap_or(snapshot_bytes)));
         sizes.sort_unstable();
         let overhead_bytes =
             (self.offer.height.0 - tip_height.0).saturating_mul(BLOCK_OVERHEAD_BYTES);

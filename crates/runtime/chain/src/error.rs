@@ -1,4 +1,5 @@
-//! The errors of the chain. Each one except [`ChainError::InvalidSnapshot`] stops the node.
+//! The errors of the chain. Each one except [`ChainError::InvalidSnapshot`] and
+//! [`ChainError::DamagedDownload`] stops the node.
 
 use std::io;
 use std::path::PathBuf;
@@ -44,6 +45,8 @@ pub enum ChainError {
     IncompleteChain { height: Height, stored_height: Height },
     #[error("the snapshot is not the parent state of final block {anchor_height}: {cause}")]
     InvalidSnapshot { anchor_height: Height, cause: String },
+    #[error("the local disk has damaged a downloaded snapshot: {0}")]
+    DamagedDownload(StorageError),
     #[error("cannot write the snapshot of height {height}: {cause}")]
     SnapshotWrite { height: Height, cause: io::Error },
 }

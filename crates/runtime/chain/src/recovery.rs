@@ -30,6 +30,7 @@ pub(super) fn recover_state(
     store: &Store,
     certificates: &mut CertificateRecovery,
 ) -> Result<ChainState, ChainError> {
+    find_recent_lost_records(store);
     let (mut state, skipped_snapshots) =
         match rebuild_newest_snapshot(genesis, rules, store, certificates) {
             Some(state) => (state, Vec::new()),
@@ -51,6 +52,10 @@ pub(super) fn recover_state(
     let height = state.tip.height;
     write_marker(&store.directory, &genesis.chain_id)?;
     store.extend_logs(height, &state.history)?;
+    if !skipped_snapshots.is_empty() {
+        // A later start may read a skipped snapshot, and would not recompute the results below it.
+        store.sync_results()?;
+    }
     for (snapshot_height, error) in skipped_snapshots {
         if error.is_corruption() {
             store.snapshots.remove_snapshot(snapshot_height.0)?;
@@ -68,6 +73,14 @@ pub(super) fn recover_state(
     }
     tracing::info!(base_height = base_height.0, height = height.0, "recovered the chain");
     Ok(state)
+}
+
+/// Finds the records that were never stored, such as those below a peer's snapshot, among the heights
+/// that recovery reads. A read would otherwise report each of them as new damage.
+fn find_recent_lost_records(store: &Store) {
+    let snapshot_height = store.snapshots.list_heights().last().copied().unwrap_or(0);
+    let min_height = snapshot_height.saturating_sub(RECENT_BLOCK_COUNT as u64);
+    store.logs.list_logs().into_iter().for_each(|log| log.find_lost_records_from(min_height));
 }
 
 /// Returns the state after the newest stored block or snapshot, and writes nothing.
@@ -131,7 +144,10 @@ fn rebuild_newest_snapshot(
             None => return None,
         });
     let last_height = stored_height.map_or(Height(certified_height + 1), |_| newest_height);
+    store.logs.blocks.find_lost_records_from(state.tip.height.0);
     while state.tip.height < newest_height {
+        // The blocks below a peer's snapshot were never stored, which is no damage to report.
+        store.logs.blocks.is_intact(state.tip.height.get_next().0).then_some(())?;
         let block = read_next_block(store, &state).ok()??;
         rules.check_next_block(&state).ok()?;
         certificates.inspect_parent(&state, &block.block.header, last_height);

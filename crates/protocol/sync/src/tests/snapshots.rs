@@ -261,6 +261,17 @@ fn finishes_a_download_that_outlasts_its_offer_and_then_prefers_blocks() {
 }
 
 #[test]
+fn downloads_from_a_minority_whose_snapshots_do_not_outlast_a_survey() {
+    let mut simulation = Simulation::new(1, vec![Correct, Silent, Silent]);
+    simulation.true_manifest = create_manifest(true, 1);
+    for _ in 0..15 {
+        simulation.run_for(2).unwrap();
+        simulation.snapshot_height.0 += 2;
+    }
+    assert!(simulation.height >= Height(240), "downloads at {:?}", simulation.download_heights);
+}
+
+#[test]
 fn downloads_more_than_4_gib_only_if_most_peers_offer_it() {
     let mut simulation =
         Simulation::new(1, [vec![OversizedManifest; 3], vec![FalseManifest; 7]].concat());

@@ -60,8 +60,8 @@ impl StoredChain {
     }
 
     /// Loads a complete `download`, and checks that it is the state which the final header
-    /// `anchor` extends. The only error that does not stop the node is
-    /// [`ChainError::InvalidSnapshot`].
+    /// `anchor` extends. [`ChainError::InvalidSnapshot`] is the fault of the source, and
+    /// [`ChainError::DamagedDownload`] that of the local disk. Any other error stops the node.
     pub fn verify_download(
         &self,
         download: SnapshotDownload,
@@ -71,7 +71,14 @@ impl StoredChain {
         let reject = |cause| ChainError::InvalidSnapshot { anchor_height: anchor.height, cause };
         let mut state =
             State::read_peer_snapshot(self.genesis.chain_id, anchor, download.open_reader()?)
-                .map_err(|error| ChainError::from_snapshot_error(error, reject))?;
+                .map_err(|error| match ChainError::from_snapshot_error(error, reject) {
+                    ChainError::Storage(cause)
+                        if cause.is_corruption() || cause.is_unreadable() =>
+                    {
+                        ChainError::DamagedDownload(cause)
+                    }
+                    error => error,
+                })?;
         state.check_header(anchor).map_err(|error| reject(error.to_string()))?;
         state.tip.certificate = anchor.parent_certificate.clone();
         Ok(VerifiedSnapshot { download, state: state.into() })

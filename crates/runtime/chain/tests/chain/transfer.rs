@@ -1,9 +1,11 @@
 //! Verification and installation of a peer's snapshot.
 
 use std::fs;
+use std::sync::Arc;
 
-use dervanta_chain::{ChainError, VerifiedSnapshot};
+use dervanta_chain::{ChainError, ChainRuntime, VerifiedSnapshot, open_chain_with};
 use dervanta_crypto::{Hash, hash_bytes};
+use dervanta_log_capture::capture_events;
 use dervanta_state::{SnapshotError, State};
 use dervanta_storage::{HeightLog, SnapshotManifest};
 use dervanta_types::*;
@@ -143,6 +145,38 @@ async fn installs_snapshot_once_and_continues_from_it() {
     let statement = node.get_statement();
     node.stop_node().await;
     assert_eq!(scenario.fixture.start_node().await.get_statement(), statement);
+}
+
+#[tokio::test]
+async fn restart_warns_of_damaged_results_and_not_of_those_that_a_snapshot_skipped() {
+    let scenario = Scenario::create().await;
+    let Scenario { fixture, blocks, payload } = &scenario;
+    let mut node = fixture.start_node().await;
+    // Recovery then also replays from this state toward the snapshot.
+    node.certify_state();
+    install_snapshot(&mut node, payload, scenario.get_anchor());
+    node.apply_block(&blocks[SNAPSHOT_HEIGHT.to_index()]);
+    let record = node.chain.stored.read_results_record(Height(40)).unwrap();
+    node.stop_node().await;
+    let list_warning_heights = || {
+        let (genesis, options) = (fixture.genesis.clone(), fixture.options.clone());
+        // Recovery logs on the ledger thread.
+        let pool = Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+        let runtime =
+            ChainRuntime { ledger_thread: pool.clone(), ..ChainRuntime::start_threads().unwrap() };
+        let restart = || drop(open_chain_with(genesis, options, runtime, Box::new(drop)).unwrap());
+        let events = pool.install(|| capture_events(restart));
+        let warnings = events.iter().filter(|event| event.get("error").is_some());
+        Vec::from_iter(warnings.map(|event| event["height"].as_u64().unwrap()))
+    };
+    assert_eq!(list_warning_heights(), [0; 0]);
+
+    let path = fixture.get_data_path(&format!("results/{:020}.segment", 33));
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(record.len()).position(|window| window == record).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(list_warning_heights(), [40]);
 }
 
 /// Stops an installation at each of its files.

@@ -284,6 +284,10 @@ impl HistoryDownloader {
                 self.rejected_snapshots.insert((source.position, height));
                 Ok(None)
             }
+            Err(error @ ChainError::DamagedDownload(_)) => {
+                tracing::warn!(%error, "downloading the snapshot again");
+                Ok(None)
+            }
             snapshot => Ok(Some(snapshot?)),
         }
     }

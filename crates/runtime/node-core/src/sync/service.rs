@@ -358,6 +358,11 @@ impl SyncService {
                 self.fetcher.reject_snapshot(offer.height, supporters);
                 Ok(())
             }
+            Err(error @ ChainError::DamagedDownload(_)) => {
+                warn!(%error, "downloading the snapshot again");
+                self.fetcher.reject_snapshot(offer.height, &[]);
+                Ok(())
+            }
             Err(error) => Err(error.into()),
         }
     }

@@ -65,7 +65,14 @@ impl HeightLog {
 
     /// Finds the lost records from the header and the size of each segment, newest first.
     pub fn find_lost_records(&self) {
-        let first_heights = self.index.read().first_heights.clone();
+        self.find_lost_records_from(0);
+    }
+
+    /// Performs [`Self::find_lost_records`] for the segments that cover `min_height` and above.
+    pub fn find_lost_records_from(&self, min_height: u64) {
+        let min_height = self.find_segment(min_height).unwrap_or(min_height);
+        let first_heights =
+            Vec::from_iter(self.index.read().first_heights.range(min_height..).copied());
         for first_height in first_heights.into_iter().rev() {
             // No write changes the segment between its load and the marks.
             let _write_guard = self.write_guard.lock();

@@ -20,7 +20,7 @@ const STEP: Duration = Duration::from_millis(50);
 
 /// Returns an empty node, and a true and a forged chain of `block_count` old blocks. The forgers hold
 /// every key, and their last block is current.
-fn create_nodes(block_count: u64, is_archive: bool) -> [Fixture; 3] {
+pub fn create_nodes(block_count: u64, is_archive: bool) -> [Fixture; 3] {
     let node = Fixture::with_options(YEAR_MS, is_archive);
     let (mut peer, mut forger) = (node.create_peer(), node.create_peer());
     for height in 1..=block_count {
@@ -34,6 +34,15 @@ fn create_nodes(block_count: u64, is_archive: bool) -> [Fixture; 3] {
 /// Exchanges all messages for 100 s of virtual time, which exceeds an archive's wait for blocks.
 /// Only the first node has `checkpoints`.
 fn run_services(nodes: &mut [Fixture; 3], checkpoints: CheckpointConfig) {
+    run_services_with(nodes, checkpoints, || {});
+}
+
+/// Performs [`run_services`], and calls `inject_fault` before each step.
+pub fn run_services_with(
+    nodes: &mut [Fixture; 3],
+    checkpoints: CheckpointConfig,
+    mut inject_fault: impl FnMut(),
+) {
     let mut configs = [checkpoints].into_iter();
     let mut services = [0, 1, 2].map(|index| {
         let (node, identity) = (&nodes[index], nodes[index].get_identity(index));
@@ -48,6 +57,7 @@ fn run_services(nodes: &mut [Fixture; 3], checkpoints: CheckpointConfig) {
         SyncService::start(node.chain.clone(), store, config).unwrap()
     });
     for now in (0..2000).map(|step| step * STEP) {
+        inject_fault();
         services[0].record_claim();
         for (index, node) in nodes.iter_mut().enumerate() {
             for output in services[index].poll_outputs(now, Vec::new(), |_| 0).unwrap() {
@@ -88,7 +98,7 @@ fn assert_same_blocks(node: &Fixture, peer: &Fixture) {
     assert_eq!(node.list_repairable_leaf_heights(), []);
 }
 
-fn get_checkpoint(fixture: &Fixture) -> Checkpoint {
+pub fn get_checkpoint(fixture: &Fixture) -> Checkpoint {
     fixture.chain.head.read_state().create_checkpoint()
 }
 

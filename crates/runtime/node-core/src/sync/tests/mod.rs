@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod checkpoints;
+mod disk_faults;
 mod history_stores;
 mod tip_trust;
 mod trust;

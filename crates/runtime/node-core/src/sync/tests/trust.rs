@@ -8,7 +8,9 @@ use std::time::Duration;
 use dervanta_block_fixture::create_block;
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::{Chain, ChainOptions, ChainWriter, UpgradeTrust, open_chain, prepare_upgrade};
+use dervanta_chain::{
+    Chain, ChainOptions, ChainRuntime, ChainWriter, UpgradeTrust, open_chain_with, prepare_upgrade,
+};
 use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
 use dervanta_crypto::Hash;
@@ -18,6 +20,7 @@ use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
+use dervanta_memory_storage::MemoryFileSystem;
 use dervanta_sync::*;
 use dervanta_transfer::FinalityVerdict;
 use dervanta_types::clock::get_unix_time_ms;
@@ -78,6 +81,19 @@ impl Fixture {
         drop((writer, chain));
         edit_directory(&path);
         let (chain, writer) = open_data_directory(&genesis, &path, is_archive);
+        Self { identities, genesis, chain, writer, directory }
+    }
+
+    /// Closes the data directory, calls `edit_disk`, and recovers the chain from `/data` on `disk`.
+    pub fn restart_on_disk(self, disk: &MemoryFileSystem, edit_disk: impl FnOnce()) -> Self {
+        let is_archive = self.chain.stored.is_archive();
+        let Self { identities, genesis, chain, writer, directory } = self;
+        drop((writer, chain));
+        edit_disk();
+        let file_system = Arc::new(disk.clone());
+        let runtime = ChainRuntime { file_system, ..ChainRuntime::start_threads().unwrap() };
+        let (chain, writer) =
+            open_data_directory_with(&genesis, Path::new("/data"), is_archive, runtime);
         Self { identities, genesis, chain, writer, directory }
     }
 
@@ -240,6 +256,15 @@ fn open_data_directory(
     path: &Path,
     is_archive: bool,
 ) -> (Arc<Chain>, ChainWriter) {
+    open_data_directory_with(genesis, path, is_archive, ChainRuntime::start_threads().unwrap())
+}
+
+fn open_data_directory_with(
+    genesis: &Arc<Genesis>,
+    path: &Path,
+    is_archive: bool,
+    runtime: ChainRuntime,
+) -> (Arc<Chain>, ChainWriter) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let options = ChainOptions {
         clock: SystemClock::create_shared(),
@@ -251,7 +276,7 @@ fn open_data_directory(
         retained_bytes: 0,
         verification_pool: Arc::new(pool),
     };
-    open_chain(genesis.clone(), options, Box::new(drop)).unwrap()
+    open_chain_with(genesis.clone(), options, runtime, Box::new(drop)).unwrap()
 }
 
 /// Returns whether a fetcher downloads the snapshot in `offers`.
