@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::iter;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 use crate::error::{Result, StorageError};
@@ -10,6 +10,10 @@ use crate::file_system::DataFile;
 
 const RECORD_HEADER_BYTES: usize = 16;
 const CHECKSUM_CHUNK_BYTES: usize = 1 << 20;
+/// A search reads this much at once, and so skips no more at an unreadable sector.
+const SEARCH_BLOCK_BYTES: u64 = 4096;
+/// A search checksums at most this many times the file's size, whatever the payloads embed.
+const MAX_SEARCH_FACTOR: u64 = 16;
 
 /// A record whose checksum has been verified.
 pub(crate) struct Record {
@@ -84,6 +88,50 @@ pub(crate) fn read_record(
     Ok(Record { sequence, end_offset: offset + get_record_size_bytes(&payload[..]), payload })
 }
 
+/// Tries every offset from `start_offset`, and returns the records with a valid checksum and one of
+/// `sequences`, and whether every read succeeded. A damaged record's payload can embed false ones.
+pub(crate) fn search_records(
+    file: &DataFile,
+    start_offset: u64,
+    sequences: &RangeInclusive<u64>,
+) -> (Vec<Record>, bool) {
+    let Ok(size_bytes) = file.read_size_bytes() else { return (Vec::new(), false) };
+    let (mut records, mut is_complete) = (Vec::<Record>::new(), true);
+    let (mut offset, mut budget_bytes) = (start_offset, MAX_SEARCH_FACTOR * size_bytes);
+    // It ends at `offset`, and starts with the bytes of the previous block that a header can span.
+    let mut buffer = Vec::new();
+    while offset < size_bytes {
+        let end_offset = (offset + 1).next_multiple_of(SEARCH_BLOCK_BYTES).min(size_bytes);
+        buffer.drain(..buffer.len().saturating_sub(RECORD_HEADER_BYTES - 1));
+        match file.read_at(offset, (end_offset - offset) as usize) {
+            Ok(bytes) => buffer.extend(bytes),
+            Err(_) => (buffer, is_complete) = (Vec::new(), false),
+        }
+        offset = end_offset;
+        let buffer_offset = offset - buffer.len() as u64;
+        for (bytes, record_offset) in buffer.windows(RECORD_HEADER_BYTES).zip(buffer_offset..) {
+            let (sequence, payload_bytes) = decode_record_header(bytes);
+            if sequences.contains(&sequence)
+                && records.last().is_none_or(|record| record.end_offset <= record_offset)
+                && payload_bytes as u64 <= budget_bytes.min(size_bytes - record_offset)
+            {
+                budget_bytes -= payload_bytes as u64;
+                match read_record(file, record_offset, payload_bytes) {
+                    Ok(record) => records.push(record),
+                    Err(error) => is_complete &= error.is_corruption(),
+                }
+            }
+        }
+    }
+    (records, is_complete)
+}
+
+/// Returns the sequence number and the payload's size.
+fn decode_record_header(bytes: &[u8]) -> (u64, usize) {
+    let sequence = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+    (sequence, u32::from_le_bytes(std::array::from_fn(|index| bytes[8 + index])) as usize)
+}
+
 struct RecordHeader {
     bytes: Vec<u8>,
     sequence: u64,
@@ -96,8 +144,7 @@ fn read_record_header(
     max_payload_bytes: usize,
 ) -> Result<RecordHeader> {
     let bytes = file.read_at(offset, RECORD_HEADER_BYTES)?;
-    let sequence = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
-    let payload_bytes = u32::from_le_bytes(std::array::from_fn(|index| bytes[8 + index])) as usize;
+    let (sequence, payload_bytes) = decode_record_header(&bytes);
     // A damaged length must not cause an allocation beyond the size of the file.
     if payload_bytes > max_payload_bytes || payload_bytes as u64 > file.read_size_bytes()? {
         let cause = format!("has the invalid length {payload_bytes}");

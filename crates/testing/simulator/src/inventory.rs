@@ -13,7 +13,6 @@ use crate::reference_chain::{FinalRecords, ReferenceChain};
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 pub(crate) const LOG_NAMES: [&str; 3] = ["blocks", "results", "history"];
-const SEGMENT_HEIGHT_COUNT: u64 = 32;
 /// Number of history records that a snapshot holds.
 const HISTORY_WINDOW_LENGTH: u64 = 32;
 
@@ -37,8 +36,10 @@ pub(crate) struct Inventory {
     pub served_heights: ServedHeights,
     /// Whether a fault has ever damaged synced data on this disk, which may set the node back.
     pub is_damaged: bool,
-    /// The records that faults have destroyed or hidden.
-    damaged_records: BTreeSet<RecordKey>,
+    /// Those of `records` that no log located at the last check, although a file has their bytes.
+    hidden_records: BTreeSet<RecordKey>,
+    /// The frames in which the records have been stored, by which a hidden one is found.
+    frames: BTreeMap<RecordKey, BTreeSet<Vec<u8>>>,
     /// The files whose reads fail, with the records that return when they succeed again.
     unreadable_files: BTreeMap<PathBuf, BTreeSet<RecordKey>>,
 }
@@ -60,51 +61,61 @@ impl Inventory {
             }
         }
         self.records.retain(|key| key.1 >= self.min_retained_height || records.contains_key(key));
-        if let Some(&(log, height)) = self.records.iter().find(|key| !records.contains_key(key)) {
+        if let Some(&(log, height)) = self.find_lost_records(disk, &records).first() {
             return Err(Violation::IntactRecordLost { validator, log, height });
         }
-        self.damaged_records.retain(|key| !records.contains_key(key));
-        self.records.extend(records.into_keys().filter(|key| key.1 <= tip_height));
+        for (key, bytes) in records.into_iter().filter(|(key, _)| key.1 <= tip_height) {
+            self.records.insert(key);
+            self.frames.entry(key).or_default().insert(encode_frame(key.1, &bytes));
+        }
         Ok(())
+    }
+
+    /// Returns the due records that are neither among `records` nor anywhere in a readable file of
+    /// their log, and updates `hidden_records`.
+    fn find_lost_records(
+        &mut self,
+        disk: &MemoryFileSystem,
+        records: &BTreeMap<RecordKey, Vec<u8>>,
+    ) -> BTreeSet<RecordKey> {
+        let mut contents = BTreeMap::new();
+        let keys = self.records.iter().filter(|key| !records.contains_key(key));
+        let (hidden_records, lost_records) = keys.partition(|key| {
+            let files = contents.entry(key.0).or_insert_with(|| read_log_files(disk, key.0));
+            (self.frames.get(key).into_iter().flatten())
+                .any(|frame| files.iter().any(|file| memchr::memmem::find(file, frame).is_some()))
+        });
+        self.hidden_records = hidden_records;
+        lost_records
+    }
+
+    /// Returns whether a read of the log yielded the record of `key` at the last check.
+    pub fn is_readable(&self, key: &RecordKey) -> bool {
+        self.records.contains(key) && !self.hidden_records.contains(key)
     }
 
     /// Stops requiring what a fault has just destroyed on `disk`, and returns that.
     pub fn excuse_damage(&mut self, disk: &MemoryFileSystem) -> BTreeSet<RecordKey> {
-        let records = read_records(disk);
         self.is_damaged = true;
-        let keys =
-            BTreeSet::from_iter(self.records.extract_if(.., |key| !records.contains_key(key)));
-        self.damaged_records.extend(&keys);
+        let keys = self.find_lost_records(disk, &read_records(disk));
+        self.records.retain(|key| !keys.contains(key));
         keys
     }
 
-    /// A power loss may take the results and history records that the newest snapshot yields. It may also
-    /// take the last update of a segment's header, which alone locates a record behind a damaged one.
+    /// A power loss may take the results and history records that the newest snapshot yields.
     pub fn excuse_power_loss(&mut self, disk: &MemoryFileSystem) {
         let snapshot_height = find_newest_snapshot(disk);
         for records in self.unreadable_files.values_mut().chain([&mut self.records]) {
             records.retain(|&(log, height)| {
-                let first_height = Height(height.0.saturating_sub(SEGMENT_HEIGHT_COUNT - 1));
                 let window_length = if log == "history" { HISTORY_WINDOW_LENGTH } else { 0 };
-                (log == "blocks" || height.0 + window_length <= snapshot_height.0)
-                    && self
-                        .damaged_records
-                        .range((log, first_height)..(log, height))
-                        .next()
-                        .is_none()
+                log == "blocks" || height.0 + window_length <= snapshot_height.0
             });
         }
     }
 
-    /// Returns whether a file without a substitute is unreadable: the last segment of a log, which
-    /// alone tells where that log ends, or a file outside the subdirectories.
-    pub fn lacks_essential_file(&self, disk: &MemoryFileSystem) -> bool {
-        self.unreadable_files.keys().any(|path| {
-            let directory = path.parent().expect("a file has a directory");
-            let is_segment = |path: &PathBuf| path.extension() == Some("segment".as_ref());
-            directory == Path::new(DATA_DIRECTORY)
-                || disk.list_files(directory).into_iter().rfind(is_segment).as_ref() == Some(path)
-        })
+    /// Returns whether a file without a substitute is unreadable, which is one outside the subdirectories.
+    pub fn lacks_essential_file(&self) -> bool {
+        self.unreadable_files.keys().any(|path| path.parent() == Some(Path::new(DATA_DIRECTORY)))
     }
 
     pub fn fail_reads(&mut self, disk: &MemoryFileSystem, path: &Path) {
@@ -114,15 +125,11 @@ impl Inventory {
         }
     }
 
-    /// Makes every file readable. Its records are due again, unless the node has set it aside.
+    /// Makes every file readable. Its records are due again, even if the node has replaced it.
     pub fn restore_reads(&mut self, disk: &MemoryFileSystem) {
         let paths = disk.list_files(DATA_DIRECTORY);
         paths.iter().for_each(|path| _ = disk.set_unreadable(path, false));
-        for (path, hidden_records) in std::mem::take(&mut self.unreadable_files) {
-            if !paths.contains(&path.with_added_extension("0.unreadable")) {
-                self.records.extend(hidden_records);
-            }
-        }
+        self.records.extend(std::mem::take(&mut self.unreadable_files).into_values().flatten());
     }
 }
 
@@ -145,6 +152,20 @@ fn read_records(disk: &MemoryFileSystem) -> BTreeMap<RecordKey, Vec<u8>> {
         );
     }
     records
+}
+
+fn read_log_files(disk: &MemoryFileSystem, log_name: &str) -> Vec<Vec<u8>> {
+    let paths = disk.list_files(Path::new(DATA_DIRECTORY).join(log_name)).into_iter();
+    // A start removes the temporary files.
+    let paths = paths.filter(|path| path.extension() != Some("tmp".as_ref()));
+    paths.filter_map(|path| disk.get_path(path).read_file().ok()?).collect()
+}
+
+/// Returns the bytes with which a segment stores `payload`.
+fn encode_frame(height: Height, payload: &[u8]) -> Vec<u8> {
+    let fields = [&height.0.to_le_bytes()[..], &(payload.len() as u32).to_le_bytes()].concat();
+    let checksum = crc32fast::hash(&[&fields, payload].concat());
+    [&fields, &checksum.to_le_bytes()[..], payload].concat()
 }
 
 /// Returns whether `bytes` are the record of `expected` in the log `log_name`.

@@ -252,7 +252,11 @@ impl Store {
             file.write_digest(&record.compute_digest())?;
         }
         if self.logs.results.get_range().is_none_or(|range| range.end() + 1 == height) {
-            return Ok(self.logs.results.append_payload(height, &record)?);
+            match self.logs.results.append_payload(height, &record) {
+                // A salvage has extended the log meanwhile.
+                Err(StorageError::InvalidInput { .. }) => {}
+                result => return Ok(result?),
+            }
         }
         Ok(self.logs.results.write(height, &encode_versioned(results))?)
     }

@@ -76,14 +76,25 @@ impl StoredChain {
             has_stored = self.repair_history_record(&record)?;
         }
         if self.is_missing(&logs.blocks, height)
-            && let Some(FinalBlock { block, .. }) = archive.read_block(height)
-            && let Some(certificate) = self.find_stored_certificate(&block.header)
-            && block.is_body_consistent()
+            && let Some(block) = archive.read_block(height)
         {
-            let write_block = || self.write_old_blocks(&mut [FinalBlock { block, certificate }]);
-            has_stored |= self.write_if_missing(&logs.blocks, height, write_block)?;
+            has_stored |= self.backfill_block(block)?;
         }
         Ok(has_stored)
+    }
+
+    /// Stores an untrusted block if it is missing and the verified chain names it, and returns whether it does.
+    pub(super) fn backfill_block(
+        &self,
+        FinalBlock { block, .. }: FinalBlock,
+    ) -> Result<bool, ChainError> {
+        let (height, certificate) =
+            (block.header.height, self.find_stored_certificate(&block.header));
+        let Some(certificate) = certificate.filter(|_| block.is_body_consistent()) else {
+            return Ok(false);
+        };
+        let write_block = || self.write_old_blocks(&mut [FinalBlock { block, certificate }]);
+        self.write_if_missing(&self.store.logs.blocks, height, write_block)
     }
 
     /// Restores the missing records that the upgrade has moved to `import/`, and that the verified

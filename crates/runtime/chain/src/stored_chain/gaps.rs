@@ -21,8 +21,12 @@ impl StoredChain {
 
     /// Finds the lost records of every log, without reading the others.
     pub fn find_lost_records(&self) {
+        self.iter_logs().for_each(HeightLog::find_lost_records);
+    }
+
+    pub(super) fn iter_logs(&self) -> impl Iterator<Item = &HeightLog> {
         let logs = self.store.logs.list_logs().into_iter().chain([&self.store.leaves.pages]);
-        logs.chain(&self.store.imported_results).for_each(HeightLog::find_lost_records);
+        logs.chain(&self.store.imported_results)
     }
 
     /// Returns the ascending runs of heights whose blocks are missing.
@@ -59,6 +63,11 @@ impl StoredChain {
     pub fn load_unexecuted_block(&self) -> Option<FinalBlock> {
         let height = self.head.get_height().get_next();
         self.store.logs.read_block(height)
+    }
+
+    /// Returns whether the log has the block after the tip, as far as it knows without a read.
+    pub fn has_unexecuted_block(&self) -> bool {
+        self.store.logs.blocks.is_intact(self.head.get_height().get_next().0)
     }
 
     /// Records that no peer supplies the block of `height`, so that the index continues above it. `None`

@@ -11,6 +11,7 @@ mod results_import;
 mod results_repair;
 mod results_replay;
 mod retention;
+mod salvage;
 mod transfer;
 
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -164,32 +164,13 @@ async fn keeps_every_intact_record_and_restores_the_others_under_seeded_faults()
         for (&path, fault) in &faults {
             let bytes = &archive.files[path];
             let offset = sampler.sample_below(bytes.len().max(1) as u64) as usize;
-            // A log needs its last segment to open, and the small files are written in place.
-            let is_read_only =
-                path.extension().is_some() && !path.ends_with(format!("{:020}.segment", 97));
+            // The small files are written in place.
+            let is_read_only = path.extension().is_some();
             match fault {
                 0 if !bytes.is_empty() => flip_bit(path, offset),
                 1 => fs::write(path, &bytes[..offset]).unwrap(),
                 2 if is_read_only && cfg!(target_os = "linux") => make_unreadable(path),
                 _ => fs::remove_file(path).unwrap(),
-            }
-        }
-        // Without segment 97, segment 65 is the last one, so the node starts only once it is readable.
-        for log_name in LOG_NAMES {
-            let [path, last_path] =
-                [65, 97].map(|height| archive.get_segment_path(log_name, height));
-            if path.is_symlink() && !last_path.exists() {
-                let restore_segment = || {
-                    fs::remove_file(&path).unwrap();
-                    fs::write(&path, &archive.files[&path]).unwrap();
-                };
-                restore_segment();
-                let intact_records = read_records(fixture);
-                make_unreadable(&path);
-                let message = fixture.get_open_error().to_string();
-                assert!(message.contains(path.to_str().unwrap()), "{context}: {message}");
-                restore_segment();
-                archive.assert_contains(&intact_records, &context);
             }
         }
         let intact_records = read_records(fixture);
@@ -208,6 +189,31 @@ async fn keeps_every_intact_record_and_restores_the_others_under_seeded_faults()
         archive.assert_contains(&intact_records, &context);
         archive.assert_complete_after_repair(fixture.start_node().await, &context).await;
     }
+}
+
+#[tokio::test]
+async fn salvages_the_true_records_behind_a_destroyed_header_without_a_peer() {
+    let archive = Archive::create().await;
+    // A false block 40 with a valid checksum replaces the true one.
+    let mut false_block = archive.blocks[39].clone();
+    std::sync::Arc::make_mut(&mut false_block.block.header).timestamp_ms += 1;
+    let log = HeightLog::open(archive.fixture.get_data_path("blocks")).unwrap();
+    log.repair(40, &encoding::encode_versioned(&false_block)).unwrap();
+    for log_name in LOG_NAMES {
+        let path = archive.get_segment_path(log_name, 33);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[..4100].fill(0);
+        fs::write(path, bytes).unwrap();
+    }
+    let node = archive.fixture.start_node().await;
+    node.chain.stored.find_lost_records();
+    assert_eq!(node.chain.stored.list_block_gaps(), [33..=64]);
+    node.chain.stored.salvage_records().unwrap();
+    let missing_heights = node.chain.stored.list_restorable_heights().into_iter();
+    let missing_heights =
+        missing_heights.map(|heights| Vec::from_iter(heights.into_iter().flatten()));
+    assert_eq!(Vec::from_iter(missing_heights), [vec![33, 40], vec![33], vec![33]]);
+    archive.assert_complete_after_repair(node, "after the salvage").await;
 }
 
 #[tokio::test]

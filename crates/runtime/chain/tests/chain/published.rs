@@ -214,8 +214,8 @@ async fn proves_the_published_heights_of_upgraded_chains() {
         let (mut fixture, _directory) = unpack_devnet(version);
         configure_fixture(&mut fixture);
         let mut archive = fixture.start_node().await;
-        // A stored DKG can still activate its group, whose key path needs a signature in a header.
-        for _ in 0..40 {
+        // The stored DKG of version 3 activates a group, whose key path needs a signature in a header.
+        for _ in 0..if version == 3 { 40 } else { 0 } {
             let mut block = archive.build_block(&[], clock::get_unix_time_ms());
             let header = Arc::make_mut(&mut block.block.header);
             header.parent_state_signature = Some(header.beacon);

@@ -4,8 +4,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use dervanta_chain::{ChainError, StoredChain};
+use dervanta_storage::HeightSet;
 use dervanta_sync::{PinnedBlock, ResultsDigest};
 use dervanta_types::Height;
+
+use super::backoff::Backoff;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer's copy of a record costs less than a replay, which starts if none arrives for this long.
@@ -14,12 +17,18 @@ const PEER_REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this long, they no longer count as unavailable until that timeout has passed again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+const MAX_SALVAGE_DELAY: Duration = Duration::from_secs(30);
+/// A failed replay can have loaded a whole state.
+const MAX_REPLAY_DELAY: Duration = Duration::from_secs(3600);
 
 /// The part of repair that needs no peer. One step can execute many blocks.
 pub struct GapFiller {
     pinned_block: Option<PinnedBlock>,
     has_started: bool,
+    salvage_backoff: Backoff,
+    /// The states from which a replay has failed. They are tried again when `replay_backoff` is due.
     excluded_heights: Vec<Height>,
+    replay_backoff: Backoff,
     block_gaps: Vec<RangeInclusive<u64>>,
     leaf_heights: Vec<Height>,
     peer_requests: (Vec<ResultsDigest>, Vec<Height>),
@@ -36,7 +45,9 @@ impl GapFiller {
         Self {
             pinned_block,
             has_started: false,
+            salvage_backoff: Backoff::default(),
             excluded_heights,
+            replay_backoff: Backoff::default(),
             block_gaps,
             leaf_heights,
             peer_requests,
@@ -53,6 +64,14 @@ impl GapFiller {
             chain.find_lost_records();
             chain.index_earlier_results()?;
         }
+        if self.salvage_backoff.is_due(now) && chain.needs_salvage() {
+            chain.salvage_records()?;
+            self.salvage_backoff.record_failure(now, MAX_SALVAGE_DELAY);
+        }
+        if !chain.needs_salvage() && chain.list_restorable_heights().iter().all(HeightSet::is_empty)
+        {
+            (self.salvage_backoff, self.replay_backoff) = Default::default();
+        }
         chain.restore_leaves()?;
         let (gaps, leaf_heights) = (chain.list_block_gaps(), chain.list_repairable_leaf_heights());
         if is_first_step || gaps != self.block_gaps || leaf_heights != self.leaf_heights {
@@ -67,9 +86,21 @@ impl GapFiller {
             self.peer_requests = requests;
         }
         if now >= self.replay_time {
-            chain.recompute_records(&mut self.excluded_heights)?;
+            self.recompute_records(chain, now)?;
         }
         Ok(POLL_INTERVAL)
+    }
+
+    /// Tries every base once, and all of them again after the backoff.
+    fn recompute_records(&mut self, chain: &StoredChain, now: Duration) -> Result<(), ChainError> {
+        if !chain.recompute_records(&mut self.excluded_heights)?
+            && !self.excluded_heights.is_empty()
+            && self.replay_backoff.is_due(now)
+        {
+            self.excluded_heights.clear();
+            self.replay_backoff.record_failure(now, MAX_REPLAY_DELAY);
+        }
+        Ok(())
     }
 
     fn report_unavailable_blocks(

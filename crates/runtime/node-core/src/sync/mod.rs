@@ -1,5 +1,6 @@
 //! Connects [`dervanta_sync`] to the peers, the disk and the operator's checkpoint sources.
 
+mod backoff;
 mod block_cache;
 mod checkpoint_sources;
 mod checkpoint_urls;

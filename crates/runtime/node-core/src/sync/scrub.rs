@@ -1,5 +1,6 @@
 //! Reads the retained data slowly, so that damage is found while peers can still replace it.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use dervanta_chain::{ChainError, StoredChain};
@@ -10,13 +11,17 @@ use dervanta_types::Height;
 const BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// Charged for a smaller read, so that the byte rate also bounds the operation rate.
 const MIN_READ_BYTES: usize = 16 << 10;
+/// The rate rises so that a pass over the records waits no longer than this in total.
+const MAX_RECORDS_DURATION: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A restart repeats at most this many heights.
 const POSITION_INTERVAL: u64 = 256;
 
 /// What the next step reads.
 enum Position {
-    /// A chunk of the lowest snapshot from this height.
-    Snapshot(Height, usize),
+    PassStart,
+    /// A chunk of the lowest snapshot among these heights. A later snapshot waits for the next pass,
+    /// since the node can write them faster than the scrub reads them.
+    Snapshot(RangeInclusive<Height>, usize),
     LeafPage(u64),
     /// The records of the first height, in a pass that ends at the second.
     Records(Height, Height),
@@ -44,13 +49,15 @@ impl Scrubber {
     pub fn run_step(&mut self, chain: &StoredChain) -> Result<Duration, ChainError> {
         let store_height =
             |height| chain.get_manifest().edit_fields(|manifest| manifest.scrub_height = height);
+        let mut max_delay = Duration::MAX;
         let (position, size_bytes) = match self.position {
             Position::PassEnd => {
                 store_height(Height(0))?;
-                self.position = Position::Snapshot(Height(0), 0);
+                self.position = Position::PassStart;
                 return Ok(self.pass_interval);
             }
-            Position::Snapshot(min_height, index) => scrub_snapshot(chain, min_height, index),
+            Position::PassStart => scrub_snapshot(chain, &(Height(0)..=chain.get_height()), 0),
+            Position::Snapshot(ref heights, index) => scrub_snapshot(chain, heights, index),
             Position::LeafPage(index) => scrub_leaves(chain, index),
             Position::Records(height, last_height) if height > last_height => {
                 (Position::PassEnd, 0)
@@ -59,6 +66,9 @@ impl Scrubber {
                 if height.0.is_multiple_of(POSITION_INTERVAL) {
                     store_height(height)?;
                 }
+                let height_count =
+                    last_height.0.saturating_sub(chain.get_first_block_height().0) + 1;
+                max_delay = MAX_RECORDS_DURATION.div_f64(height_count as f64);
                 chain.is_history_damaged(height);
                 let block_bytes = chain.read_final_block(height).map_or(0, |record| record.len());
                 let next_height = height.get_next().max(chain.get_first_block_height());
@@ -67,19 +77,24 @@ impl Scrubber {
             }
         };
         self.position = position;
-        Ok(Duration::from_secs_f64(size_bytes.max(MIN_READ_BYTES) as f64 / BYTES_PER_SECOND))
+        let seconds = size_bytes.max(MIN_READ_BYTES) as f64 / BYTES_PER_SECOND;
+        Ok(Duration::from_secs_f64(seconds).min(max_delay))
     }
 }
 
-fn scrub_snapshot(chain: &StoredChain, min_height: Height, index: usize) -> (Position, usize) {
-    let mut heights = chain.list_snapshot_heights().into_iter();
-    let Some(height) = heights.find(|&height| height >= min_height) else {
+fn scrub_snapshot(
+    chain: &StoredChain,
+    heights: &RangeInclusive<Height>,
+    index: usize,
+) -> (Position, usize) {
+    let mut snapshot_heights = chain.list_snapshot_heights().into_iter();
+    let Some(height) = snapshot_heights.find(|height| heights.contains(height)) else {
         return (Position::LeafPage(0), 0);
     };
-    let index = if height == min_height { index } else { 0 };
+    let index = if height == *heights.start() { index } else { 0 };
     match chain.read_snapshot_chunk(height, index) {
-        Some(chunk) => (Position::Snapshot(height, index + 1), chunk.len()),
-        None => (Position::Snapshot(height.get_next(), 0), 0),
+        Some(chunk) => (Position::Snapshot(height..=*heights.end(), index + 1), chunk.len()),
+        None => (Position::Snapshot(height.get_next()..=*heights.end(), 0), 0),
     }
 }
 
@@ -95,10 +110,26 @@ fn scrub_leaves(chain: &StoredChain, page_index: u64) -> (Position, usize) {
 
 #[cfg(test)]
 mod tests {
+    use dervanta_storage::DataFile;
     use dervanta_types::clock::get_unix_time_ms;
 
     use super::*;
     use crate::sync::tests::Fixture;
+
+    #[test]
+    fn finds_a_damaged_block_while_snapshots_appear_faster_than_it_reads_them() {
+        let mut fixture = Fixture::with_options(0, true);
+        fixture.apply_block(get_unix_time_ms());
+        let path = fixture.chain.stored.get_directory().join(format!("blocks/{:020}.segment", 1));
+        DataFile::open_writable(&path).unwrap().write_at(4096, &[0; 16]).unwrap();
+        let mut scrubber = Scrubber::new(&fixture.chain.stored, Duration::ZERO);
+        for _ in 0..20 {
+            fixture.apply_block(get_unix_time_ms());
+            fixture.write_snapshot();
+            scrubber.run_step(&fixture.chain.stored).unwrap();
+        }
+        assert_eq!(fixture.chain.stored.list_block_gaps(), [1..=1]);
+    }
 
     #[test]
     fn continues_an_interrupted_pass_and_then_starts_a_new_one() {

@@ -184,6 +184,11 @@ impl SyncService {
         if !old_blocks.is_empty() {
             self.chain.stored.repair_blocks(old_blocks)?;
         }
+        // A read error can have hidden this block from recovery, and no peer may hold it.
+        if !self.chain.head.is_synced() && self.chain.stored.has_unexecuted_block() {
+            let block = self.chain.stored.load_unexecuted_block();
+            self.outputs.extend(block.map(SyncOutput::ExecuteBlock));
+        }
         self.requests.defer_slow_peers(now, get_unsent_bytes);
         self.serve_request(now);
         Ok(std::mem::take(&mut self.outputs))

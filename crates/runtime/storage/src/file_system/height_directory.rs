@@ -13,6 +13,7 @@ use crate::error::Result;
 pub(crate) struct HeightDirectory {
     path: StoragePath,
     extension: &'static str,
+    other_paths: Vec<StoragePath>,
 }
 
 impl HeightDirectory {
@@ -35,10 +36,20 @@ impl HeightDirectory {
         extension: &'static str,
     ) -> Result<(Self, BTreeSet<u64>)> {
         let file_paths = path.list_directory()?;
-        let directory = Self { path, extension };
-        let heights = file_paths.iter().filter_map(|path| directory.parse_height(path.get_path()));
-        let heights = heights.collect();
+        let mut directory = Self { path, extension, other_paths: Vec::new() };
+        let mut heights = BTreeSet::new();
+        for path in file_paths {
+            match directory.parse_height(path.get_path()) {
+                Some(height) => _ = heights.insert(height),
+                None => directory.other_paths.push(path),
+            }
+        }
         Ok((directory, heights))
+    }
+
+    /// Returns the files with other names that the directory had when it was opened.
+    pub fn get_other_paths(&self) -> &[StoragePath] {
+        &self.other_paths
     }
 
     pub fn get_path(&self) -> &Path {

@@ -29,13 +29,6 @@ pub fn write_file_atomically(path: impl Into<StoragePath>, bytes: &[u8], mode: u
     staged.publish(&path).map(drop)
 }
 
-/// Durably links the file at `path` as `<path>.<number>.unreadable`, before it is replaced.
-pub(crate) fn keep_unreadable_file(path: &StoragePath) -> Result<()> {
-    let mut paths = (0..).map(|number| path.with_added_extension(format!("{number}.unreadable")));
-    path.link_to(&paths.find(|path| !path.exists()).expect("numbers never end"))?;
-    path.get_parent().sync_directory()
-}
-
 /// Durably creates `directory` and its missing ancestors.
 pub fn create_directory(directory: impl Into<StoragePath>) -> Result<()> {
     create_directory_with_mode(directory, 0o777)

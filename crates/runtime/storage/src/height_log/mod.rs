@@ -5,7 +5,9 @@
 //! sequence of durable renames and removals, each of which leaves a contiguous range. A height
 //! inside that range may have a lost record, so a gap never costs the records around it.
 
+mod kept_files;
 mod repair;
+mod salvage;
 mod segment;
 
 use std::collections::BTreeSet;
@@ -13,8 +15,9 @@ use std::ops::RangeInclusive;
 
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
+use self::kept_files::{KeptFiles, Trust};
 pub use self::repair::HeightSet;
-use self::segment::{MAX_SEGMENT_HEIGHTS, Segment};
+use self::segment::{MAX_SEGMENT_HEIGHTS, Segment, compute_height_range};
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, HeightDirectory, StoragePath};
 use crate::record::{Payload, RecordReader, validate_payload_size};
@@ -40,6 +43,9 @@ pub struct HeightLog {
     index: RwLock<SegmentIndex>,
     /// No other lock is taken while it is held.
     damaged_heights: Mutex<HeightSet>,
+    /// The first heights of the segments in which a read has failed since the last salvage.
+    suspect_segments: Mutex<BTreeSet<u64>>,
+    kept_files: KeptFiles,
 }
 
 #[derive(Debug)]
@@ -65,11 +71,16 @@ impl SegmentIndex {
 impl HeightLog {
     /// Opens or creates the log in `directory` and discards a torn tail.
     ///
-    /// Only the last segment is opened. Damage is reported by [`read`](Self::read).
+    /// Only the last segment and the kept files are opened. Damage is reported by [`read`](Self::read).
     pub fn open(directory: impl Into<StoragePath>) -> Result<Self> {
         let (directory, first_heights) = HeightDirectory::open(directory.into(), "segment")?;
-        let tail = first_heights.last().map(|&height| recover_tail(&directory, height));
-        Ok(Self::from_parts(directory, first_heights, tail.transpose()?))
+        let kept_files = KeptFiles::new(&directory);
+        let tail =
+            first_heights.last().map(|&height| recover_tail(&directory, &kept_files, height));
+        let log = Self::from_parts(directory, kept_files, first_heights, tail.transpose()?);
+        log.restore_kept_records()?;
+        log.sync()?;
+        Ok(log)
     }
 
     /// Opens the log in `directory` for reads, and changes no file.
@@ -79,11 +90,13 @@ impl HeightLog {
         let tail = first_heights.last().map(|&height| {
             Segment::load(DataFile::open_read_only(&directory.get_file_path(height))?, height)
         });
-        Ok(Self::from_parts(directory, first_heights, tail.transpose()?))
+        let kept_files = KeptFiles::new(&directory);
+        Ok(Self::from_parts(directory, kept_files, first_heights, tail.transpose()?))
     }
 
     fn from_parts(
         directory: HeightDirectory,
+        kept_files: KeptFiles,
         first_heights: BTreeSet<u64>,
         tail: Option<Segment>,
     ) -> Self {
@@ -92,6 +105,8 @@ impl HeightLog {
             write_guard: Mutex::new(WriteGuard::new(directory.get_path())),
             index: RwLock::new(SegmentIndex { first_heights, tail }),
             damaged_heights: Mutex::default(),
+            suspect_segments: Mutex::default(),
+            kept_files,
             directory,
         };
         log.mark_lost_segments();
@@ -211,6 +226,7 @@ impl HeightLog {
     pub fn truncate_after(&self, height: u64) -> Result<()> {
         let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| {
+            self.kept_files.revoke_trust(&self.directory)?;
             if self.get_range().is_none_or(|range| *range.end() <= height) {
                 return Ok(());
             }
@@ -225,7 +241,7 @@ impl HeightLog {
                 _ => self.create_segment::<[u8]>(height, None)?,
             };
             for segment in self.iter_overlapping_segments(segment.get_first_height(), height + 1) {
-                segment.rewrite(height, &[])?;
+                self.rewrite_without(&segment, height, None)?;
             }
             let removed_heights = {
                 let mut index = self.index.write();
@@ -234,7 +250,7 @@ impl HeightLog {
                 index.first_heights.split_off(&(height + 1))
             };
             self.remove_files(removed_heights.into_iter().rev())?;
-            self.insert_segment(segment.rewrite(height, &[])?);
+            self.insert_segment(self.rewrite_without(&segment, height, None)?);
             Ok(())
         })
     }
@@ -249,7 +265,12 @@ impl HeightLog {
         while write_guard.run_write(|| self.remove_first_segment(height))? {
             MutexGuard::bump(&mut write_guard);
         }
-        Ok(())
+        let min_height = self.get_range().map_or(0, |range| height.min(*range.start()));
+        (self.kept_files.list_files().into_iter())
+            .filter(|file| *compute_height_range(file.first_height).end() < min_height)
+            .try_for_each(|file| {
+                write_guard.run_write(|| self.kept_files.remove_file(&self.directory, file))
+            })
     }
 
     /// Removes the first segment if the second starts at or below `height`, and returns whether it does.
@@ -296,7 +317,10 @@ impl HeightLog {
     /// Durably removes every record. A crash leaves a prefix of the old range.
     pub fn clear(&self) -> Result<()> {
         let _rewrite_guard = self.rewrite_lock.lock();
-        self.write_guard.lock().run_write(|| self.remove_all_segments())
+        self.write_guard.lock().run_write(|| {
+            self.kept_files.revoke_trust(&self.directory)?;
+            self.remove_all_segments()
+        })
     }
 
     fn get_tail(&self) -> Option<Segment> {
@@ -334,6 +358,32 @@ impl HeightLog {
         Segment::create(&self.directory.get_file_path(height), height, height, |_| Ok(record))
     }
 
+    /// Performs [`Segment::rewrite`] with `replacements`.
+    fn rewrite_with(
+        &self,
+        segment: &Segment,
+        last_height: u64,
+        replacements: &[(u64, &[u8])],
+    ) -> Result<Segment> {
+        let keep_file = |trust| self.keep_segment(segment.get_first_height(), trust);
+        segment.rewrite(last_height, replacements, None, keep_file)
+    }
+
+    /// Performs [`Segment::rewrite`] to remove records, which no kept file may then restore.
+    fn rewrite_without(
+        &self,
+        segment: &Segment,
+        last_height: u64,
+        erased_heights: Option<&RangeInclusive<u64>>,
+    ) -> Result<Segment> {
+        let keep_file = |_| self.keep_segment(segment.get_first_height(), Trust::Unverified);
+        segment.rewrite(last_height, &[], erased_heights, keep_file)
+    }
+
+    fn keep_segment(&self, first_height: u64, trust: Trust) -> Result<()> {
+        self.kept_files.keep_segment(&self.directory, first_height, trust)
+    }
+
     /// Makes a new or changed segment visible to readers.
     fn insert_segment(&self, segment: Segment) {
         let mut index = self.index.write();
@@ -366,8 +416,22 @@ impl HeightLog {
 ///
 /// An fsync is not sufficient for unsynced records: if the previous process stopped on a failed
 /// fsync, the page cache can hold records that are marked clean but are not on disk.
-fn recover_tail(directory: &HeightDirectory, first_height: u64) -> Result<Segment> {
-    let file = DataFile::open_writable(&directory.get_file_path(first_height))?;
-    let tail = Segment::load(file, first_height)?;
-    if tail.check_is_complete()? { Ok(tail) } else { tail.rewrite(tail.get_last_height(), &[]) }
+///
+/// An unreadable segment becomes a kept file, and the log then ends at `first_height`.
+fn recover_tail(
+    directory: &HeightDirectory,
+    kept_files: &KeptFiles,
+    first_height: u64,
+) -> Result<Segment> {
+    let path = directory.get_file_path(first_height);
+    let keep_file = |trust| kept_files.keep_segment(directory, first_height, trust);
+    match DataFile::open_writable(&path).and_then(|file| Segment::load(file, first_height)) {
+        Ok(tail) if tail.check_is_complete()? => Ok(tail),
+        Ok(tail) => tail.rewrite(tail.get_last_height(), &[], None, keep_file),
+        Err(error) if error.is_unreadable() => {
+            keep_file(Trust::Original)?;
+            Segment::create(&path, first_height, first_height, |_| Ok(None::<&[u8]>))
+        }
+        Err(error) => Err(error),
+    }
 }

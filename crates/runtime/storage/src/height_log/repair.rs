@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 
+use super::kept_files::Trust;
 use super::segment::{MAX_SEGMENT_HEIGHTS, Segment, compute_first_height};
 use super::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
 use crate::error::{Result, discard_corruption};
-use crate::file_system::keep_unreadable_file;
 use crate::record::validate_payload_size;
 
 /// A set of heights, which takes memory for each run of consecutive ones.
@@ -41,6 +41,7 @@ impl HeightLog {
     pub fn erase_records(&self, heights: RangeInclusive<u64>) -> Result<()> {
         let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| {
+            self.kept_files.revoke_trust(&self.directory)?;
             // This includes the overlapping segments, which would otherwise supply the records.
             let min_height = heights.start().saturating_sub(MAX_SEGMENT_HEIGHTS as u64 - 1);
             let first_heights = Vec::from_iter(
@@ -49,7 +50,9 @@ impl HeightLog {
             for first_height in first_heights {
                 let segment = self.load_segment(self.index.read(), first_height);
                 if let Some(segment) = discard_corruption(segment)? {
-                    self.insert_repaired_segment(segment.rewrite_without(&heights)?);
+                    let last_height = segment.get_last_height();
+                    let segment = self.rewrite_without(&segment, last_height, Some(&heights))?;
+                    self.insert_repaired_segment(segment);
                 }
             }
             Ok(())
@@ -82,6 +85,9 @@ impl HeightLog {
                 && let Ok(segment) = self.load_segment(index, first_height)
             {
                 self.mark_lost_records(&segment);
+                if !segment.check_is_complete().unwrap_or(false) && next_height.is_some() {
+                    self.suspect_segments.lock().insert(first_height);
+                }
                 if let Some(next_height) = next_height {
                     self.mark_damaged(segment.get_last_height() + 1..=next_height - 1);
                     // A read updates the mark of a height that two segments cover.
@@ -103,8 +109,13 @@ impl HeightLog {
 
     /// Performs [`write`](Self::write) for `records`, which ascend by height. Below the last segment,
     /// it copies each segment once, and no append waits for that copy.
-    pub fn write_batch(&self, mut records: &[(u64, &[u8])]) -> Result<()> {
+    pub fn write_batch(&self, records: &[(u64, &[u8])]) -> Result<()> {
         let _rewrite_guard = self.rewrite_lock.lock();
+        self.write_records(records)
+    }
+
+    /// Performs [`Self::write_batch`] for a caller that holds `rewrite_lock`.
+    pub(super) fn write_records(&self, mut records: &[(u64, &[u8])]) -> Result<()> {
         // This fails after a failed write.
         self.write_guard.lock().run_write(|| {
             records.iter().try_for_each(|&(_, record)| {
@@ -118,7 +129,7 @@ impl HeightLog {
                 continue;
             };
             let index = records.partition_point(|(height, _)| *height < segment.get_first_height());
-            let result = segment.rewrite(segment.get_last_height(), &records[index..]);
+            let result = self.rewrite_with(&segment, segment.get_last_height(), &records[index..]);
             self.write_guard.lock().run_write(|| {
                 self.insert_repaired_segment(result?);
                 records[index..].iter().for_each(|&(height, _)| self.mark_intact(height));
@@ -139,7 +150,7 @@ impl HeightLog {
             .filter(|segment| height <= segment.get_last_height())
     }
 
-    fn write_record(&self, height: u64, record: &[u8]) -> Result<()> {
+    pub(super) fn write_record(&self, height: u64, record: &[u8]) -> Result<()> {
         self.write_guard.lock().run_write(|| {
             validate_payload_size(self.directory.get_path(), record, MAX_HEIGHT_RECORD_BYTES)?;
             match self.get_range() {
@@ -189,6 +200,8 @@ impl HeightLog {
             Ok(_) => self.mark_intact(height),
             Err(error) if error.is_corruption() || error.is_unreadable() => {
                 self.mark_damaged(height..=height);
+                let first_height = self.find_segment(height);
+                self.suspect_segments.lock().extend(first_height);
             }
             Err(_) => {}
         }
@@ -230,7 +243,8 @@ impl HeightLog {
                 if height <= segment.get_last_height() || segment.has_capacity(height, record) =>
             {
                 let last_height = segment.get_last_height().max(height);
-                self.insert_repaired_segment(segment.rewrite(last_height, &[(height, record)])?);
+                let segment = self.rewrite_with(&segment, last_height, &[(height, record)])?;
+                self.insert_repaired_segment(segment);
                 self.mark_intact(height);
                 Ok(())
             }
@@ -239,7 +253,7 @@ impl HeightLog {
                 self.insert_lost_segment(first_height, height, record)
             }
             Err(error) if error.is_unreadable() => {
-                keep_unreadable_file(&self.directory.get_file_path(first_height))?;
+                self.keep_segment(first_height, Trust::Original)?;
                 self.insert_lost_segment(first_height, height, record)
             }
             Err(error) => Err(error),

@@ -7,12 +7,13 @@
 use std::ops::{Deref, RangeInclusive};
 
 use super::MAX_HEIGHT_RECORD_BYTES;
+use super::kept_files::Trust;
 use crate::error::{Result, StorageError, discard_corruption};
-use crate::file_system::{
-    DataFile, PUBLIC_FILE_MODE, StagedFile, StoragePath, keep_unreadable_file,
-};
+use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile, StoragePath};
 use crate::header::{DATA_OFFSET, HeaderFormat};
-use crate::record::{Payload, RecordReader, get_record_size_bytes, read_record, write_record};
+use crate::record::{
+    Payload, RecordReader, get_record_size_bytes, read_record, search_records, write_record,
+};
 
 pub(super) const MAX_SEGMENT_HEIGHTS: usize = 32;
 
@@ -201,35 +202,47 @@ impl Segment {
     }
 
     /// Atomically replaces the file with a copy that ends at `last_height`, with the records of
-    /// `replacements`. Damaged records are recorded as lost.
+    /// `replacements` and without `erased_heights`. Damaged and unreadable records are recorded as lost.
     ///
-    /// A replacement also proceeds past unreadable records, and then keeps the old file.
-    pub fn rewrite(&self, last_height: u64, replacements: &[(u64, &[u8])]) -> Result<Self> {
-        let mut is_file_kept = false;
-        let read_payload = |height| match replacements.iter().find(|(other, _)| *other == height) {
-            Some((_, payload)) => Ok(Some(payload.to_vec())),
-            _ => match self.read(height) {
-                Err(error) if error.is_unreadable() && !replacements.is_empty() => {
-                    if !std::mem::replace(&mut is_file_kept, true) {
-                        keep_unreadable_file(self.file.get_storage_path())?;
+    /// It first calls `keep_file` if the old file may have an intact record that the copy lacks, with
+    /// [`Trust::Original`] if a read of that record has failed.
+    pub fn rewrite(
+        &self,
+        last_height: u64,
+        replacements: &[(u64, &[u8])],
+        erased_heights: Option<&RangeInclusive<u64>>,
+        keep_file: impl Fn(Trust) -> Result<()>,
+    ) -> Result<Self> {
+        let mut trust = self.may_hide_records().then_some(Trust::Unverified);
+        let read_payload = |height| {
+            let payload = match replacements.iter().find(|(other, _)| *other == height) {
+                Some((_, payload)) => Some(payload.to_vec()),
+                None if erased_heights.is_some_and(|heights| heights.contains(&height)) => None,
+                None => match self.read(height) {
+                    Err(error) if error.is_unreadable() => {
+                        trust = Some(Trust::Original);
+                        None
                     }
-                    Ok(None)
-                }
-                result => discard_corruption(result),
-            },
+                    result => discard_corruption(result)?,
+                },
+            };
+            trust.filter(|_| height == last_height).map_or(Ok(()), &keep_file).map(|()| payload)
         };
         Self::create(self.file.get_storage_path(), self.first_height, last_height, read_payload)
     }
 
-    /// Atomically replaces the file with a copy in which `heights` and damaged records are lost.
-    pub fn rewrite_without(&self, heights: &RangeInclusive<u64>) -> Result<Self> {
-        let read_payload = |height| match heights.contains(&height) {
-            true => Ok(None),
-            false => discard_corruption(self.read(height)),
-        };
-        let path = self.file.get_storage_path();
-        Self::create(path, self.first_height, self.get_last_height(), read_payload)
+    /// Returns whether the file may have an intact record that neither the header nor the scan locates.
+    fn may_hide_records(&self) -> bool {
+        let start_offset = if self.synced_count == 0 { DATA_OFFSET } else { self.get_size_bytes() };
+        let (records, is_complete) =
+            search_records(&self.file, start_offset, &compute_height_range(self.first_height));
+        !is_complete || records.iter().any(|record| self.read(record.sequence).is_err())
     }
+}
+
+/// Returns the heights that a segment of `first_height` can hold.
+pub(super) fn compute_height_range(first_height: u64) -> RangeInclusive<u64> {
+    first_height..=first_height.saturating_add(MAX_SEGMENT_HEIGHTS as u64 - 1)
 }
 
 /// Returns the first height of an aligned segment for `height`, which stays within

@@ -165,7 +165,7 @@ fn repair_keeps_a_segment_that_it_cannot_read() {
     std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
     assert!(log.read(32).unwrap_err().is_unreadable() && log.is_damaged(32));
     log.repair(32, &generate_bytes(32, 10)).unwrap();
-    assert!(path.with_added_extension("0.unreadable").is_symlink());
+    assert!(path.with_added_extension("0.original").is_symlink());
     assert_eq!(log.get_damaged_heights(), HeightSet::from_iter([1..=31]));
 }
 

@@ -211,8 +211,8 @@ impl Simulation {
         self.trace_event(format_args!("node {index} stops: {error:#}"));
         let (node, cause) = (&self.nodes[index], format!("{error:#}"));
         let lacks_version = !node.settings.has_next_release && cause.contains("a newer release");
-        let has_read_failed = node.inventory.lacks_essential_file(&node.data_disk)
-            && cause.contains("Input/output error");
+        let has_read_failed =
+            node.inventory.lacks_essential_file() && cause.contains("Input/output error");
         let is_excused = node.has_write_failed() || has_read_failed || lacks_version;
         if !is_excused && !node.is_forger() {
             return Err(Violation::NodeFailed { validator: node.id, cause });

@@ -108,7 +108,7 @@ impl Schedule {
         let has_results = is_archive && heights.last() == Some(&Height(1));
         let logs = LOG_NAMES.into_iter().filter(|&log| log != "results" || has_results);
         let mut keys = logs.flat_map(|log| heights.iter().map(move |&height| (log, height)));
-        Ok(keys.find(|key| !node.inventory.records.contains(key)))
+        Ok(keys.find(|key| !node.inventory.is_readable(key)))
     }
 
     pub(super) fn run_to_height(&mut self, height: Height) -> Result<(), Violation> {

@@ -1,0 +1,137 @@
+//! Gets back the records that a read error has hidden, and those that lie behind damage.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::HeightLog;
+use super::kept_files::{KeptFile, Trust};
+use super::segment::{Segment, compute_height_range};
+use crate::error::{Result, StorageError};
+use crate::file_system::{DataFile, StoragePath};
+use crate::header::DATA_OFFSET;
+use crate::record::search_records;
+
+impl HeightLog {
+    /// Returns whether [`Self::salvage_records`] has a file to read.
+    pub fn needs_salvage(&self) -> bool {
+        !self.suspect_segments.lock().is_empty() || !self.kept_files.list_files().is_empty()
+    }
+
+    /// Repeats the failed reads, copies the missing records from the kept files, and removes each
+    /// kept file that the log supersedes.
+    ///
+    /// It passes to `verify_record` every further record with a valid checksum that it finds for an
+    /// unreadable height, highest first. A payload can embed a false one, so the caller verifies it
+    /// before it calls [`Self::write`].
+    pub fn salvage_records<E: From<StorageError>>(
+        &self,
+        mut verify_record: impl FnMut(u64, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.restore_kept_records()?;
+        let suspect_heights = std::mem::take(&mut *self.suspect_segments.lock());
+        let mut files = Vec::new();
+        for first_height in suspect_heights {
+            if self.repeat_failed_reads(first_height) {
+                files.push((first_height, self.directory.get_file_path(first_height)));
+            }
+        }
+        let kept_files = self.kept_files.list_files();
+        files.extend(
+            kept_files.iter().map(|file| (file.first_height, file.get_path(&self.directory))),
+        );
+        files.sort_by_key(|(first_height, _)| *first_height);
+        for (first_height, path) in files.into_iter().rev() {
+            for (height, record) in self.find_missing_records(&path, first_height).iter().rev() {
+                verify_record(*height, record)?;
+            }
+        }
+        Ok(kept_files.into_iter().try_for_each(|file| self.remove_if_superseded(file))?)
+    }
+
+    /// Writes the lost records that a [`Trust::Original`] file locates, also above the range.
+    pub(super) fn restore_kept_records(&self) -> Result<()> {
+        for file in self.kept_files.list_files() {
+            let segment = self.load_kept_file(file).ok().filter(|_| file.trust == Trust::Original);
+            let Some(segment) = segment else { continue };
+            // No pruning intervenes, which a write below the range would undo.
+            let _rewrite_guard = self.rewrite_lock.lock();
+            let Some(range) = self.get_range() else { continue };
+            let heights = file.first_height.max(*range.start())..=segment.get_last_height();
+            let is_lost = |&height: &u64| match self.read(height) {
+                Ok(record) => record.is_none(),
+                Err(error) => error.is_corruption(),
+            };
+            let records = Vec::from_iter(
+                (heights.filter(is_lost))
+                    .filter_map(|height| Some((height, segment.read(height).ok()?))),
+            );
+            let records =
+                Vec::from_iter(records.iter().map(|(height, bytes)| (*height, &bytes[..])));
+            let (inner_records, later_records) =
+                records.split_at(records.partition_point(|(height, _)| height <= range.end()));
+            self.write_records(inner_records)?;
+            for &(height, record) in later_records {
+                self.write_record(height, record)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the damaged heights of a segment, and returns whether any stays damaged. The segment
+    /// stays suspect only after a further read error.
+    fn repeat_failed_reads(&self, first_height: u64) -> bool {
+        let heights = compute_height_range(first_height).filter(|&height| self.is_damaged(height));
+        let errors = Vec::from_iter(heights.filter_map(|height| self.read(height).err()));
+        if errors.iter().all(StorageError::is_corruption) {
+            self.suspect_segments.lock().remove(&first_height);
+        }
+        !errors.is_empty()
+    }
+
+    /// Searches the file at `path` for the records that the log cannot read.
+    fn find_missing_records(&self, path: &StoragePath, first_height: u64) -> Vec<(u64, Vec<u8>)> {
+        let heights = compute_height_range(first_height);
+        let missing_heights =
+            BTreeSet::from_iter(heights.clone().filter(|&height| !self.has_record(height)));
+        let file = DataFile::open_read_only(path).ok().filter(|_| !missing_heights.is_empty());
+        let records =
+            file.into_iter().flat_map(|file| search_records(&file, DATA_OFFSET, &heights).0);
+        let records = records.filter(|record| missing_heights.contains(&record.sequence));
+        let mut records = Vec::from_iter(records.map(|record| (record.sequence, record.payload)));
+        records.sort_by_key(|(height, _)| *height);
+        records
+    }
+
+    fn remove_if_superseded(&self, file: KeptFile) -> Result<()> {
+        if !self.compute_kept_heights(file).all(|height| self.has_record(height)) {
+            return Ok(());
+        }
+        self.sync()?;
+        let _rewrite_guard = self.rewrite_lock.lock();
+        self.write_guard.lock().run_write(|| {
+            // A rewrite may have lost a record since its read.
+            match self.compute_kept_heights(file).all(|height| self.is_intact(height)) {
+                true => self.kept_files.remove_file(&self.directory, file),
+                false => Ok(()),
+            }
+        })
+    }
+
+    /// Returns the heights of which `file` may have a record.
+    fn compute_kept_heights(&self, file: KeptFile) -> RangeInclusive<u64> {
+        match self.load_kept_file(file) {
+            Ok(segment) if segment.check_is_complete().unwrap_or(false) => {
+                file.first_height..=segment.get_last_height()
+            }
+            _ => compute_height_range(file.first_height),
+        }
+    }
+
+    fn load_kept_file(&self, file: KeptFile) -> Result<Segment> {
+        Segment::load(DataFile::open_read_only(&file.get_path(&self.directory))?, file.first_height)
+    }
+
+    fn has_record(&self, height: u64) -> bool {
+        matches!(self.read(height), Ok(Some(_)))
+    }
+}
