@@ -5,6 +5,7 @@ capacity limits and the membership operations.
 """
 
 from collections import defaultdict
+from itertools import accumulate
 
 from audit import assets, draws, grants, items, keys, preconditions, prize_tables, sales
 from audit.encoding import Json, split_operation
@@ -56,10 +57,21 @@ def measure_size(transaction: Transaction) -> int:
     return size
 
 
+def count_units(size_bytes: int) -> int:
+    return -(-size_bytes // 128)
+
+
+def count_rewarded_units(paid_sizes: list[int], max_block_bytes: int) -> int:
+    """Counts the units of the transactions that end within the first quarter of a full block."""
+    sizes_and_ends = zip(paid_sizes, accumulate(paid_sizes), strict=True)
+    return sum(count_units(size) for size, end in sizes_and_ends if end <= max_block_bytes // 4)
+
+
 class Ledger(State):
     def __init__(self, parameters: Json, accounts: list[Json], genesis_items: list[Json]) -> None:
         super().__init__(parameters, accounts, genesis_items)
         self._replay_set: dict[int, set[str]] = defaultdict(set)
+        self._max_block_bytes: int = parameters["max_block_bytes"]
         self._burned = 0
         self._pooled = 0
         self._fee = 0  # What the current transaction has paid.
@@ -82,7 +94,8 @@ class Ledger(State):
         for draw_id in draws.find_draws(self, "closed"):
             draws.settle_draw(self, draw_id, randomness)
         prize_tables.settle_plays(self)
-        reward = sum(self._execute_transaction(*entry) for entry in entries)
+        paid_sizes = [self._execute_transaction(*entry) for entry in entries]
+        reward = self.space_price * count_rewarded_units(paid_sizes, self._max_block_bytes)
         self.transaction_id = None
         draws.close_draws(self)
         sales.refund_expired_offers(self)
@@ -110,9 +123,10 @@ class Ledger(State):
         self.results.burned, self.results.pooled = self._burned, self._pooled
 
     def _execute_transaction(self, transaction: Transaction, check_height: int) -> int:
-        """Returns the share of the fee that the proposer and the validators' pool divide."""
+        """Returns the bytes of block space for which the transaction has paid."""
         operations = transaction.operations
-        space_fee = -(-measure_size(transaction) // 128) * self.space_price
+        size_bytes = measure_size(transaction)
+        space_fee = count_units(size_bytes) * self.space_price
         record_bytes = sum(count_record_bytes(each["operation"]) for each in operations)
         record_bytes += draws.count_ticket_bytes(self, operations)
         record_bytes += preconditions.count_channel_bytes(transaction)
@@ -150,7 +164,7 @@ class Ledger(State):
         self._burned += self._fee
         receipt = {"transaction_id": transaction.id, "outcome": outcome, "fee": str(self._fee)}
         self.results.receipts.append(receipt | {"group": group_outcome if operations[1:] else None})
-        return space_fee
+        return size_bytes
 
     def _get_fee_limit(self, transaction: Transaction) -> int:
         balance = int(self.accounts[transaction.payer]["balance"])
