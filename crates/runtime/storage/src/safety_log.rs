@@ -1,8 +1,9 @@
 //! The append-only log of what a validator has signed.
 //!
 //! The header holds the synced size of the file. It is updated after each fdatasync, so it never
-//! exceeds what is durable. An invalid record below that size is corruption; an invalid record
-//! at or above it starts a torn tail.
+//! exceeds what is durable. A second fdatasync makes it durable before any record counts as synced.
+//! An invalid record below that size is corruption; an invalid record at or above it starts a torn
+//! tail.
 //!
 //! A log also holds the identity of its own file, by which a restored copy is recognized.
 
@@ -103,7 +104,7 @@ impl SafetyLog {
         self.write_guard.run_write(|| self.log_file.append(record))
     }
 
-    /// Makes every record durable with one fdatasync, or with none if they already are.
+    /// Makes every record durable with two fdatasyncs, or with none if they already are.
     pub fn sync(&mut self) -> Result<()> {
         self.write_guard.run_write(|| self.log_file.sync())
     }
@@ -255,6 +256,9 @@ impl LogFile {
         if !self.is_synced {
             self.file.sync_data()?;
             HEADER_FORMAT.update_header(&self.file, [self.size_bytes])?;
+            // After a power loss, an older header would make damage to these records look like a
+            // torn tail, and the validator would forget a vote that it has sent.
+            self.file.sync_data()?;
             self.is_synced = true;
         }
         Ok(())

@@ -25,6 +25,19 @@ fn failed_header_update_keeps_a_safety_log_intact() {
     }
 }
 
+#[test]
+fn damage_to_a_synced_safety_record_is_detected_after_a_power_loss() {
+    let disk = MemoryFileSystem::new(0);
+    let path = disk.get_path("/safety.log");
+    let mut log = SafetyLog::create(path.clone(), &[vec![1]]).unwrap();
+    log.append(&[2]).unwrap();
+    log.sync().unwrap();
+    disk.lose_power_with(0.0);
+    DataFile::open_writable(&path).unwrap().write_at(log.get_size_bytes() - 1, &[3]).unwrap();
+    let opened = SafetyLog::open(path).unwrap();
+    assert!(matches!(opened, OpenedSafetyLog::Corrupt { .. }), "{opened:?}");
+}
+
 /// Combines every prefix of a header update with every truncation at a record boundary.
 #[test]
 fn partial_header_update_hides_no_loss_of_a_synced_safety_record() {
