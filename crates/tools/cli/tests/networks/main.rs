@@ -23,3 +23,4 @@ mod upgrade;
 mod version1;
 mod version2;
 mod version3;
+mod version4;

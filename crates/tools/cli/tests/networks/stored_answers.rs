@@ -1,4 +1,4 @@
-//! Compares an upgraded chain with the answers that the release of version 3 gave for it.
+//! Compares a stored chain with the answers that an earlier release gave for it.
 
 use std::fs;
 use std::process::Command;
@@ -11,16 +11,25 @@ use crate::stored_devnet::{FIXTURE_DIRECTORY, StoredDevnet};
 /// The fields that depend on the node's current state root.
 const PROOF_FIELDS: [&str; 2] = ["state", "path"];
 
-/// Checks every recorded balance, item, draw, block, beacon, receipt and index row at both archives.
+/// Performs [`compare_recorded_answers`] with the answers of the release of version 3.
 pub async fn compare_answers(chain: &StoredDevnet, archive_name: &str, file_name: &str) {
     let archive_path = format!("{FIXTURE_DIRECTORY}/version-3/{archive_name}");
     let mut command = Command::new("tar");
     command.args(["-xf", &archive_path, file_name]).current_dir(chain.workspace.get_path(""));
     assert!(command.status().unwrap().success());
-    let (client, mut differences) = (reqwest::Client::new(), Vec::new());
-    let text = fs::read_to_string(chain.workspace.get_path(file_name)).unwrap();
-    let mut answers: Vec<Value> = text.lines().map(|line| line.parse().unwrap()).collect();
+    let mut answers = read_answers(chain, file_name);
     return_deposits(&mut answers);
+    compare_recorded_answers(chain, answers).await;
+}
+
+pub fn read_answers(chain: &StoredDevnet, file_name: &str) -> Vec<Value> {
+    let text = fs::read_to_string(chain.workspace.get_path(file_name)).unwrap();
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// Checks every recorded balance, item, draw, block, beacon, receipt and index row at both archives.
+pub async fn compare_recorded_answers(chain: &StoredDevnet, answers: Vec<Value>) {
+    let (client, mut differences) = (reqwest::Client::new(), Vec::new());
     for mut answer in answers {
         let (mut expected, path) = (answer["body"].take(), answer["path"].as_str().unwrap());
         expected.as_object_mut().unwrap().remove("height");

@@ -1,0 +1,83 @@
+//! Opens what the release of protocol version 4 stored in `fixtures/version-4`.
+
+use std::fs;
+use std::ops::Range;
+
+use dervanta_devnet::testing::find_events;
+use dervanta_types::Height;
+use serde_json::Value;
+
+use crate::stored_answers::{compare_recorded_answers, read_answers};
+use crate::stored_devnet::StoredDevnet;
+use crate::version2::{
+    check_proofs_and_checkpoints, check_receipts, check_wallets_and_transaction_files,
+};
+
+const PORTS: Range<u16> = 18_721..18_733;
+/// Nodes 1 and 2 have executed this block.
+const LAST_STORED_HEIGHT: Height = Height(151);
+const LAST_PUBLISHED_HEIGHT: u64 = 128;
+const SWAP_HEIGHT: u64 = 14;
+
+/// Without its expiry, a node searches only the newest blocks for a receipt.
+fn read_answers_with_expiries(chain: &StoredDevnet) -> Vec<Value> {
+    let mut answers = read_answers(chain, "answers.jsonl");
+    for receipt in read_answers(chain, "receipts.jsonl") {
+        let path = format!("/v1/receipts/{}", receipt["id"].as_str().unwrap());
+        let answer = answers.iter_mut().find(|answer| answer["path"] == path).unwrap();
+        answer["path"] = format!("{path}?expiry={}", receipt["expiry"]).into();
+    }
+    // The release's answers for the oldest receipts had that limit too.
+    answers.retain(|answer| answer["body"]["results"][0]["status"] != "unknown");
+    answers
+}
+
+fn check_market(chain: &StoredDevnet) {
+    let chain_id = chain.devnet.get_manifest().chain_id;
+    let stored_play = (chain.workspace)
+        .run_command(&format!("prize-table verify --file play-proof.json --chain-id {chain_id}"));
+    let (height, index) = (&stored_play["height"], &stored_play["play_index"]);
+    let play = chain.run_command(&format!("prize-table verify {height} {index}"));
+    assert_eq!(play["results"].as_array().unwrap().len(), 4);
+    assert_eq!(play["results"], stored_play["results"]);
+
+    let balance = chain.run_command("account show 5")["balance"].take();
+    chain.run_command(
+        "transaction send-in-order payouts.json --channel 1 --first-number 0 \
+         --wallet changed-wallet.json --password-file password.txt",
+    );
+    assert_eq!(chain.run_command("account show 5")["balance"], balance);
+
+    for arguments in [
+        "prize-table play 1 --total 2.5 --asset 1 --grant 0 --wallet scoped-wallet.json",
+        "prize-table play 0 --total 20 --wallet recovered-wallet.json",
+        "item buy 32 --price 12.5 --asset 1 --wallet devnet/wallets/account-1.json",
+        "offer accept 0 --item 32 --proceeds 18 --asset 1 --wallet devnet/wallets/account-1.json",
+        "offer accept 1 --item 1 --proceeds 15 --wallet devnet/wallets/account-1.json",
+    ] {
+        assert_eq!(chain.run_command(arguments)["status"], "applied", "{arguments}");
+    }
+}
+
+#[tokio::test]
+async fn continues_from_different_tips_with_every_stored_format() {
+    let mut chain = StoredDevnet::open_archive(4, "devnet.tar.xz", PORTS).await;
+    let chain_id = chain.devnet.get_manifest().chain_id;
+    let report = chain.workspace.run_command(&format!(
+        "history verify devnet/history --chain-id {chain_id} --checkpoint-directory verifier"
+    ));
+    assert_eq!(report["last_height"], LAST_PUBLISHED_HEIGHT);
+
+    // Node 1 replays every block, and each header holds the roots that the release computed.
+    fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/snapshots")).unwrap();
+    chain.start_nodes(0..4).await;
+    chain.assert_upgrade_after(LAST_STORED_HEIGHT, 4).await;
+    compare_recorded_answers(&chain, read_answers_with_expiries(&chain)).await;
+    for event in ["history_created", "history_damaged", "history_gap"] {
+        assert_eq!(find_events(&chain.devnet, 0, event), [], "{event}");
+    }
+    check_receipts(&chain);
+    check_proofs_and_checkpoints(&chain, &format!("checkpoints/{chain_id}"));
+    check_market(&chain);
+    check_wallets_and_transaction_files(&chain, SWAP_HEIGHT);
+}
