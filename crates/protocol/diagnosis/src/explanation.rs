@@ -151,6 +151,7 @@ fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
         | Participation::Other => return None,
         Participation::AwaitingFence => "its restart fence is not final",
         Participation::IncompleteLog => "its safety log is incomplete",
+        Participation::PendingCheckpoint => "its chain is not known to contain its checkpoint",
     };
     Some(format!("This node does not vote, because {cause}."))
 }
@@ -167,6 +168,10 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
             "Check the system clock, and compare the newest block with other operators. If the \
              clock is correct and the chain is paused there, run `dervanta confirm-checkpoint`; \
              the operators of a quorum must. Otherwise pass a current --checkpoint."
+        }
+        _ if diagnosis.participation == Participation::PendingCheckpoint => {
+            "Start a node that has the blocks up to this node's checkpoint. If that checkpoint is \
+             mistaken, remove it and restart this node."
         }
         (_, Some(PauseReason::BlockDownload)) => "Check this machine's network.",
         _ if diagnosis.participation == Participation::IncompleteLog => {

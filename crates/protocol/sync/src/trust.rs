@@ -118,18 +118,22 @@ impl<C: LocalChain> TrustRoot<C> {
         self.record_checkpoint(Some(checkpoint));
     }
 
-    /// Replaces the statement of a pause, whose checkpoint the chain must contain.
+    /// Replaces the statement of a pause, whose checkpoint the chain must contain. A new confirmation
+    /// withdraws the earlier ones.
     pub fn set_pause(&mut self, pause: Option<PauseStatement>) {
         if std::mem::replace(&mut self.pause, pause) != pause
             && let Some(PauseStatement { checkpoint, source, .. }) = pause
         {
+            if source == CheckpointSource::Confirmation {
+                self.pending_checkpoints.retain(|&(_, other)| other != source);
+            }
             self.add_checkpoint(checkpoint, source);
         }
     }
 
     /// Fails if the chain contradicts a checkpoint, and otherwise forgets those that it contains.
     pub fn check_chain(&mut self) -> Result<(), CheckpointError> {
-        let (tip, mut contained_height) = (self.create_tip_checkpoint(), Height(0));
+        let (tip, mut contained) = (self.create_tip_checkpoint(), Vec::new());
         for &(checkpoint, origin) in &self.pending_checkpoints {
             let Checkpoint { height, timestamp_ms, history_hash, .. } = checkpoint;
             // Another chain's checkpoint is detected before the tip reaches its height.
@@ -143,12 +147,16 @@ impl<C: LocalChain> TrustRoot<C> {
                 if !checkpoint.has_history_root(&self.chain_id, &leaf.into_root()) {
                     return Err(CheckpointError::HistoryMismatch { height, origin });
                 }
-                contained_height = contained_height.max(height);
+                contained.push(checkpoint);
             }
         }
-        // A checkpoint of format 1 commits to no history.
-        self.pending_checkpoints.retain(|(checkpoint, _)| {
-            checkpoint.height > checkpoint.history_hash.map_or(tip.height, |_| contained_height)
+        self.pending_checkpoints.retain(|(checkpoint, source)| {
+            // The URLs' later checkpoints replace their earlier ones.
+            let is_replaced = *source == CheckpointSource::Url
+                && contained.iter().any(|other| other.height >= checkpoint.height);
+            // A checkpoint of format 1 commits to no history.
+            let is_passed = checkpoint.history_hash.is_none() && checkpoint.height <= tip.height;
+            !(contained.contains(checkpoint) || is_replaced || is_passed)
         });
         Ok(())
     }

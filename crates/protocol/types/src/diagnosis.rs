@@ -128,6 +128,8 @@ pub enum Participation {
     AwaitingFence,
     /// It does not vote until its restart fence is final, or its operator recovers the log.
     IncompleteLog,
+    /// It does not vote until its chain is known to contain its operator's checkpoints.
+    PendingCheckpoint,
     /// It is not in the validator set.
     #[default]
     Observer,

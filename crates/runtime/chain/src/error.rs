@@ -30,6 +30,8 @@ pub enum ChainError {
     )]
     WrongChain { directory: PathBuf, actual: ChainId, expected: ChainId },
     #[error(transparent)]
+    Checkpoint(#[from] dervanta_sync::CheckpointError),
+    #[error(transparent)]
     Header(#[from] HeaderError),
     #[error(transparent)]
     UnsupportedVersion(#[from] UnsupportedVersion),

@@ -70,10 +70,14 @@ impl ChainWriter {
     /// Makes the next block durable, executes it and publishes the new state.
     ///
     /// The caller has verified the certificate and the body. A block whose header does not extend
-    /// the local state is an error, and is not stored.
+    /// the local state, or that contradicts a pending checkpoint, is an error, and is not stored.
     pub fn apply_block(&mut self, block: &FinalBlock) -> Result<AppliedBlock, ChainError> {
         self.write_results()?;
         let (chain, header) = (&*self.chain, &block.block.header);
+        let checkpoints = chain.head.get_pending_checkpoints();
+        if let Some(pinned_block) = checkpoints.pinned_block {
+            pinned_block.check_header(header)?;
+        }
         let execution = match self.speculation.take() {
             Some(execution) if execution.block_id == header.compute_id() => execution,
             _ => self.start_execution(block.block.clone())?,
@@ -82,10 +86,21 @@ impl ChainWriter {
         if header.parent_state_signature.is_none() {
             chain.head.store_certified_states()?;
         }
-        // Nobody sees the result before the block is durable, so the two steps overlap.
-        chain.stored.store.write_block(block)?;
-        chain.stored.store.logs.blocks.sync()?;
+        let store_block = || -> Result<(), ChainError> {
+            chain.stored.store.write_block(block)?;
+            Ok(chain.stored.store.logs.blocks.sync()?)
+        };
+        // Nobody sees the result before the block is durable, so the two steps overlap, unless the
+        // result must match a checkpoint.
+        let has_checkpoint = checkpoints.iter_heights().any(|(height, _)| height == header.height);
+        if !has_checkpoint {
+            store_block()?;
+        }
         let (mut state, mut applied_block) = execution.task.wait_for_result();
+        if has_checkpoint {
+            checkpoints.check_state(&state)?;
+            store_block()?;
+        }
         state.replicated.tip.certificate = Some(block.certificate.clone());
         let (state, results) = (Arc::new(state), &applied_block.results);
         if let Some(trace) = applied_block.trace.take() {

@@ -109,7 +109,6 @@ impl NodeCore {
             registry,
             duties,
             declarer,
-            pinned_block,
         };
         let executor = Arc::new(Mutex::new(executor));
 

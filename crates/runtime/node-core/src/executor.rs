@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::Input;
-use dervanta_sync::PinnedBlock;
 use dervanta_types::{FinalBlock, TransactionId};
 use tracing::info;
 
@@ -28,7 +27,6 @@ pub struct Executor {
     pub(crate) registry: RegistryFollower,
     pub(crate) duties: ValidatorDuties,
     pub(crate) declarer: Declarer,
-    pub(crate) pinned_block: Option<PinnedBlock>,
 }
 
 impl Executor {
@@ -78,9 +76,6 @@ impl Executor {
     }
 
     fn execute_next_block(&mut self, block: &FinalBlock) -> Result<()> {
-        if let Some(pinned_block) = &self.pinned_block {
-            pinned_block.check_header(&block.block.header)?;
-        }
         self.post_lane_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
         let results = self.writer.apply_block(block)?.results;
         let mut included_ids = self.chain.verifier.list_validator_transaction_ids(&block.block);

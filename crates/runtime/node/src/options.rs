@@ -168,9 +168,9 @@ impl NodeOptions {
         }
     }
 
-    /// Returns the newer root of trust of `--checkpoint` and `--checkpoint-file`. The file must name
+    /// Returns the roots of trust of `--checkpoint` and `--checkpoint-file`. The file must name
     /// no other chain than `chain_id`.
-    pub fn load_checkpoint(&self, chain_id: ChainId) -> Result<Option<Checkpoint>> {
+    pub fn load_checkpoints(&self, chain_id: ChainId) -> Result<Vec<Checkpoint>> {
         let inline = match self.checkpoint {
             Some(CheckpointOption::Root(checkpoint)) => Some(checkpoint),
             Some(CheckpointOption::Block(_)) | None => None,
@@ -182,7 +182,7 @@ impl NodeOptions {
         };
         let stored = self.checkpoint_file.as_deref().map(read_file).transpose();
         let stored = stored.context("--checkpoint-file")?;
-        Ok(stored.into_iter().chain(inline).max_by_key(|checkpoint| checkpoint.height))
+        Ok(stored.into_iter().chain(inline).collect())
     }
 
     pub(crate) fn get_snapshot_interval(&self, parameters: &Parameters) -> u64 {

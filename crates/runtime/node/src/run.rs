@@ -165,7 +165,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
             signal_version: options.signal_version,
         },
         checkpoints: CheckpointConfig {
-            checkpoint: options.load_checkpoint(genesis.chain_id)?,
+            checkpoints: options.load_checkpoints(genesis.chain_id)?,
             pinned_block: options.get_pinned_block(),
             urls: options.checkpoint_urls.clone(),
         },

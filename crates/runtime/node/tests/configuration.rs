@@ -122,17 +122,18 @@ fn errors_name_the_file_line_and_key() {
 }
 
 #[test]
-fn takes_the_newer_of_the_checkpoint_and_the_checkpoint_file() {
+fn takes_both_the_checkpoint_and_the_checkpoint_file() {
     let directory = TempDir::new().unwrap();
     let format_checkpoint = |height| format!("{height}:1000:{0}:{0}", "11".repeat(32));
     std::fs::write(directory.path().join("checkpoint.txt"), format_checkpoint(5)).unwrap();
-    for (inline_height, expected_height) in [(2, 5), (9, 9)] {
+    for inline_height in [2, 9] {
         let text = format!(
             "{REQUIRED_KEYS}checkpoint = '{}'\ncheckpoint_file = 'checkpoint.txt'",
             format_checkpoint(inline_height)
         );
         let options = resolve_options(directory.path(), &text, &[]).unwrap();
-        let checkpoint = options.load_checkpoint(dervanta_types::ChainId([0; 32])).unwrap();
-        assert_eq!(checkpoint.unwrap().height.0, expected_height);
+        let checkpoints = options.load_checkpoints(dervanta_types::ChainId([0; 32])).unwrap();
+        let heights = Vec::from_iter(checkpoints.iter().map(|checkpoint| checkpoint.height.0));
+        assert_eq!(heights, [5, inline_height]);
     }
 }

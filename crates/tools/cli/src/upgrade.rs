@@ -45,7 +45,7 @@ impl UpgradeCommand {
         let node = self.arguments.resolve_options()?;
         let genesis = Genesis::open(&node.genesis)?;
         let trust = UpgradeTrust {
-            checkpoints: Vec::from_iter(node.load_checkpoint(genesis.chain_id)?),
+            checkpoints: node.load_checkpoints(genesis.chain_id)?,
             pinned_blocks: Vec::from_iter(node.get_pinned_block()),
             trusts_stored_chain: false,
             allows_rollback: self.allow_rollback,

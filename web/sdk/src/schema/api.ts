@@ -296,10 +296,16 @@ export const SHORTFALL = codec.defineRecord<Shortfall>({
 
 /** Whether a node votes, or why it does not. */
 export type Participation =
-  'voting' | 'fallback' | 'awaiting_fence' | 'incomplete_log' | 'observer' | 'other';
+  | 'voting'
+  | 'fallback'
+  | 'awaiting_fence'
+  | 'incomplete_log'
+  | 'pending_checkpoint'
+  | 'observer'
+  | 'other';
 
 export const PARTICIPATION = codec.defineOpenEnum(
-  ['voting', 'fallback', 'awaiting_fence', 'incomplete_log', 'observer'],
+  ['voting', 'fallback', 'awaiting_fence', 'incomplete_log', 'pending_checkpoint', 'observer'],
   'other',
 );
 

@@ -171,6 +171,8 @@ impl Replica {
             Participation::Observer
         } else if self.safety.is_incomplete() {
             Participation::IncompleteLog
+        } else if self.is_checkpoint_pending {
+            Participation::PendingCheckpoint
         } else if self.fence.is_final() {
             Participation::Voting
         } else if self.fence.is_falling_back() && self.safety.covers_height(self.round.height) {

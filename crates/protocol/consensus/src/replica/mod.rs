@@ -55,6 +55,7 @@ pub struct Replica {
     safety: SafetyState,
     overlay: Overlay,
     fence: Fence,
+    is_checkpoint_pending: bool,
     round: Round,
     lanes: LaneStore,
     /// The ID of the newest heartbeat, with the time from which another may replace it.
@@ -92,6 +93,7 @@ impl Replica {
         let round = Round::new(&mut env, context, &safety, None);
         let mut replica = Self {
             fence: Fence::new(nonce, &safety, now.monotonic),
+            is_checkpoint_pending: false,
             catch_up: CatchUp::new(&env, catch_up_seed),
             env,
             safety,
@@ -108,6 +110,12 @@ impl Replica {
         };
         replica.apply_context();
         replica
+    }
+
+    /// Sets whether the operator has supplied a checkpoint that the chain is not yet known to contain.
+    /// The replica then only follows the chain, because any signature could contradict it.
+    pub fn set_checkpoint_pending(&mut self, is_pending: bool) {
+        self.is_checkpoint_pending = is_pending;
     }
 
     /// Validates and stores `input`.
@@ -206,17 +214,23 @@ impl Replica {
             self.propose_block();
         }
         let ranking = self.rank_proposals();
-        self.send_shares(&ranking);
+        if !self.is_checkpoint_pending {
+            self.send_shares(&ranking);
+        }
         if may_sign {
             self.cast_votes(&ranking);
         }
-        self.send_votes();
+        if !self.is_checkpoint_pending {
+            self.send_votes();
+        }
         self.record_wait();
         self.send_aggregates();
         self.fetch_blocks(&ranking);
         self.prepare_execution(&ranking);
         self.execute_final_block();
-        self.send_sample_vote();
+        if !self.is_checkpoint_pending {
+            self.send_sample_vote();
+        }
         self.send_sample_sum();
         self.certify_sample();
         self.renew_fence();

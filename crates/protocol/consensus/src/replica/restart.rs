@@ -18,6 +18,7 @@ impl Replica {
         let proven_height = self.catch_up.take_proven_height();
         self.record_proven_height(proven_height);
         self.is_member()
+            && !self.is_checkpoint_pending
             && self.fence.poll_permission(
                 self.round.height,
                 &self.safety,

@@ -75,6 +75,17 @@ fn only_a_proof_above_the_height_in_progress_prevents_the_fallback() {
     }
 }
 
+#[test]
+fn pending_checkpoint_prevents_the_fallback_and_leaves_no_record() {
+    let mut host = start_in_confirmed_stall();
+    host.replica.set_checkpoint_pending(true);
+    let safety = host.replica.get_safety_state().to_records();
+    assert_eq!(measure_fallback_delay(&mut host, |_| {}), None);
+    assert_eq!(host.replica.get_safety_state().to_records(), safety);
+    host.replica.set_checkpoint_pending(false);
+    assert_eq!(measure_fallback_delay(&mut host, |_| {}), Some(0));
+}
+
 /// Returns a proof of `height` by its commit certificate, and one by its state certificate.
 fn create_height_proofs(height: Height) -> [HeightProof; 2] {
     let block_id = BlockId([1; 32]);

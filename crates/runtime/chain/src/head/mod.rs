@@ -16,6 +16,7 @@ use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_state::Rules;
 use dervanta_storage::StoragePath;
+use dervanta_sync::PendingCheckpoints;
 use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{
@@ -171,6 +172,16 @@ impl ChainHead {
     /// Lets the node extend an expired tip until the Unix time `expiry_ms`, since the chain is paused.
     pub fn set_pause_expiry(&self, expiry_ms: Option<u64>) {
         self.tracker.lock().set_pause_expiry(expiry_ms);
+    }
+
+    /// Replaces the checkpoints that the chain is not yet known to contain.
+    pub fn set_pending_checkpoints(&self, checkpoints: PendingCheckpoints) {
+        self.tracker.lock().pending_checkpoints = checkpoints;
+    }
+
+    /// Returns the last argument of [`Self::set_pending_checkpoints`].
+    pub fn get_pending_checkpoints(&self) -> PendingCheckpoints {
+        self.tracker.lock().pending_checkpoints.clone()
     }
 
     /// Returns whether the node may vote and accept blocks. Validators whose bonds have unlocked can

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
+use dervanta_sync::PendingCheckpoints;
 use dervanta_types::api::{ProtocolStatus, StatusResponse};
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{
@@ -42,6 +43,7 @@ pub(super) struct TipTracker {
     local_id: Option<ValidatorId>,
     /// The Unix time until which a trusted statement of a pause keeps an expired tip's bonds locked.
     pause_expiry_ms: Option<u64>,
+    pub pending_checkpoints: PendingCheckpoints,
     max_key_age_ms: u64,
     clock: Arc<dyn NodeClock>,
     /// How far a block's timestamp can be ahead of the clock of a synced node.
@@ -75,6 +77,7 @@ impl TipTracker {
             is_voting: false,
             local_id: None,
             pause_expiry_ms: None,
+            pending_checkpoints: PendingCheckpoints::default(),
             max_key_age_ms: genesis.header.get_max_key_age_ms(),
             clock,
             clock_tolerance_ms,
@@ -223,6 +226,7 @@ impl TipTracker {
     pub fn is_synced(&self) -> bool {
         let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.tip_state.tip.timestamp_ms);
         self.caught_up_height.is_some()
+            && self.pending_checkpoints.is_empty()
             && !self.read_clock().is_behind
             && age_ms <= self.max_tip_age_ms
             && self.get_time_since_arrival() <= Duration::from_millis(self.max_tip_age_ms)
@@ -267,7 +271,9 @@ impl TipTracker {
             executed_tip: self.tip_state.get_statement(),
             clock_ms: self.clock.get_unix_time_ms(),
             synced: self.is_visible_state_current(),
-            voting: self.is_voting && self.may_follow_chain(),
+            voting: self.is_voting
+                && self.may_follow_chain()
+                && self.pending_checkpoints.is_empty(),
             validator_count: validators.len() as u32,
             active_group_count: state.membership.get_active_groups().len() as u32,
             genesis_dealer_count: genesis.header.genesis_dealer_count,

@@ -134,6 +134,7 @@ impl ConsensusDriver {
         observe_actions: impl FnOnce(&Replica, Now, &[Action]),
     ) -> Option<Duration> {
         let now = self.read_now();
+        self.replica.set_checkpoint_pending(!self.chain.head.get_pending_checkpoints().is_empty());
         let actions = self.replica.poll_actions(now);
         observe_actions(&self.replica, now, &actions);
         let local_id = self.replica.get_local_id();

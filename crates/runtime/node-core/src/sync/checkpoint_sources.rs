@@ -1,13 +1,15 @@
 //! Supplies the root of trust with the operator's checkpoints, and tells the chain whether they let
-//! the node extend an expired tip.
+//! the node extend an expired tip, sign, and serve current state.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use dervanta_chain::Chain;
 use dervanta_storage::StoragePath;
 use dervanta_sync::{
-    CheckpointError, CheckpointSource, LocalChain, PauseStatement, PinnedBlock, TrustRoot,
+    CheckpointError, CheckpointSource, LocalChain, PauseStatement, PendingCheckpoints, PinnedBlock,
+    TrustRoot,
 };
 use dervanta_types::{Checkpoint, GenesisHeader, Height, HistoryBlock, HistoryRecord, ValidatorId};
 use tracing::warn;
@@ -15,11 +17,14 @@ use tracing::warn;
 use super::checkpoint_urls::CheckpointUrls;
 use super::confirmation::load_confirmation;
 
+/// A checkpoint above the tip is usual while a node catches up, so its first warning waits this long.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
 /// The checkpoints in a node's options.
 #[derive(Debug, Clone, Default)]
 pub struct CheckpointConfig {
-    /// The newer one of `--checkpoint` and `--checkpoint-file`.
-    pub checkpoint: Option<Checkpoint>,
+    /// The roots of trust of `--checkpoint` and `--checkpoint-file`.
+    pub checkpoints: Vec<Checkpoint>,
     /// `--checkpoint HEIGHT:BLOCK_ID`.
     pub pinned_block: Option<PinnedBlock>,
     /// `--checkpoint-url`.
@@ -39,13 +44,15 @@ pub(super) struct CheckpointSources {
     pending_block: Option<PinnedBlock>,
     key_directory: StoragePath,
     has_reported_expiry: bool,
+    /// The monotonic time and the tip of the last check for a pending checkpoint that needs a warning.
+    last_warning_check: Option<(Duration, Height)>,
     was_following: bool,
 }
 
 impl CheckpointSources {
     pub fn new(chain: Arc<Chain>, config: CheckpointConfig, key_directory: StoragePath) -> Self {
         let mut trust_root = TrustRoot::new(chain.clone(), chain.head.get_genesis().header.clone());
-        if let Some(checkpoint) = config.checkpoint {
+        for checkpoint in config.checkpoints {
             trust_root.add_checkpoint(checkpoint, CheckpointSource::Option);
         }
         let mut urls = CheckpointUrls::new(&config.urls);
@@ -63,6 +70,7 @@ impl CheckpointSources {
             pending_block: config.pinned_block,
             key_directory,
             has_reported_expiry: false,
+            last_warning_check: None,
             was_following: true,
         }
     }
@@ -73,22 +81,6 @@ impl CheckpointSources {
         self.poll_checkpoints()?;
         let state = self.chain.head.read_state();
         let height = state.tip.height;
-        if let Some(height) = self.get_uncompared_height() {
-            warn!(
-                event = "checkpoint_uncompared",
-                height = height.0,
-                "the pinned block of --checkpoint is compared once a peer supplies its history record"
-            );
-        }
-        for (checkpoint, origin) in self.trust_root.get_pending_checkpoints() {
-            if checkpoint.height <= height {
-                warn!(
-                    event = "checkpoint_uncompared",
-                    height = checkpoint.height.0,
-                    "the checkpoint from {origin} is compared once a peer supplies its history leaf"
-                );
-            }
-        }
         let is_validator = height > Height(0)
             && state.membership.get_validator_set(height.get_next()).contains(&local_id);
         let has_source = self.has_confirmation || !self.urls.is_empty();
@@ -135,6 +127,12 @@ impl CheckpointSources {
         self.trust_root.set_pause(confirmation.or(self.reported_pause));
         self.trust_root.check_chain()?;
         self.check_pinned_block()?;
+        let pending = PendingCheckpoints {
+            roots: self.trust_root.get_pending_checkpoints().to_vec(),
+            pinned_block: self.pending_block,
+        };
+        self.report_pending_checkpoints(&pending, tip.height);
+        self.chain.head.set_pending_checkpoints(pending);
         self.chain.head.set_pause_expiry(self.trust_root.get_pause_expiry_ms());
         self.schedule_download();
         self.report_suspension(tip);
@@ -144,7 +142,7 @@ impl CheckpointSources {
     /// Records that the snapshot of `height` is about to replace the state. The fetcher jumps over a
     /// pinned block only once a peer has proven it.
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
-        match self.pending_block.take_if(|block| block.height <= height) {
+        match self.pending_block.filter(|block| block.height <= height) {
             Some(block) => self.store_verified_block(block),
             None => Ok(()),
         }
@@ -174,6 +172,10 @@ impl CheckpointSources {
 
     fn check_pinned_block(&mut self) -> Result<()> {
         let Some(block) = self.pending_block else { return Ok(()) };
+        // The manifest names the block before the snapshot that jumps over it is installed.
+        if block.height > self.chain.head.get_height() {
+            return Ok(());
+        }
         let is_verified = match self.chain.stored.find_block_id(block.height) {
             Some(block_id) => block.check_block(block.height, block_id)?,
             None => self.chain.stored.get_manifest().get_fields().verified_block == Some(block),
@@ -209,6 +211,28 @@ impl CheckpointSources {
                  evidence_period; pass a current --checkpoint, --checkpoint-file or \
                  --checkpoint-url, or run `dervanta confirm-checkpoint` if the chain is paused"
             );
+        }
+    }
+
+    /// Warns of each checkpoint that the tip has passed without a comparison, or does not approach.
+    fn report_pending_checkpoints(&mut self, pending: &PendingCheckpoints, tip_height: Height) {
+        let now = self.chain.head.get_clock().get_monotonic_time();
+        if self.last_warning_check.is_some_and(|(time, _)| now < time + WARNING_INTERVAL) {
+            return;
+        }
+        let last_check = self.last_warning_check.replace((now, tip_height));
+        let is_stalled = last_check.is_some_and(|(_, height)| height == tip_height);
+        for (height, source) in pending.iter_heights() {
+            if height <= tip_height || is_stalled {
+                warn!(
+                    event = "checkpoint_uncompared",
+                    height = height.0,
+                    tip_height = tip_height.0,
+                    "the node neither votes nor serves current state until a peer supplies the \
+                     history of the checkpoint from {source}; if that checkpoint is mistaken or \
+                     no peer retains its height, replace or remove it"
+                );
+            }
         }
     }
 

@@ -4,6 +4,7 @@ mod catch_up;
 mod checkpoints;
 mod disk_faults;
 mod history_stores;
+mod pending_checkpoints;
 mod tip_trust;
 mod trust;
 

@@ -26,15 +26,15 @@ pub fn start_sources(
 }
 
 pub fn configure_checkpoint(checkpoint: Checkpoint) -> CheckpointConfig {
-    CheckpointConfig { checkpoint: Some(checkpoint), ..CheckpointConfig::default() }
+    CheckpointConfig { checkpoints: vec![checkpoint], ..CheckpointConfig::default() }
 }
 
-fn configure_pin(pinned_block: PinnedBlock) -> CheckpointConfig {
+pub fn configure_pin(pinned_block: PinnedBlock) -> CheckpointConfig {
     CheckpointConfig { pinned_block: Some(pinned_block), ..CheckpointConfig::default() }
 }
 
 /// Returns a node at height 1 with that height's checkpoint and pinned block.
-fn create_node(genesis_age_ms: u64) -> (Fixture, Checkpoint, PinnedBlock) {
+pub fn create_node(genesis_age_ms: u64) -> (Fixture, Checkpoint, PinnedBlock) {
     let mut fixture = Fixture::new(genesis_age_ms);
     fixture.apply_block(fixture.genesis.header.timestamp_ms + 1);
     let state = fixture.chain.head.read_state();

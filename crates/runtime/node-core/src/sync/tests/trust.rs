@@ -121,7 +121,8 @@ impl Fixture {
     }
 
     pub fn create_sources(&self, checkpoint: Option<Checkpoint>) -> CheckpointSources {
-        self.create_configured_sources(CheckpointConfig { checkpoint, ..Default::default() })
+        let checkpoints = Vec::from_iter(checkpoint);
+        self.create_configured_sources(CheckpointConfig { checkpoints, ..Default::default() })
     }
 
     pub fn create_configured_sources(&self, config: CheckpointConfig) -> CheckpointSources {
@@ -146,6 +147,11 @@ impl Fixture {
 
     /// Applies a block with `timestamp_ms`, as catch-up does with any that the genesis validators sign.
     pub fn apply_block(&mut self, timestamp_ms: u64) {
+        let block = self.create_next_block(timestamp_ms);
+        self.writer.apply_block(&block).unwrap();
+    }
+
+    pub fn create_next_block(&self, timestamp_ms: u64) -> FinalBlock {
         let tip = self.chain.head.read_state().tip.clone();
         let mut block = create_block(tip.height.get_next());
         let header = Arc::make_mut(&mut block.block.header);
@@ -153,7 +159,7 @@ impl Fixture {
         (header.timestamp_ms, header.parent_certificate) = (timestamp_ms, tip.certificate);
         let kind = VoteKind::Commit(header.compute_id());
         block.certificate = self.sign_vote(Vote { kind, ..block.certificate.vote }, 3);
-        self.writer.apply_block(&block).unwrap();
+        block
     }
 
     /// Applies enough current blocks for the node to prune the history record of the present tip.

@@ -1,0 +1,120 @@
+//! What a node does while its chain is not known to contain a checkpoint.
+
+use std::fs;
+
+use dervanta_chain::ChainError;
+use dervanta_crypto::Hash;
+use dervanta_sync::{CheckpointError, LocalChain, PinnedBlock};
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::*;
+
+use super::tip_trust::{configure_checkpoint, configure_pin, create_node, start_sources};
+use super::trust::{Fixture, YEAR_MS};
+use crate::sync::checkpoint_sources::CheckpointConfig;
+use crate::sync::store_confirmation;
+
+/// Applies a current block, and returns whether the node then serves current state and may sign.
+fn apply_current_block(fixture: &mut Fixture) -> [bool; 2] {
+    let tip_time_ms = fixture.chain.head.read_state().tip.timestamp_ms;
+    fixture.apply_block(get_unix_time_ms().max(tip_time_ms + 1));
+    let head = &fixture.chain.head;
+    [head.is_synced(), head.get_pending_checkpoints().is_empty()]
+}
+
+/// Returns a node at height 0, `block_count` blocks, and both forms of the last one's checkpoint.
+fn create_lagging_node(block_count: u64) -> (Fixture, Vec<FinalBlock>, [CheckpointConfig; 2]) {
+    let mut peer = Fixture::new(60_000);
+    let blocks = Vec::from_iter((1..=block_count).map(|index| {
+        let block = peer.create_next_block(peer.genesis.header.timestamp_ms + 5000 * index);
+        peer.writer.apply_block(&block).unwrap();
+        block
+    }));
+    let state = peer.chain.head.read_state();
+    let pin = PinnedBlock { height: state.tip.height, block_id: state.tip.block_id };
+    let configs = [configure_checkpoint(state.create_checkpoint()), configure_pin(pin)];
+    drop(state);
+    (peer.restart_node(|path| fs::remove_dir_all(path).unwrap()), blocks, configs)
+}
+
+#[test]
+fn checkpoint_is_pending_until_the_tip_reaches_it() {
+    for config_index in 0..2 {
+        let (mut fixture, blocks, configs) = create_lagging_node(2);
+        let mut sources = start_sources(&fixture, configs[config_index].clone()).unwrap();
+        for block in &blocks {
+            assert!(!fixture.chain.head.get_pending_checkpoints().is_empty());
+            fixture.writer.apply_block(block).unwrap();
+            sources.poll_checkpoints().unwrap();
+        }
+        assert_eq!(apply_current_block(&mut fixture), [true, true]);
+    }
+}
+
+#[test]
+fn block_that_contradicts_a_checkpoint_is_neither_stored_nor_published() {
+    for config_index in 0..2 {
+        let (mut fixture, _, configs) = create_lagging_node(1);
+        start_sources(&fixture, configs[config_index].clone()).unwrap();
+        let block = fixture.create_next_block(fixture.genesis.header.timestamp_ms + 1);
+        let error = fixture.writer.apply_block(&block).err();
+        assert!(matches!(error, Some(ChainError::Checkpoint(_))), "{error:?}");
+        assert_eq!(fixture.chain.head.get_height(), Height(0));
+        assert_eq!(fixture.restart_node(|_| {}).chain.head.get_height(), Height(0));
+    }
+}
+
+/// Only the block at the checkpoint's height is compared.
+#[test]
+#[should_panic(expected = "the node has stored block 1 of a fork")]
+fn known_issue_node_stores_a_fork_below_its_checkpoint() {
+    let (mut fixture, _, [config, _]) = create_lagging_node(2);
+    start_sources(&fixture, config).unwrap();
+    let block = fixture.create_next_block(fixture.genesis.header.timestamp_ms + 1);
+    _ = fixture.writer.apply_block(&block);
+    assert!(!fixture.chain.has_block(Height(1)), "the node has stored block 1 of a fork");
+}
+
+#[test]
+fn uncompared_checkpoint_blocks_the_node_until_the_operator_removes_it() {
+    let (mut fixture, checkpoint, block) = create_node(0);
+    fixture.prune_tip();
+    let newer_checkpoint = fixture.chain.head.read_state().create_checkpoint();
+    let mut fixture =
+        fixture.restart_node(|path| fs::remove_dir_all(path.join("history-leaves")).unwrap());
+    let false_checkpoint = Checkpoint { history_hash: Some(Hash::ZERO), ..checkpoint };
+    let checkpoints = vec![false_checkpoint, newer_checkpoint];
+    for config in [
+        configure_checkpoint(false_checkpoint),
+        CheckpointConfig { checkpoints, ..Default::default() },
+        configure_pin(PinnedBlock { block_id: BlockId([1; 32]), ..block }),
+        configure_pin(PinnedBlock { height: Height(1_000_000), ..block }),
+    ] {
+        start_sources(&fixture, config.clone()).unwrap();
+        assert_eq!(apply_current_block(&mut fixture), [false, false], "{config:?}");
+        start_sources(&fixture, CheckpointConfig::default()).unwrap();
+        assert_eq!(apply_current_block(&mut fixture), [true, true], "{config:?}");
+    }
+}
+
+/// The node stops between the verification of a snapshot and its installation.
+#[test]
+fn pinned_block_stays_pending_until_the_snapshot_above_it_is_installed() {
+    let (fixture, _, [_, config]) = create_lagging_node(1);
+    start_sources(&fixture, config.clone()).unwrap().record_snapshot(Height(9)).unwrap();
+    start_sources(&fixture, config).unwrap();
+    assert!(!fixture.chain.head.get_pending_checkpoints().is_empty());
+}
+
+#[test]
+fn corrected_confirmation_replaces_a_mistaken_one() -> Result<(), CheckpointError> {
+    let (fixture, checkpoint, _) = create_node(YEAR_MS);
+    let mut sources = start_sources(&fixture, CheckpointConfig::default())?;
+    for (height, is_pending) in [(Height(7), true), (checkpoint.height, false)] {
+        let confirmed = Checkpoint { height, ..checkpoint };
+        store_confirmation(&fixture.create_key_directory(), confirmed, None, get_unix_time_ms())
+            .unwrap();
+        sources.poll_checkpoints().unwrap();
+        assert_eq!(!fixture.chain.head.get_pending_checkpoints().is_empty(), is_pending);
+    }
+    Ok(())
+}
