@@ -14,7 +14,7 @@ No protocol has all of these properties:
 
 Take an execution in which a quorum crashes at time `t` and restarts. By the first property, it votes. In a second execution, the same quorum runs on after `t` and finalizes blocks, and then its disks are rolled back to `t` while every witness is unreachable. By the third property each node has the same inputs in both, so it votes again, which forks the chain. An original whose copy has been used is the same case, since using the copy changes nothing in it.
 
-The first property is a requirement, and validators on strangers' machines imply the third. **A validator with a rolled-back volume, or with the original of a used copy, therefore counts as faulty.** A fork takes 3,334 of 10,000 that are Byzantine or rolled back. `assumes_that_a_volume_is_not_rolled_back_in_place` and `assumes_that_no_copy_of_an_original_has_been_used` record both cases.
+The first property is a requirement, and validators on strangers' machines imply the third. **A validator with a rolled-back volume, or with the original of a used copy, therefore counts as faulty.** A fork takes 3,334 of 10,000 that are Byzantine or rolled back. `known_issue_volume_that_is_rolled_back_in_place_passes_as_current` and `known_issue_original_of_a_used_copy_passes_as_current` record both cases.
 
 ## Rules
 

@@ -70,6 +70,12 @@ pub enum UpgradeError {
     )]
     UnverifiedTip { height: Height },
     #[error(
+        "the chain is older than evidence_period, and a checkpoint of protocol version 1 names no \
+         block, so nothing verifies the last one, of height {height}; pass --checkpoint \
+         HEIGHT:BLOCK_ID with a trusted ID of that block, or of a recent one that the node retains"
+    )]
+    Version1Checkpoint { height: Height },
+    #[error(
         "the stored chain differs from the trusted checkpoint of height {height}; if that checkpoint \
          is true, the stored blocks are forged, so pass --allow-rollback"
     )]

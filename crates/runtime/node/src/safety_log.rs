@@ -223,7 +223,8 @@ mod tests {
 
     /// The fault model counts this validator as faulty, since the use of a copy changes no original.
     #[test]
-    fn assumes_that_no_copy_of_an_original_has_been_used() {
+    #[should_panic(expected = "the log passes as current")]
+    fn known_issue_original_of_a_used_copy_passes_as_current() {
         let (original_directory, copy_directory) =
             (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         KeyDirectory::create(original_directory.path()).unwrap();
@@ -233,7 +234,7 @@ mod tests {
         }
         recover_safety_log(copy_directory.path()).unwrap();
         sign_at_height(copy_directory.path(), Height(3));
-        assert!(!load_state(original_directory.path()).is_incomplete());
+        assert!(load_state(original_directory.path()).is_incomplete(), "the log passes as current");
     }
 
     /// Only root can give the directory to another user, so any other user's stays its own.
@@ -251,12 +252,13 @@ mod tests {
     /// A hard link keeps the inode of the first run, as a snapshot of the same volume does.
     /// The fault model counts this validator as faulty, since its disk equals that after a crash.
     #[test]
-    fn assumes_that_a_volume_is_not_rolled_back_in_place() {
+    #[should_panic(expected = "the log passes as current")]
+    fn known_issue_volume_that_is_rolled_back_in_place_passes_as_current() {
         let directory = tempfile::tempdir().unwrap();
         let (key_directory, log_path, backup_path) = create_used_log(directory.path());
         fs::hard_link(&log_path, &backup_path).unwrap();
         sign_at_height(&key_directory, Height(9));
         fs::rename(&backup_path, &log_path).unwrap();
-        assert!(!load_state(&key_directory).is_incomplete());
+        assert!(load_state(&key_directory).is_incomplete(), "the log passes as current");
     }
 }

@@ -70,7 +70,11 @@ pub(super) fn find_unverified_records(
         if tip_height.is_none() && (has_block || has_history_record || snapshot_id.is_some()) {
             (tip_height, unverified.is_rollback) = (Some(height), !is_verified);
             if !is_verified && !trust.allows_rollback {
-                return Err(UpgradeError::UnverifiedTip { height }.into());
+                let is_version1 = trust.checkpoints.iter().any(|root| root.history_hash.is_none());
+                return Err(match is_version1 {
+                    true => UpgradeError::Version1Checkpoint { height }.into(),
+                    false => UpgradeError::UnverifiedTip { height }.into(),
+                });
             }
         }
         parent = (height.get_previous().unwrap_or_default(), records.compute_parent_link());

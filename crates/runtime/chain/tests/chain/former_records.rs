@@ -175,6 +175,16 @@ async fn refuses_without_a_change_unless_the_trust_verifies_the_tip() {
 }
 
 #[tokio::test]
+async fn names_a_checkpoint_of_version_1_as_the_cause() {
+    let scenario = Scenario::create().await;
+    scenario.downgrade_directory(scenario.execute_old_blocks(false).await).await;
+    let mut trust = scenario.trust_checkpoint(3);
+    trust.checkpoints[0].history_hash = None;
+    let expected = UpgradeError::Version1Checkpoint { height: Height(OLD_HEIGHT) };
+    assert_eq!(scenario.run_upgrade(&trust, LATE_TIME_MS), Err(expected));
+}
+
+#[tokio::test]
 async fn keeps_every_block_of_a_young_chain_a_pinned_tip_or_an_unexpired_checkpoints_descendant() {
     let scenario = Scenario::create().await;
     let mut node = scenario.execute_old_blocks(false).await;

@@ -11,7 +11,7 @@ use dervanta_sync::{
     CheckpointError, CheckpointSource, LocalChain, PauseStatement, PendingCheckpoints, PinnedBlock,
     TrustRoot,
 };
-use dervanta_types::{Checkpoint, GenesisHeader, Height, HistoryBlock, HistoryRecord, ValidatorId};
+use dervanta_types::{Checkpoint, GenesisHeader, Height, HistoryBlock, HistoryRecord};
 use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
@@ -75,16 +75,13 @@ impl CheckpointSources {
         }
     }
 
-    /// Polls the sources for the first time, and fails if the tip has expired and none can ever
-    /// replace it. A validator of a stored tip starts anyway, and waits for a confirmation.
-    pub fn check_start(&mut self, local_id: ValidatorId) -> Result<()> {
+    /// Polls the sources for the first time, and fails if the node has no block, and nothing can
+    /// replace its expired genesis. A node with blocks starts anyway, and serves its history.
+    pub fn check_start(&mut self) -> Result<()> {
         self.poll_checkpoints()?;
         let state = self.chain.head.read_state();
-        let height = state.tip.height;
-        let is_validator = height > Height(0)
-            && state.membership.get_validator_set(height.get_next()).contains(&local_id);
         let has_source = self.has_confirmation || !self.urls.is_empty();
-        if has_source || is_validator || !self.trust_root.needs_checkpoint() {
+        if has_source || state.tip.height > Height(0) || !self.trust_root.needs_checkpoint() {
             return Ok(());
         }
         Err(CheckpointError::ExpiredTip { tip: state.create_checkpoint() }.into())

@@ -72,7 +72,7 @@ pub(crate) struct SyncService {
 }
 
 impl SyncService {
-    /// Fails if the chain contradicts a checkpoint, or nothing can replace an expired tip.
+    /// Fails if the chain contradicts a checkpoint, or nothing can replace an expired genesis.
     pub fn start(chain: Arc<Chain>, group_store: FileStore, config: SyncConfig) -> Result<Self> {
         let (state, pinned_block) = (chain.head.read_state(), config.checkpoints.pinned_block);
         let round_interval_ms = chain.head.get_genesis().header.parameters.round_interval_ms;
@@ -90,7 +90,7 @@ impl SyncService {
         });
         let mut checkpoints =
             CheckpointSources::new(chain.clone(), config.checkpoints, config.key_directory);
-        checkpoints.check_start(find_local_id(&state.membership, &config.identity))?;
+        checkpoints.check_start()?;
         Ok(Self {
             identity: config.identity,
             server: Server::new(chain.clone(), group_store),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_crypto::Hash;
 use dervanta_log_capture::capture_events;
-use dervanta_types::{Checkpoint, Height, ValidatorId};
+use dervanta_types::{Checkpoint, Height};
 
 use super::trust::{Fixture, YEAR_MS};
 use crate::sync::PAUSE_REPORT_FRAGMENT;
@@ -27,20 +27,18 @@ pub fn answer_request(
 }
 
 #[test]
-fn only_a_validator_of_a_stored_tip_starts_without_a_current_checkpoint() {
+fn only_a_node_with_blocks_starts_without_a_current_checkpoint() {
     let mut fixture = Fixture::new(YEAR_MS);
-    let (validator_id, observer_id) = (ValidatorId(0), ValidatorId(9));
-    let can_start = |fixture: &Fixture, checkpoint| {
-        [validator_id, observer_id]
-            .map(|id| fixture.create_sources(checkpoint).check_start(id).is_ok())
-    };
+    let can_start =
+        |fixture: &Fixture, checkpoint| fixture.create_sources(checkpoint).check_start().is_ok();
     let expired_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
-    assert_eq!(can_start(&fixture, None), [false, false]);
-    assert_eq!(can_start(&fixture, Some(expired_checkpoint)), [false, false]);
-    assert_eq!(can_start(&fixture, Some(fixture.create_current_checkpoint())), [true, true]);
+    assert!(!can_start(&fixture, None));
+    assert!(!can_start(&fixture, Some(expired_checkpoint)));
+    assert!(can_start(&fixture, Some(fixture.create_current_checkpoint())));
     fixture.apply_block(expired_checkpoint.timestamp_ms + 5000);
-    assert_eq!(can_start(&fixture, None), [true, false]);
-    assert_eq!(can_start(&Fixture::new(0), None), [true, true]);
+    assert!(can_start(&fixture, None));
+    assert!(!fixture.chain.head.may_follow_chain());
+    assert!(can_start(&Fixture::new(0), None));
 }
 
 #[test]

@@ -19,9 +19,7 @@ pub fn start_sources(
     config: CheckpointConfig,
 ) -> Result<CheckpointSources, CheckpointError> {
     let mut sources = fixture.create_configured_sources(config);
-    sources
-        .check_start(ValidatorId(0))
-        .map_err(|error| error.downcast::<CheckpointError>().unwrap())?;
+    sources.check_start().map_err(|error| error.downcast::<CheckpointError>().unwrap())?;
     Ok(sources)
 }
 

@@ -408,7 +408,7 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
             get_unix_time_ms() - confirmation_age_ms,
         )
         .unwrap();
-        assert_eq!(sources.check_start(ValidatorId(0)).is_ok(), is_valid);
+        assert_eq!(sources.check_start().is_ok(), is_valid);
         assert_eq!(is_accepted(&mut sources, offers.clone()), is_valid);
     }
 }
