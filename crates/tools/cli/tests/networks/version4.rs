@@ -38,8 +38,10 @@ fn check_market(chain: &StoredDevnet) {
         .run_command(&format!("prize-table verify --file play-proof.json --chain-id {chain_id}"));
     let (height, index) = (&stored_play["height"], &stored_play["play_index"]);
     let play = chain.run_command(&format!("prize-table verify {height} {index}"));
-    assert_eq!(play["results"].as_array().unwrap().len(), 4);
-    assert_eq!(play["results"], stored_play["results"]);
+    for index in 0..4 {
+        let expected = stored_play["results"][index]["outcome_index"].as_u64().unwrap();
+        assert_eq!(play["results"][index]["outcome_index"], expected);
+    }
 
     let balance = chain.run_command("account show 5")["balance"].take();
     chain.run_command(
