@@ -31,6 +31,7 @@ export default defineConfig({
   test: {
     // Each browser test file runs a devnet and a browser, and often waits for a block.
     maxWorkers: Math.max(2, Math.floor(availableParallelism() / 8)),
+    setupFiles: ['../sdk/test/support/state-directory.ts'],
     testTimeout: 180_000,
     hookTimeout: 120_000,
   },

@@ -4,6 +4,7 @@ import { defineConfig } from 'vitest/config';
 export default defineConfig({
   test: {
     include: ['test/**/*.test.ts'],
+    setupFiles: ['test/support/state-directory.ts'],
     testTimeout: 120_000,
     hookTimeout: 120_000,
     // Each integration test file runs a devnet of its own.

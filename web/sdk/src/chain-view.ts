@@ -34,6 +34,12 @@ export interface FreshnessOptions {
 /** Query parameters of a read of current state. */
 export type ReadQuery = { min_height: number; allow_stale: boolean };
 
+/** A timestamp that is unconfirmed and in the future may have fallen since. */
+function hasDoubtfulTimestamp(state: CertifiedState): boolean {
+  const maxTimeMs = Math.max(getConfirmedTimeMs(state), Date.now() + CLOCK_SKEW_MS);
+  return state.certificate.statement.timestampMs > maxTimeMs;
+}
+
 /** Verifies what nodes send, and fetches from the sender any group keys that this needs. */
 export class ChainView {
   readonly ancestorIds = new AncestorIds();
@@ -77,8 +83,21 @@ export class ChainView {
 
   /** The local time, or the chain's if the highest state proves that the local clock is behind. */
   get nowMs(): number {
-    const timestampMs = this.highestStatement?.timestampMs ?? -Infinity;
-    return Math.max(Date.now(), Math.floor(timestampMs + performance.now() - this.#arrivalTimeMs));
+    return this.#estimateNowMs(this.highestStatement?.timestampMs ?? -Infinity);
+  }
+
+  /** Returns the age of the verified `state`. Its confirmed time replaces a doubtful timestamp. */
+  getAgeMs(state: CertifiedState): number {
+    if (!hasDoubtfulTimestamp(state)) return this.nowMs - state.certificate.statement.timestampMs;
+    const confirmedTimeMs = this.highestBlock?.confirmedTimeMs ?? -Infinity;
+    return this.#estimateNowMs(confirmedTimeMs) - getConfirmedTimeMs(state);
+  }
+
+  #estimateNowMs(highestTimeMs: number): number {
+    return Math.max(
+      Date.now(),
+      Math.floor(highestTimeMs + performance.now() - this.#arrivalTimeMs),
+    );
   }
 
   /** Maximum age of the newest block of a synced node. */
@@ -131,12 +150,12 @@ export class ChainView {
     signal: AbortSignal,
   ): Promise<void> {
     await this.acceptState(node, state, signal);
-    const { height, timestampMs } = state.certificate.statement;
+    const { height } = state.certificate.statement;
     if (height < query.min_height) {
       const message = `the state has height ${height}, below min_height ${query.min_height}`;
       throw new VerificationError('height_below_minimum', message);
     }
-    const ageMs = this.nowMs - timestampMs;
+    const ageMs = this.getAgeMs(state);
     if (ageMs > this.#maxStateAgeMs && !query.allow_stale) {
       const message = `the state at height ${height} is ${ageMs} ms old by the local clock, and maxStateAgeMs is ${this.#maxStateAgeMs}; the node is behind, or the local clock is ahead`;
       throw new VerificationError('stale_state', message);
@@ -145,8 +164,7 @@ export class ChainView {
 
   #isRecent(state: CertifiedState, maxAgeMs = Infinity): boolean {
     const { height, timestampMs } = state.certificate.statement;
-    // A timestamp that is unconfirmed and in the future may have fallen since.
-    if (timestampMs > Math.max(getConfirmedTimeMs(state), Date.now() + CLOCK_SKEW_MS)) return false;
+    if (hasDoubtfulTimestamp(state)) return false;
     return (
       height >= this.#minHeight && this.nowMs - timestampMs <= Math.min(this.syncedAgeMs, maxAgeMs)
     );

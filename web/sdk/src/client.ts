@@ -3,7 +3,7 @@
 import { BeaconSampler } from './beacon-sampler.js';
 import { checkAcceptedVersions } from './calls/accepted-versions.js';
 import { getBalances, getStatements } from './calls/accounting.js';
-import { createBeaconCaches } from './calls/beacons.js';
+import { type ChainBinding, checkChainBinding } from './calls/chain-binding.js';
 import {
   exportPlayerProof,
   verifyAccountTickets,
@@ -20,6 +20,7 @@ import {
   getAssetStatement,
   getGrant,
   getGrantStatus,
+  getPlayableTable,
   type PlayOptions,
   type PlayPurchase,
   selectOffer,
@@ -33,7 +34,9 @@ import {
 } from './calls/ordered-sender.js';
 import { type PredictedFailure, predictEffect } from './calls/precheck.js';
 import { Reader } from './calls/reader.js';
+import { getMintableCount } from './calls/reservations.js';
 import { type ExecuteOptions, Sender, type SignOptions } from './calls/sender.js';
+import { prefetchStartHeight } from './calls/stream-start.js';
 import { getWalletAccount } from './calls/wallets.js';
 import { ChainView, type FreshnessOptions } from './chain-view.js';
 import { requireField } from './errors.js';
@@ -135,14 +138,12 @@ export class Client {
   readonly #endpoints: Endpoints;
   readonly #reader: Reader;
   readonly #sender: Sender;
-  readonly #beacons: ReturnType<typeof createBeaconCaches>;
 
   private constructor(view: ChainView, endpoints: Endpoints) {
     this.unverified = new UnverifiedReader(view, endpoints);
     this.#view = view;
     this.#endpoints = endpoints;
     this.#reader = new Reader(view, endpoints);
-    this.#beacons = createBeaconCaches(this.#reader);
     this.#sender = new Sender(this.#reader);
   }
 
@@ -274,6 +275,12 @@ export class Client {
     return this.#reader.getValue(COLLECTION_TABLE, id, options);
   }
 
+  /** Returns the most items that the collection `id` can still mint, after the reservations of series. */
+  async getMintableCount(id: number, options: CallOptions = {}): Promise<Verified<number>> {
+    checkOptions(options, {});
+    return getMintableCount(this.#reader, id, options);
+  }
+
   /** Returns the current value of the asset `id`, which is not the coin. */
   async getAsset(id: number, options: CallOptions = {}): Promise<Verified<Asset>> {
     checkOptions(options, {});
@@ -308,6 +315,12 @@ export class Client {
   async getPrizeTable(id: number, options: CallOptions = {}): Promise<Verified<PrizeTable>> {
     checkOptions(options, {});
     return this.#reader.getValue(MARKET_TABLES.table, id, options);
+  }
+
+  /** Returns the prize table `id` without the prizes that its pending plays win. Show and play this one. */
+  async getPlayableTable(id: number, options: CallOptions = {}): Promise<Verified<PrizeTable>> {
+    checkOptions(options, {});
+    return getPlayableTable(this.#reader, id, options);
   }
 
   /**
@@ -398,14 +411,14 @@ export class Client {
   async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkOptions(options, {});
     checkArgument('height', U53, height);
-    return this.#beacons.reads.getValue(height, options.signal);
+    return this.#reader.beacons.reads.getValue(height, options.signal);
   }
 
   /** Returns the beacon of `height` as soon as it exists. Only `options.signal` limits the wait. */
   async waitForBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkOptions(options, {});
     checkArgument('height', BLOCK_HEIGHT, height);
-    return this.#beacons.waits.getValue(height, options.signal);
+    return this.#reader.beacons.waits.getValue(height, options.signal);
   }
 
   /**
@@ -413,12 +426,13 @@ export class Client {
    * know before its block was final, with its ID as the context.
    */
   async waitForSampler(
-    { id, height }: { id: Hex; height: number },
+    result: { id: Hex; height: number } & ChainBinding,
     options: CallOptions = {},
   ): Promise<BeaconSampler> {
     checkOptions(options, {});
-    checkArgument('id', HASH, id);
-    checkArgument('height', BLOCK_HEIGHT, height);
+    const id = checkArgument('id', HASH, result.id);
+    const height = checkArgument('height', BLOCK_HEIGHT, result.height);
+    checkChainBinding(this.#view.keys, result);
     return new BeaconSampler(await this.waitForBeacon(height + 1, options), id);
   }
 
@@ -472,9 +486,16 @@ export class Client {
     return this.#reader.readWithFailover((attempt) => fetchReceipt(attempt, id, expiry), options);
   }
 
-  /** Fails unless a node proves that no block includes the transaction with `body`. It sends nothing. */
-  async verifyExpiry(body: TransactionBody, options: CallOptions = {}): Promise<void> {
-    checkOptions(options, {});
+  /**
+   * Fails unless a node proves that no block includes the transaction with `body`. It sends nothing.
+   * After a relaunch it needs `options.signedChainId`, since a replaced chain may have included the body.
+   */
+  async verifyExpiry(
+    body: TransactionBody,
+    options: CallOptions & { signedChainId?: Hex } = {},
+  ): Promise<void> {
+    checkOptions(options, { signedChainId: true });
+    checkChainBinding(this.#view.keys, { chainId: options.signedChainId }, 'signedChainId');
     const [id, expiry] = [computeTransactionId(this.chainId, body), body.expiry];
     // Genesis holds no transactions, and has no history entry to prove that.
     if (expiry === 0) return;
@@ -617,7 +638,7 @@ export class Client {
 
   /**
    * Fails if another party's `transaction` could take an item of `account` after a cancellation. That
-   * is so unless it accepts only the item's current version, and listings of this process.
+   * is so unless it accepts only the item's current version, and its recorded listings.
    */
   async checkAcceptedVersions(
     { body }: Transaction,
@@ -631,7 +652,7 @@ export class Client {
 
   /**
    * Applies `operations` in order, each exactly once, with up to 1,000 in flight. After a crash, repeat
-   * the call with the same arguments: it needs no record of what was signed or sent.
+   * the call with the same arguments: you need no record of what was signed or sent.
    */
   async sendInOrder(
     signer: Signer,
@@ -673,7 +694,10 @@ export class Client {
     options: StreamOptions<T> = {},
   ): AsyncGenerator<Extract<ChainEvent, { type: T }>, void> {
     checkOptions(options, { topics: true, accounts: true, after: true, lastEventId: true });
-    const events = new EventStream(this.#view, this.#endpoints, options).readEvents(options.signal);
+    const stream = new EventStream(this.#view, this.#endpoints, options);
+    const events = stream.hasPosition
+      ? stream.readEvents(options.signal)
+      : stream.readEventsAfter(prefetchStartHeight(this.#reader, options), options.signal);
     return events as AsyncGenerator<Extract<ChainEvent, { type: T }>, void>;
   }
 }

@@ -151,8 +151,11 @@ export class WalletError extends DervantaError<
   | 'not_a_signer'
   | 'sponsorship_refused'
   | 'unknown_version'
+  | 'pending_recovery'
+  | 'channel_conflict'
   | 'passkey_unsupported'
   | 'passkey_cancelled'
+  | 'passkey_failed'
 > {
   override readonly name = 'WalletError';
 }

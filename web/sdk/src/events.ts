@@ -81,7 +81,7 @@ export interface StreamOptions<T extends Topic = Topic> {
   topics?: readonly T[];
   /** Limits every topic but `beacon` and `block` to those of 1 to 256 accounts. It needs an indexed node. */
   accounts?: readonly number[];
-  /** Starts with the height after this one. Default: the current height. */
+  /** Starts with the height after this one. Default: the height at the call, or shortly before it. */
   after?: number;
   /** Starts after this event, whatever `after` is. */
   lastEventId?: string;
@@ -129,6 +129,20 @@ export class EventStream {
     }
   }
 
+  /** Whether the options name the position at which the stream starts. */
+  get hasPosition(): boolean {
+    return this.#position !== undefined;
+  }
+
+  /** Yields the events after the height that `getStartHeight` returns. */
+  async *readEventsAfter(
+    getStartHeight: () => Promise<number>,
+    signal?: AbortSignal,
+  ): AsyncGenerator<ChainEvent, void> {
+    this.#position = { height: await getStartHeight(), index: FINAL_INDEX };
+    yield* this.readEvents(signal);
+  }
+
   /** Yields events from one node after another. It outlasts any outage, and fails once no node can ever continue. */
   async *readEvents(signal?: AbortSignal): AsyncGenerator<ChainEvent, void> {
     const { nodes } = this.endpoints;
@@ -163,11 +177,7 @@ export class EventStream {
     const deadline = new Deadline(beaconTimeoutMs, parentSignal);
     const { signal } = deadline;
     try {
-      // The start is fixed before the first connection, so that a second one leaves no gap.
-      let position = (this.#position ??= {
-        height: (await this.view.fetchState(node, signal)).certificate.statement.height,
-        index: FINAL_INDEX,
-      });
+      let position = this.#position ?? { height: 0, index: FINAL_INDEX };
       const topics = [...new Set(['beacon', ...this.#topics])].join(',');
       const query = {
         topics,

@@ -12,6 +12,8 @@ const [PRF_INPUT, SEED_DOMAIN] = ['dervanta/passkey', 'dervanta/passkey-seed'];
 /** The COSE IDs of Ed25519, ES256 and RS256. Nothing verifies the passkey's own signature. */
 const ALGORITHMS = [-8, -7, -257];
 const RANDOM_VALUE_BYTES = 32;
+/** After any other `DOMException`, a second request can succeed. */
+const PERMANENT_ERROR_NAMES = ['SecurityError', 'NotSupportedError', 'ConstraintError'];
 
 export interface PasskeyOptions extends CallOptions {
   /** The passkey's domain. Every page on it or on a subdomain can derive the key. Default: the page's host. */
@@ -38,9 +40,11 @@ export async function createPasskeyWallet(
     }),
   );
   const { prf } = credential.getClientExtensionResults();
-  // Some authenticators evaluate the function only in an assertion.
+  // Some authenticators evaluate the function only in an assertion, and some of those omit `enabled`.
   return deriveWallet(
-    prf?.enabled && !prf.results ? await requestAssertion(options, [credential.rawId]) : credential,
+    prf?.enabled !== false && !prf?.results
+      ? await requestAssertion(options, [credential.rawId])
+      : credential,
   );
 }
 
@@ -89,7 +93,10 @@ async function requestCredential(
       cause.name === 'SecurityError'
         ? 'passkeys need a page with a domain name, which must match any rpId'
         : `the passkey request failed with ${cause.name}`;
-    throw new WalletError('passkey_unsupported', message, { cause });
+    const isPermanent = PERMANENT_ERROR_NAMES.includes(cause.name);
+    throw new WalletError(isPermanent ? 'passkey_unsupported' : 'passkey_failed', message, {
+      cause,
+    });
   }
 }
 

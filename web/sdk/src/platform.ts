@@ -17,6 +17,7 @@ interface NodeModules {
   'node:fs': {
     readFileSync: (path: string, encoding: 'utf8') => string;
     writeFileSync: (path: string, text: string, options: object) => void;
+    appendFileSync: (path: string, text: string, options: object) => void;
     mkdirSync: (path: string, options: object) => void;
     renameSync: (oldPath: string, newPath: string) => void;
   };

@@ -14,19 +14,22 @@ export function formatUnits(amount: bigint, decimals: number): string {
   return `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
 }
 
-/** The inverse of {@link formatUnits} for an amount from 0. It fails instead of rounding. */
+/**
+ * The inverse of {@link formatUnits} for an amount from 0. It refuses surplus zeros too,
+ * because `250.000` is 250,000 in many countries.
+ */
 export function parseUnits(text: string, decimals: number): bigint {
   checkArgument('decimals', DECIMALS, decimals);
   const [match, integer = '', fraction = ''] =
-    /^(?=\.?\d)(\d{0,40})(?:\.(\d{0,40}))?$/.exec(text.trim()) ?? [];
-  if (match === undefined || /[1-9]/.test(fraction.slice(decimals))) {
+    /^(\d{1,40})(?:\.(\d{1,40}))?$/.exec(text.trim()) ?? [];
+  if (match === undefined || fraction.length > decimals) {
     throw new FormatError(
       decimals === 0
-        ? 'expected a whole number'
+        ? 'expected a whole number, without a point or a separator'
         : `expected a number with at most ${decimals} digits after a decimal point`,
     );
   }
-  const amount = BigInt(integer + fraction.slice(0, decimals).padEnd(decimals, '0'));
+  const amount = BigInt(integer + fraction.padEnd(decimals, '0'));
   if (amount > MAX_U64) throw new FormatError(`expected at most ${formatUnits(MAX_U64, decimals)}`);
   return amount;
 }

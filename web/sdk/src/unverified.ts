@@ -53,8 +53,6 @@ import {
   defineWithId,
   HISTORY_ENTRY,
   type HistoryEntry,
-  TRANSACTION_ENTRY,
-  type TransactionEntry,
   type WithId,
 } from './schema/marketplace.js';
 import { TICKET_PAGE } from './schema/responses.js';
@@ -197,10 +195,10 @@ export class UnverifiedReader {
   }
 
   /** Returns the included transaction `id`. This and all later methods need an indexed node. */
-  async getTransaction(id: Hex, options: CallOptions = {}): Promise<TransactionEntry> {
+  async getTransaction(id: Hex, options: CallOptions = {}): Promise<BlockEntry> {
     checkOptions(options, {});
     const path = `transactions/${checkArgument('id', HASH, id)}`;
-    return this.#readCurrent(TRANSACTION_ENTRY, { path }, { ...options, needsIndex: true });
+    return this.#readCurrent(BLOCK_ENTRY, { path }, { ...options, needsIndex: true });
   }
 
   /** Lists the transactions of the block at `height`. */

@@ -1,4 +1,4 @@
-/** The reuse of a verified state for signing. */
+/** Which verified states count as current, and as recent enough for signing. */
 
 import { expect, test, vi } from 'vitest';
 
@@ -8,11 +8,11 @@ import { CERTIFIED_STATE } from '../src/schema/chain.js';
 import type { TrustRoot } from '../src/trust/trust-root.js';
 import { VECTORS } from './support/vectors.js';
 
-test.each([
-  [600_000, 600_000, false],
-  [600_000, 0, true],
-  [0, 600_000, true],
-])('a state %i ms ahead that holds %i ms is recent: %s', async (leadMs, jumpMs, expected) => {
+const node = { recordHeight: vi.fn() } as unknown as NodeClient;
+const { signal } = new AbortController();
+
+/** Returns a new view, and a state whose timestamp is `leadMs` ahead and includes a held jump of `jumpMs`. */
+function createCase(leadMs: number, jumpMs: number) {
   const state = CERTIFIED_STATE.parse(VECTORS.trust.key_path.input.state);
   const timestampMs = Date.now() + leadMs;
   state.certificate.statement.timestampMs = timestampMs;
@@ -24,7 +24,33 @@ test.each([
     } as unknown as TrustRoot,
     {},
   );
-  const node = { recordHeight: vi.fn() } as unknown as NodeClient;
-  await view.acceptState(node, state, new AbortController().signal);
+  return { view, state };
+}
+
+test.each([
+  [600_000, 600_000, false],
+  [600_000, 0, true],
+  [0, 600_000, true],
+])('a state %i ms ahead that holds %i ms is recent: %s', async (leadMs, jumpMs, expected) => {
+  const { view, state } = createCase(leadMs, jumpMs);
+  await view.acceptState(node, state, signal);
   expect((await view.findRecentState(Infinity)) !== undefined).toBe(expected);
+});
+
+test.each([
+  // The validators' clocks are ahead now.
+  [1_800_000, 1_800_000, 'current'],
+  // They were ahead a minute ago.
+  [1_740_000, 1_800_000, 'stale_state'],
+  // The local clock is behind.
+  [1_800_000, 0, 'current'],
+  // The chain has resumed after a pause.
+  [0, 1_800_000, 'current'],
+])('a state %i ms ahead that holds %i ms is %s', async (leadMs, jumpMs, expected) => {
+  const { view, state } = createCase(leadMs, jumpMs);
+  const verdict = await view.acceptCurrentState(node, state, view.getReadQuery(), signal).then(
+    () => 'current',
+    (error: unknown) => (error as { code: string }).code,
+  );
+  expect(verdict).toBe(expected);
 });

@@ -7,7 +7,8 @@ import { collectElements, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, changeEvents, type ProxyHandler, startProxy } from './support/proxy.js';
 import { repeatAfterPause } from './support/timeliness.js';
 
-const { devnet, nodeUrl, client, seller, connectClient, settleDraw } = await startFixture();
+const { devnet, nodeUrl, client, seller, connectClient, applyOperation, settleDraw } =
+  await startFixture();
 const drawId = await settleDraw(2);
 const { height: settledHeight } = await client.getState();
 /** A beacon and a block for each height, and the three changes of the draw. */
@@ -84,6 +85,26 @@ test.each<[string, ProxyHandler, string]>([
     const events = await collectElements(other.streamEvents({ after: 0 }), pastEvents.length);
     expect([events, errorCodes]).toEqual([pastEvents, [code]]);
   });
+});
+
+test('a new stream has a payment that is final before its first request is answered', async () => {
+  let releaseAnswers = () => {};
+  const release = new Promise<void>((resolve) => (releaseAnswers = resolve));
+  const proxy = await startProxy(nodeUrl, /state|status|events/, ({ forward }) =>
+    release.then(() => forward()),
+  );
+  const other = await connectClient({ endpoints: [proxy], minHeight: client.highestHeight });
+  const options = {
+    topics: ['transaction'] as const,
+    accounts: [71],
+    signal: AbortSignal.timeout(100_000),
+  };
+  const streams = [other.streamEvents(options), client.streamEvents(options)];
+  const { id, height } = await applyOperation(seller, { ...TRANSFER, recipient: 71 });
+  await client.waitForBeacon(height + 3);
+  releaseAnswers();
+  for (const stream of streams)
+    expect(await collectElements(stream, 1)).toMatchObject([{ unverifiedTransaction: { id } }]);
 });
 
 test('fails once every node has pruned the position', async () => {

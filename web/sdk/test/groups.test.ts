@@ -67,7 +67,7 @@ describe.concurrent('groups', () => {
       failure: 'not_item_owner',
       operationIndex: 1,
     });
-    expect((await unverified.getTransaction(failedResult.id)).group).toEqual({
+    expect(await unverified.getTransaction(failedResult.id)).toHaveProperty('group', {
       type: 'failed',
       operationIndex: 1,
     });

@@ -1,5 +1,6 @@
 /** The order of listings, cancellations and swaps. */
 
+import { readFile } from 'node:fs/promises';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import {
   computeTransactionId,
@@ -7,11 +8,14 @@ import {
   listPreconditions,
   type Operation,
   type Transaction,
+  Wallet,
 } from '../src/index.js';
-import { describeDraw, startFixture } from './support/fixture.js';
+import { describeDraw, importRestartedSdk, startFixture } from './support/fixture.js';
 import { startProxy } from './support/proxy.js';
 
 const {
+  devnet,
+  createAccount,
   nodeUrl,
   client,
   seller,
@@ -263,4 +267,67 @@ test('an owner finds a proposal that its later listing would revive', async () =
   await expect(client.checkAcceptedVersions(listing, 0)).resolves.toBeUndefined();
   await seller.signTransaction(chainId, listing);
   await expect(client.checkAcceptedVersions(proposal, 0)).resolves.toBeUndefined();
+});
+
+async function loadRestartedSeller() {
+  const sdk = await importRestartedSdk();
+  return (
+    await sdk.Wallet.importFile(await readFile(devnet.getWalletPath(0), 'utf8'))
+  ).createSigner();
+}
+
+test('a cancellation after a restart overrides the delayed listing', async () => {
+  const { versions, describeListing, cancellation, getPrice } = await mintItem();
+  const listing = await client.signOperation(seller, describeListing(1n), versions);
+  const transaction = (await loadRestartedSeller()).signOperation(
+    chainId,
+    client.highestHeight + 1000,
+    cancellation,
+    versions,
+  );
+  for (const next of [listing, transaction])
+    expect(await client.sendTransaction(next)).toMatchObject(APPLIED);
+  expect(await getPrice()).toBeNull();
+});
+
+test('signs no listing that an earlier signature could undo, also after a restart', async () => {
+  const { item, foreignVersions, describeListing } = await mintItem();
+  const later = await client.prepareOperation(0, describeListing(5000n), foreignVersions);
+  const versions = [0n, getListingVersion(computeTransactionId(chainId, later.body))];
+  const earlier = await client.prepareOperation(0, describeListing(10n), {
+    itemVersions: [{ item, versions }],
+  });
+  await seller.signTransaction(chainId, earlier);
+  for (const signer of [seller, await loadRestartedSeller()])
+    await expect(signer.signTransaction(chainId, later)).rejects.toMatchObject({
+      code: 'unknown_version',
+    });
+  await expect(seller.signTransaction(chainId, earlier)).resolves.toHaveProperty('signature');
+});
+
+test('signs no key change that a pending recovery would undo', async () => {
+  const { id: account, signer } = await createAccount(10_000n);
+  const [recoveryWallet, recoveredWallet, newWallet] = [
+    Wallet.generate(),
+    Wallet.generate(),
+    Wallet.generate(),
+  ];
+  const assignment = { type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey } as const;
+  await applyOperation(signer, assignment);
+  const recovery = await client.signOperation(
+    buyer,
+    { type: 'recover_account', account, publicKey: recoveredWallet.publicKey },
+    {
+      cosigners: [recoveryWallet, recoveredWallet],
+      validForMs: 600_000,
+      ...(await readVersions([], [account])),
+    },
+  );
+  const change = { type: 'change_key', publicKey: newWallet.publicKey } as const;
+  await expect(
+    client.signOperation(signer, change, { cosigners: [newWallet] }),
+  ).rejects.toMatchObject({ code: 'pending_recovery' });
+  await applyOperation(signer, assignment, { cosigners: [recoveryWallet] });
+  await applyOperation(signer, change, { cosigners: [newWallet] });
+  expect(await client.sendTransaction(recovery)).toMatchObject(CONFLICT);
 });

@@ -12,6 +12,7 @@ import {
 import type { Reader } from '../src/calls/reader.js';
 import {
   type AccountEffect,
+  computeShare,
   decodeTransaction,
   describeBody,
   findListing,
@@ -23,6 +24,11 @@ import { ITEM_TABLE, type Table } from '../src/schema/proofs.js';
 import { OPERATION } from '../src/schema/operation.js';
 import { measureTransaction, quoteBody } from '../src/transaction/fees.js';
 import { findFormError } from '../src/transaction/form.js';
+
+interface Changes {
+  coins: string;
+  assets: Record<string, string>;
+}
 
 interface LedgerCase {
   transaction: string;
@@ -36,7 +42,7 @@ interface LedgerCase {
   records: Record<string, unknown>;
   failure: [code: string, operationIndex: number | null] | null;
   /** The difference between the states before and after it, for each account that signs. */
-  changes: Record<string, unknown>;
+  changes: Record<string, Changes>;
 }
 
 const ROUND_INTERVAL_MS = 1000;
@@ -67,6 +73,8 @@ function createReader(ledgerCase: LedgerCase): Reader {
     },
     prices: { spaceUnit, stateByte },
   };
+  const lookUpRecord = <R>(table: Table<R> | MarketTable<R>, id: number) =>
+    Promise.resolve({ record: findRecord(ledgerCase, table, id) });
   return {
     ...context,
     view: {
@@ -75,8 +83,9 @@ function createReader(ledgerCase: LedgerCase): Reader {
       keys: { genesis: { parameters: { networkDelayMs: 0 } } },
     },
     getRecentContext: () => Promise.resolve(context),
-    findRecord: <R>(table: Table<R> | MarketTable<R>, id: number) =>
-      Promise.resolve({ record: findRecord(ledgerCase, table, id) }),
+    findRecord: lookUpRecord,
+    // The pending plays of a case are in its own block.
+    findPlayableTable: (id: number) => lookUpRecord(MARKET_TABLES.table, id),
   } as unknown as Reader;
 }
 
@@ -156,7 +165,53 @@ test('quotes the fee that each applied transaction pays', async () => {
   }
 });
 
-test('shows each signer what the ledger then does', async () => {
+/**
+ * Returns the ledger's `changes` after the worst that others can do first: each seller lists again without
+ * its commission, and each offer is filled until only the step that cancels it finds an item.
+ */
+function removeUnboundCredits(ledgerCase: LedgerCase, account: number, changes: Changes): Changes {
+  const operations = describeBody(decodeTransaction(ledgerCase.transaction).body).steps.map(
+    ({ operation }) => operation,
+  );
+  const amounts = new Map(
+    Object.entries({ ...changes.assets, 0: changes.coins }).map(([key, text]) => [
+      key,
+      BigInt(text),
+    ]),
+  );
+  const removeCredit = (asset: number, amount: bigint) =>
+    amounts.set(String(asset), (amounts.get(String(asset)) ?? 0n) - amount);
+  for (const [index, operation] of operations.entries()) {
+    const earlierOperations = operations.slice(0, index);
+    if (operation.type === 'cancel_offer' && typeof operation.offer === 'number') {
+      const offer = findRecord(ledgerCase, MARKET_TABLES.offer, operation.offer);
+      const saleCount = earlierOperations.filter(
+        (other) => other.type === 'accept_offer' && other.offer === operation.offer,
+      ).length;
+      if (offer?.bidder === account)
+        removeCredit(
+          offer.terms.asset,
+          offer.terms.price * BigInt(offer.remainingQuantity - saleCount - 1),
+        );
+    }
+    if (operation.type !== 'buy_item' || typeof operation.item !== 'number') continue;
+    if (
+      earlierOperations.some((other) => other.type === 'list_item' && other.item === operation.item)
+    )
+      continue;
+    const listing = findRecord(ledgerCase, ITEM_TABLE, operation.item)?.listing;
+    if (listing?.commission?.recipient === account)
+      removeCredit(listing.asset, computeShare(listing.price, listing.commission.sharePpm));
+  }
+  const assets = [...amounts].filter(([key, amount]) => key !== '0' && amount !== 0n);
+  return {
+    ...changes,
+    coins: String(amounts.get('0')),
+    assets: Object.fromEntries(assets.map(([key, amount]) => [key, String(amount)])),
+  };
+}
+
+test('shows each signer what the ledger then does, less what others can still remove', async () => {
   let effectCount = 0;
   for (const ledgerCase of CASES) {
     const { body } = decodeTransaction(ledgerCase.transaction);
@@ -174,7 +229,7 @@ test('shows each signer what the ledger then does', async () => {
       );
       if (!effect && isPublicSeller) continue;
       expect(effect && describeEffect(effect, findOwnItem), ledgerCase.transaction).toEqual(
-        expected,
+        removeUnboundCredits(ledgerCase, account, expected),
       );
       effectCount++;
     }

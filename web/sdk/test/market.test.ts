@@ -28,12 +28,23 @@ import {
   describeDraw,
   startFixture,
 } from './support/fixture.js';
+import { startProxy } from './support/proxy.js';
 import { setUpBefore } from './support/timeliness.js';
 
 const NEVER_MS = 2 ** 52;
 const COMMISSION = { recipient: 3, sharePpm: 50_000 };
 
-const { client, nodeUrl, seller, buyer, createRecord, applyOperation } = await startFixture();
+const {
+  devnet,
+  client,
+  nodeUrl,
+  seller,
+  buyer,
+  connectClient,
+  createAccount,
+  createRecord,
+  applyOperation,
+} = await startFixture();
 const asset = await createRecord(seller, { type: 'create_asset', name: 'Gems', decimals: 2 });
 const collection = await createRecord(seller, describeCollection(1000));
 for (const { account } of [seller, buyer])
@@ -63,9 +74,23 @@ async function mintItem(recipient: number) {
 test('converts amounts exactly', () => {
   expect([5n, -1250n].map((amount) => formatUnits(amount, 2))).toEqual(['0.05', '-12.50']);
   expect(parseUnits('18.446744073709551615', 18)).toBe(2n ** 64n - 1n);
-  expect([' 12.5 ', '.5', '1.500'].map((text) => parseUnits(text, 2))).toEqual([1250n, 50n, 150n]);
-  for (const text of ['', '.', '1.005', '-1', '1e3', '1,5', '184467440737095516.16'])
+  expect([' 12.5 ', '0.5', '1.50'].map((text) => parseUnits(text, 2))).toEqual([1250n, 50n, 150n]);
+  for (const text of [
+    '',
+    '.',
+    '.5',
+    '1.005',
+    '1.000',
+    '1 000',
+    "1'000",
+    '-1',
+    '1e3',
+    '1,5',
+    '184467440737095516.16',
+  ])
     expect(() => parseUnits(text, 2), text).toThrow('expected');
+  for (const text of ['250.000', '5.0'])
+    expect(() => parseUnits(text, 0), text).toThrow('whole number');
 });
 
 test.each([
@@ -340,4 +365,167 @@ test('a scoped key signs within its budget until its revocation', async () => {
     status: 'refused',
     error: { code: 'invalid_signature' },
   });
+});
+
+test('an effect counts no credit that another party can remove before the execution', async () => {
+  const [item, price] = [await mintItem(seller.account), 1000n];
+  const listItem = (commission: typeof COMMISSION | null) =>
+    applyOperation(seller, { type: 'list_item', item, asset, price, commission });
+  await listItem({ recipient: buyer.account, sharePpm: 900_000 });
+  const target = { type: 'collection', id: collection } as const;
+  const soldItems = [await mintItem(seller.account), await mintItem(seller.account)];
+  const offer = await createRecord(buyer, {
+    type: 'create_offer',
+    target,
+    asset,
+    price: 70n,
+    quantity: 3,
+    expiryTimeMs: NEVER_MS,
+  });
+  const transaction = await client.signGroup(
+    [
+      { signer: buyer, operation: { type: 'buy_item', item, asset, price } },
+      { signer: buyer, operation: { type: 'cancel_offer', offer } },
+    ],
+    { validForMs: 600_000 },
+  );
+  const effect = await client.predictEffect(transaction, buyer.account);
+
+  await listItem(null);
+  for (const item of soldItems)
+    await applyOperation(seller, { type: 'accept_offer', offer, item, asset, proceeds: 70n });
+  const balance = await getBalance(buyer.account);
+  expect((await client.sendTransaction(transaction)).status).toBe('applied');
+  expect(await getBalance(buyer.account)).toBe(balance - 930n);
+  expect(effect?.assets).toEqual([{ asset, amount: -930n }]);
+});
+
+test('a precheck passes the sale to an offer that pays its seller a commission', async () => {
+  const item = await mintItem(buyer.account);
+  const offer = await createRecord(seller, {
+    type: 'create_offer',
+    target: { type: 'item', id: item },
+    asset,
+    price: 100n,
+    quantity: 1,
+    expiryTimeMs: NEVER_MS,
+    commission: { ...COMMISSION, recipient: buyer.account },
+  });
+  await applyOperation(buyer, { type: 'accept_offer', offer, item, asset, proceeds: 85n });
+});
+
+test('a precheck refuses what the reservation of a series leaves no supply for', async () => {
+  const id = await createRecord(seller, describeCollection(3));
+  const createTable = (kind: 'series' | 'fixed_odds') =>
+    createRecord(seller, {
+      ...describeTable(kind),
+      outcomes: [{ weight: 2, prize: { type: 'edition', collection: id } }],
+    });
+  const [box] = [await createTable('fixed_odds'), await createTable('series')];
+  const mint = { type: 'mint_editions', collection: id, count: 2, recipient: 1 } as const;
+  const play = buildPlay(box, (await client.getPlayableTable(box)).value, seller.account, 2);
+  const unindexedClient = await connectClient({
+    endpoints: devnet.endpoints.slice(2),
+    minHeight: client.highestHeight,
+  });
+  for (const other of [client, unindexedClient]) {
+    expect((await other.getMintableCount(id)).value).toBe(1);
+    for (const operation of [mint, play])
+      expect(await other.executeOperation(seller, operation)).toMatchObject({
+        status: 'refused',
+        error: { code: 'supply_cap_exceeded' },
+      });
+  }
+  await applyOperation(seller, { ...mint, count: 1 });
+});
+
+test('a play right after the win of a top prize signs the new stock, and the old one is refused for free', async () => {
+  const prize = { type: 'amount', asset, amount: 40n } as const;
+  const id = await createRecord(seller, {
+    ...describeTable('series'),
+    outcomes: [{ weight: 9, prize }],
+  });
+  const { value: oldTable } = await client.getPlayableTable(id);
+  let table = oldTable;
+  for (let remainingCount = 8; remainingCount > 4; remainingCount--) {
+    await applyOperation(buyer, buildPlay(id, table, buyer.account));
+    const [result, playableTable] = await Promise.all([
+      client.executeOperation(buyer, buildPlay(id, table, buyer.account)),
+      client.getPlayableTable(id),
+    ]);
+    table = playableTable.value;
+    expect(result).toMatchObject({ status: 'refused', error: { code: 'stock_below_minimum' } });
+    expect(table).toMatchObject({ remainingCounts: [remainingCount], pendingCount: 0 });
+  }
+});
+
+test('a precheck states amounts in whole units, and compares a new holding with maxFee', async () => {
+  const { signer } = await createAccount(1000n);
+  await applyOperation(seller, {
+    type: 'mint_asset',
+    asset,
+    amount: 1250n,
+    recipient: signer.account,
+  });
+  const transfer = { type: 'transfer_asset', asset, amount: 1500n, recipient: 77 } as const;
+  expect(await client.executeOperation(signer, transfer, { precheck: true })).toMatchObject({
+    error: {
+      message: `account ${signer.account} needs 15.00 "Gems" (asset ${asset}), and has 12.50 left`,
+    },
+  });
+  const operation = { ...transfer, amount: 1n };
+  const refusal = { status: 'refused', error: { code: 'fee_below_price' } };
+  expect(await client.executeOperation(signer, operation, { maxFee: 10n })).toMatchObject(refusal);
+
+  await applyOperation(
+    signer,
+    { type: 'transfer', recipient: 1, amount: 0n },
+    { channel: { channel: 0, number: 0 } },
+  );
+  const { balance } = (await client.getAccount(signer.account)).value;
+  const options = { channel: 0, firstNumber: 1, maxFee: 20n };
+  expect(await client.sendInOrder(signer, [{ operation }, { operation }], options)).toMatchObject({
+    status: 'stopped',
+    result: refusal,
+  });
+  expect((await client.getAccount(signer.account)).value.balance).toBe(balance);
+});
+
+test('a settled play is not answered by its pending proof, or for another chain', async () => {
+  const id = await createRecord(seller, describeTable('fixed_odds'));
+  const operation = buildPlay(id, (await client.getPlayableTable(id)).value, buyer.account);
+  const result = await applyOperation(buyer, operation);
+  assert(result.created.type === 'plays');
+  const text = JSON.stringify(
+    await fetchJson(`plays/${result.height}/${result.created.playIndex}?wait_ms=20000`),
+  );
+  const { results } = await client.waitForPlay(result, { settled: true });
+  const other = await connectClient({
+    endpoints: [await startProxy(nodeUrl, /plays/, () => new Response(text)), nodeUrl],
+  });
+  for (let index = 0; index < 4; index++)
+    expect(await other.waitForPlay(result, { settled: true })).toMatchObject({
+      isSettled: true,
+      results,
+    });
+
+  const otherHash = '11'.repeat(32);
+  for (const change of [{ chainId: otherHash }, { chainId: undefined, id: otherHash }]) {
+    await expect(client.waitForPlay({ ...result, ...change })).rejects.toThrow('PreviousChain');
+    await expect(client.waitForSampler({ ...result, ...change })).rejects.toThrow('PreviousChain');
+  }
+});
+
+test('a transaction of a later release is read as other', async () => {
+  const { id, height } = await applyOperation(seller, {
+    type: 'transfer',
+    recipient: 1,
+    amount: 1n,
+  });
+  const proxy = await startProxy(nodeUrl, /transactions\//, async ({ forward }) => {
+    const response = await forward();
+    return new Response((await response.text()).replace('{"transfer":', '{"added":'), response);
+  });
+  const other = await connectClient({ endpoints: [proxy], minHeight: height });
+  expect(await other.unverified.getTransaction(id)).toEqual({ kind: 'other', id, height });
 });

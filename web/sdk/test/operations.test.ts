@@ -53,15 +53,16 @@ describe.concurrent('operations', () => {
       { id, ...account },
     ]);
     const entry = await unverified.getTransaction(result.id);
-    expect(entry).toMatchObject({ sender: id, operation: TRANSFER, height: result.height });
-    expect(await collectElements(unverified.listBlockTransactions(result.height))).toContainEqual({
+    expect(entry).toMatchObject({
       kind: 'transaction',
-      ...entry,
+      sender: id,
+      operation: TRANSFER,
+      height: result.height,
     });
-    expect(await collectElements(unverified.listAccountHistory(id))).toContainEqual({
-      kind: 'transaction',
-      ...entry,
-    });
+    expect(await collectElements(unverified.listBlockTransactions(result.height))).toContainEqual(
+      entry,
+    );
+    expect(await collectElements(unverified.listAccountHistory(id))).toContainEqual(entry);
   });
 
   test('mints, lists, unlists, sells and transfers an item', async () => {

@@ -2,8 +2,8 @@
 
 import { expect, test } from 'vitest';
 import type { OrderedOperation } from '../src/index.js';
-import { startFixture } from './support/fixture.js';
-import { startProxy } from './support/proxy.js';
+import { importRestartedSdk, startFixture } from './support/fixture.js';
+import { answerWithError, startProxy } from './support/proxy.js';
 
 const { nodeUrl, client, seller, connectClient, applyOperation, createAccount } =
   await startFixture({ 'round-interval': '500ms' });
@@ -11,7 +11,7 @@ const OPTIONS = { channel: 3, firstNumber: 0 };
 
 /** Returns a new payer with `balance`, and its payments of 1 to `count` coins to a new account. */
 async function createPayout(balance: bigint, count: number) {
-  const [{ signer }, { id: recipient }] = await Promise.all([
+  const [{ signer, wallet }, { id: recipient }] = await Promise.all([
     createAccount(balance),
     createAccount(0n),
   ]);
@@ -24,7 +24,7 @@ async function createPayout(balance: bigint, count: number) {
     await applyOperation(seller, { type: 'transfer', recipient: 1, amount: 1n });
     return (await client.getStatements([recipient]))[0]?.rows.map(({ amount }) => amount);
   };
-  return { signer, amounts, payments, listPaidAmounts };
+  return { signer, wallet, amounts, payments, listPaidAmounts };
 }
 
 test('applies 5,000 payments once and in order, although a sender stops with a window in flight', async () => {
@@ -122,4 +122,91 @@ test('sends nothing after a gap in the numbers, or with an invalid operation', a
     '1500.operation.amount',
   );
   expect(await listPaidAmounts()).toEqual([]);
+});
+
+test('refuses a repeated list that differs from what has applied, and names the entry', async () => {
+  const { signer, wallet, amounts, payments, listPaidAmounts } = await createPayout(10_000n, 6);
+  await client.sendInOrder(signer, payments.slice(0, 3), OPTIONS);
+  const { Client: RestartedClient, Wallet: RestartedWallet } = await importRestartedSdk();
+  const other = await RestartedClient.connect({
+    chainId: client.chainId,
+    endpoints: [nodeUrl],
+    checkpointStore: null,
+    minHeight: client.highestHeight,
+  });
+  const reordered = [...payments.slice(0, 2), ...payments.slice(2).reverse()];
+  await expect(
+    other.sendInOrder(
+      RestartedWallet.importSeed(wallet.exportSeed(), signer.account).createSigner(),
+      reordered,
+      OPTIONS,
+    ),
+  ).rejects.toMatchObject({
+    code: 'channel_conflict',
+    message: expect.stringContaining('at index 2') as string,
+  });
+  expect((await client.sendInOrder(signer, payments, OPTIONS)).status).toBe('applied');
+  expect(await listPaidAmounts()).toEqual(amounts);
+});
+
+test('does not skip an entry whose number another transaction has taken, or can still take', async () => {
+  const { signer, payments, listPaidAmounts } = await createPayout(10_000n, 2);
+  const options = { channel: { channel: OPTIONS.channel, number: 0 }, validForMs: 600_000 };
+  const proposal = await client.prepareOperation(
+    signer.account,
+    { type: 'transfer', recipient: 1, amount: 1n },
+    options,
+  );
+  const transaction = await signer.signTransaction(client.chainId, proposal);
+  await expect(client.sendInOrder(signer, payments, OPTIONS)).rejects.toThrow(
+    /index 0.*can apply until/,
+  );
+  expect((await client.sendTransaction(transaction)).status).toBe('applied');
+  await expect(client.sendInOrder(signer, payments, OPTIONS)).rejects.toThrow(
+    /index 0.*has applied another/,
+  );
+  expect(await listPaidAmounts()).toEqual([]);
+});
+
+test('continues with a replacement of the entry that stopped it', async () => {
+  const { signer, amounts, payments, listPaidAmounts } = await createPayout(10_000n, 4);
+  const replaceEntry = (recipient: number) =>
+    payments.with(1, { operation: { type: 'transfer', recipient, amount: 0n } });
+  for (const status of ['failed', 'refused'])
+    expect(await client.sendInOrder(signer, replaceEntry(99_999), OPTIONS)).toMatchObject({
+      status: 'stopped',
+      result: { status },
+    });
+  for (let index = 0; index < 2; index++)
+    expect((await client.sendInOrder(signer, replaceEntry(signer.account), OPTIONS)).status).toBe(
+      'applied',
+    );
+  expect(await listPaidAmounts()).toEqual(amounts.toSpliced(1, 1));
+});
+
+test('counts its receipts although every later read gets 429', async () => {
+  const { signer, payments } = await createPayout(10_000n, 5);
+  const controller = new AbortController();
+  let isLimited = false;
+  const proxy = await startProxy(nodeUrl, /accounts|state/, (request) => {
+    if (!isLimited) return request.forward();
+    controller.abort();
+    return answerWithError(429, 'rate_limited')(request);
+  });
+  const other = await connectClient({ endpoints: [proxy], minHeight: client.highestHeight });
+  const options = { ...OPTIONS, signal: controller.signal, onProgress: () => (isLimited = true) };
+  const { appliedCount, results } = await other.sendInOrder(signer, payments, options);
+  expect([appliedCount, results.filter(Boolean).length]).toEqual([5, 5]);
+});
+
+test('a repeated numbered payment is refused for its number, although its account is empty now', async () => {
+  const { signer } = await createAccount(1000n);
+  const options = { channel: { channel: 0, number: 0 } };
+  const operation = { type: 'transfer', recipient: 1, amount: 900n } as const;
+  await applyOperation(signer, operation, options);
+  const { balance } = (await client.getAccount(signer.account)).value;
+  await applyOperation(signer, { ...operation, amount: balance - 1n });
+  expect(await client.executeOperation(signer, operation, options)).toMatchObject({
+    error: { code: 'channel_number_used' },
+  });
 });

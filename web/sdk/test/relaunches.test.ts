@@ -1,10 +1,28 @@
 import { afterAll, beforeAll, describe, expect, test } from 'vitest';
-import { type Client, PreviousChain, verifyDrawProof, Wallet } from '../src/index.js';
+import {
+  buildPlay,
+  type Client,
+  COIN,
+  computeTransactionId,
+  PreviousChain,
+  verifyDrawProof,
+  Wallet,
+} from '../src/index.js';
 import { startFixture, TRANSFER } from './support/fixture.js';
 import { Relauncher } from './support/relaunch.js';
 
 const ACCOUNT_COUNT = 10;
-const { devnet, nodeUrl, client, seller, connectClient, settleDraw, runCli } = await startFixture({
+const {
+  devnet,
+  nodeUrl,
+  client,
+  seller,
+  connectClient,
+  applyOperation,
+  createRecord,
+  settleDraw,
+  runCli,
+} = await startFixture({
   accounts: ACCOUNT_COUNT,
 });
 const ownerKeys = await Promise.all(
@@ -26,10 +44,25 @@ async function replaceChain(chainId: string) {
 }
 
 type ReplacedChain = Awaited<ReturnType<typeof replaceChain>>;
+let purchase: Awaited<ReturnType<typeof applyOperation>>;
 let drawId: number, first: ReplacedChain, second: ReplacedChain, current: Client;
 
 beforeAll(async () => {
   drawId = await settleDraw(3);
+  const outcomes = [{ weight: 9, prize: { type: 'amount', asset: COIN, amount: 5n } } as const];
+  const table = await createRecord(seller, {
+    type: 'create_table',
+    name: 'Cards',
+    kind: 'series',
+    asset: COIN,
+    price: 2n,
+    outcomes,
+  });
+  purchase = await applyOperation(
+    seller,
+    buildPlay(table, (await client.getPlayableTable(table)).value, 2),
+  );
+  await client.waitForPlay(purchase, { settled: true });
   first = await replaceChain(devnet.chainId);
   second = await replaceChain(first.successorId);
   current = await connectClient({ chainId: second.successorId });
@@ -49,7 +82,10 @@ test('the third chain ID proves the receipts and absences of both replaced chain
       endpoints: [archiveUrl],
     });
     expect((await previous.getReceipt(payment.id, expiry))?.value.type).toBe('applied');
-    expect(await previous.getReceipt('11'.repeat(32), expiry)).toBeNull();
+    const unsentBody = { ...payment.transaction.body, salt: 1 };
+    expect(
+      await previous.getReceipt(computeTransactionId(chainId, unsentBody), unsentBody),
+    ).toBeNull();
     expect(
       await runCommand(`receipt ${payment.id} --expiry ${expiry} ${formatFlags(chain)}`),
     ).toContain('applied');
@@ -70,6 +106,37 @@ test('a payment of the first chain is not denied by default', async () => {
     'lists 2 previous chains',
   );
   await expect(runCommand(lookup)).rejects.toThrow('before the relaunch');
+});
+
+test('no other chain proves the absence of a payment of the first', async () => {
+  const {
+    id,
+    transaction: { body },
+  } = first.payment;
+  const other = await PreviousChain.connect(current.genesis, {
+    chainId: second.chainId,
+    endpoints: [second.archiveUrl],
+  });
+  await expect(other.getReceipt(id, body.expiry)).rejects.toThrow(
+    'another of the 2 previous chains',
+  );
+  await expect(other.getReceipt(id, body)).rejects.toThrow('expected the body');
+  await expect(current.verifyExpiry(body)).rejects.toThrow('signedChainId');
+});
+
+test('only its own chain proves a play', async () => {
+  const { height, created } = purchase;
+  for (const stored of [purchase, { ...purchase, chainId: undefined }, { height, created }])
+    await expect(current.waitForPlay(stored)).rejects.toMatchObject({ code: 'invalid_format' });
+  const getPlay = async ({ chainId, archiveUrl }: ReplacedChain) =>
+    (await PreviousChain.connect(current.genesis, { chainId, endpoints: [archiveUrl] })).getPlay(
+      purchase,
+    );
+  expect(await getPlay(first)).toMatchObject({
+    recipient: 2,
+    results: [{ prize: { amount: 5n } }],
+  });
+  await expect(getPlay(second)).rejects.toMatchObject({ code: 'invalid_format' });
 });
 
 test('an applied payment of a replaced chain does not expire on the new one', async () => {

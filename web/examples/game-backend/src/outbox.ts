@@ -24,6 +24,7 @@ export interface Job {
 
 /** The effect of a job's transaction. */
 export interface Receipt {
+  chainId: string;
   id: string;
   height: number;
   created: Created;
@@ -108,8 +109,8 @@ export class Outbox {
     const entries: [string, string][] = [['height', String(this.client.highestHeight)]];
     for (const [key, result] of results) {
       if (result.status === 'applied') {
-        const { id, height, created } = result;
-        entries.push([`receipt/${key}`, JSON.stringify({ id, height, created })]);
+        const { id, chainId, height, created } = result;
+        entries.push([`receipt/${key}`, JSON.stringify({ id, chainId, height, created })]);
       }
       // An `unknown` transaction is sent again. Any other is proven to have had no effect.
       else if (result.status !== 'unknown') entries.push([`transaction/${key}`, '']);

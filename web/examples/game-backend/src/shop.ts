@@ -74,7 +74,7 @@ export async function openBoxes(game: Game, players: Player[], asset: number) {
       { weight: 60, prize: { type: 'nothing' } },
     ],
   });
-  const { value: table } = await client.getPrizeTable(id);
+  const { value: table } = await client.getPlayableTable(id);
   await outbox.executeJobs(
     players.map(({ name, account, wallet }) => ({
       key: `box/${name}`,

@@ -1,4 +1,10 @@
-import { convertSettledPrize, type PlayEntry, type PlayId, type TablePrize } from '@dervanta/sdk';
+import {
+  convertSettledPrize,
+  type Hex,
+  type PlayEntry,
+  type PlayId,
+  type TablePrize,
+} from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { useExplorer } from '../context.js';
@@ -43,13 +49,21 @@ function EditionLabel({ collection }: { collection: number }) {
 }
 
 /** The proven results of a purchase. They follow from the beacon at first, and then name the new items. */
-export function PlayResult({ title, height, playIndex }: PlayId & { title: string }) {
-  const { client } = useExplorer();
+export function PlayResult({
+  title,
+  chainId,
+  height,
+  playIndex,
+}: PlayId & { title: string; chainId: Hex }) {
+  const { client, previousChains } = useExplorer();
+  const isCurrentChain = chainId === client.chainId;
+  async function readPlay(settled: boolean, signal: AbortSignal) {
+    const purchase = { chainId, height, playIndex };
+    if (isCurrentChain) return client.waitForPlay(purchase, { settled, signal });
+    return (await previousChains.connectChain(chainId, signal)).getPlay(purchase, { signal });
+  }
   const usePlay = (settled: boolean) =>
-    useQuery(
-      (signal) => client.waitForPlay({ height, playIndex }, { settled, signal }),
-      [height, playIndex],
-    );
+    useQuery((signal) => readPlay(settled, signal), [chainId, height, playIndex]);
   const [firstQuery, settledQuery] = [usePlay(false), usePlay(true)];
   const query = settledQuery.status === 'ready' ? settledQuery : firstQuery;
   return (
@@ -73,9 +87,13 @@ export function PlayResult({ title, height, playIndex }: PlayId & { title: strin
               </ol>
               <p class="muted small">
                 This purchase from <IndexLink kind="table" index={table} /> was final before{' '}
-                <IndexLink kind="beacon" index={height + 1} /> decided it.{' '}
-                {isSettled ? 'The next block has paid' : 'The next block pays'} any prize to{' '}
-                <IndexLink kind="address" index={recipient} />.
+                {isCurrentChain ? (
+                  <IndexLink kind="beacon" index={height + 1} />
+                ) : (
+                  'a beacon of the previous chain'
+                )}{' '}
+                decided it. {isSettled ? 'The next block has paid' : 'The next block pays'} any
+                prize to <IndexLink kind="address" index={recipient} />.
               </p>
             </>
           )}
@@ -103,9 +121,17 @@ export function renderPlayRow({ height, playIndex, table, recipient, results }: 
           <IndexLink kind="address" index={recipient} />
         </p>
       </div>
-      <a class="small nowrap" href={`/play/${height}/${playIndex}`}>
-        Verify
-      </a>
+      <PlayLink height={height} playIndex={playIndex} />
     </li>
+  );
+}
+
+/** A relaunch restarts the heights, so the link names its chain. */
+function PlayLink({ height, playIndex }: PlayId) {
+  const { chainId } = useExplorer().client;
+  return (
+    <a class="small nowrap" href={`/play/${height}/${playIndex}?chain=${chainId}`}>
+      Verify
+    </a>
   );
 }

@@ -29,7 +29,7 @@ export function PreviousOutcome({ chainId, body, action, children }: PreviousOut
     async (signal) => {
       if (!previousChains.chainIds.includes(chainId)) return undefined;
       const chain = await previousChains.connectChain(chainId, signal);
-      return chain.getReceipt(id, body.expiry, { signal });
+      return chain.getReceipt(id, body, { signal });
     },
     [id],
   );

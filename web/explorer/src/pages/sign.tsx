@@ -307,7 +307,11 @@ function ExpiryStatus({
   const { client } = useExplorer();
   const query = useQuery(
     async (signal) => {
-      await client.verifyExpiry(proposal.transaction.body, { signal });
+      // `isBoundToChain` then tells whether this chain is the one that matters.
+      await client.verifyExpiry(proposal.transaction.body, {
+        signedChainId: client.chainId,
+        signal,
+      });
       return { isBound: await isBoundToChain(client, proposal, signal) };
     },
     [id, proposal.linkChainId],

@@ -95,9 +95,22 @@ function renderTableTile(table: WithId<PrizeTable>) {
 }
 
 export function PlayPage(id: PlayId) {
+  const { client, previousChains } = useExplorer();
+  const isRelaunched = Boolean(client.genesis.previousChains?.length);
+  const linkChainId = useLocation().query.chain ?? (isRelaunched ? undefined : client.chainId);
+  const chainId = [client.chainId, ...previousChains.chainIds].find((id) => id === linkChainId);
   return (
     <Page title="Play">
-      <PlayResult title="Result" {...id} />
+      {chainId === undefined ? (
+        <Notice tone="warning" title="The link does not name this chain">
+          <p>
+            The play may belong to another network, or to the time before a relaunch. This site
+            cannot prove it.
+          </p>
+        </Notice>
+      ) : (
+        <PlayResult title="Result" chainId={chainId} {...id} />
+      )}
     </Page>
   );
 }
@@ -245,7 +258,7 @@ function PlayForm({ index, height, value: table }: Verified<PrizeTable> & { inde
 
 /** The result of this browser's last purchase from `table`. */
 function LatestResult({ table }: { table: number }) {
-  const { player } = useExplorer();
+  const { client, player } = useExplorer();
   const { outcome } =
     player?.outbox.submissions.value.findLast(
       ({
@@ -259,6 +272,7 @@ function LatestResult({ table }: { table: number }) {
   return (
     <PlayResult
       title="Your last result"
+      chainId={client.chainId}
       height={outcome.height}
       playIndex={outcome.created.playIndex}
     />

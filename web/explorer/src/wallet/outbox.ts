@@ -205,7 +205,7 @@ export class Outbox {
       .getReceipt(id, { expiry: body.expiry })
       .then(
         ({ value }) => value.type === 'failed',
-        () => client.verifyExpiry(body).then(() => true),
+        () => client.verifyExpiry(body, { signedChainId: client.chainId }).then(() => true),
       )
       .catch(() => false);
     await this.store.updateSubmission(id, (submission) => {

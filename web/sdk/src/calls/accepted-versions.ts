@@ -37,7 +37,7 @@ export async function checkAcceptedVersions(
     );
     const version = findUnknownVersion(value);
     if (version === undefined) continue;
-    const message = `the transaction accepts version ${version} of item ${item}; expected only its current version ${value.version}, or a listing that this process has signed`;
+    const message = `the transaction accepts version ${version} of item ${item}; expected only its current version ${value.version}, or a listing that was signed on this device`;
     throw new WalletError('unknown_version', message);
   }
 }

@@ -13,6 +13,7 @@ import {
   INITIAL_GRANT_STATUS,
   type Offer,
   type PlayId,
+  type PrizeTable,
 } from '../schema/market.js';
 import type { MarketOperation } from '../schema/market-operation.js';
 import {
@@ -27,6 +28,7 @@ import type { CallOptions } from '../timing.js';
 import type { ItemVersion } from '../transaction/preconditions.js';
 import { type VerifiedPlay, verifyPendingPlay, verifySettledPlay } from '../verify/play.js';
 import type { Verified } from '../verify/proofs.js';
+import { type ChainBinding, checkChainBinding } from './chain-binding.js';
 import type { Reader } from './reader.js';
 
 /** Number of each index's best offers that are verified. Some may have been filled since. */
@@ -35,7 +37,7 @@ const OFFER_ID_PAGE = definePage(defineRecord({ id: U53 }));
 const MAX_PLAY_WAIT_MS = 30_000;
 
 /** A purchase of plays: its ID, or the result of the transaction whose first operation it is. */
-export type PlayPurchase = PlayId | { height: number; created: Created };
+export type PlayPurchase = (PlayId | { height: number; created: Created }) & ChainBinding;
 
 export interface PlayOptions extends CallOptions {
   /** Waits for the block that pays the prizes, which gives each edition its item ID. */
@@ -114,12 +116,24 @@ export async function getGrant(
   throw new ClientError('not_found', `grant ${id} has ended by height ${height}`);
 }
 
+export async function getPlayableTable(
+  reader: Reader,
+  id: number,
+  options: CallOptions,
+): Promise<Verified<PrizeTable>> {
+  const { state, record } = await reader.findPlayableTable(id, options);
+  const { height } = state.certificate.statement;
+  if (record) return { height, value: record };
+  throw new ClientError('not_found', `table ${id} does not exist at height ${height}`);
+}
+
 export function waitForPlay(
   reader: Reader,
   purchase: PlayPurchase,
   { settled = false, signal }: PlayOptions,
 ): Promise<VerifiedPlay> {
   const id = getPlayId(purchase);
+  checkChainBinding(reader.view.keys, purchase);
   const waitMs = Math.min(2 * reader.roundIntervalMs, MAX_PLAY_WAIT_MS);
   const request = {
     path: `plays/${id.height}/${id.playIndex}`,
@@ -139,7 +153,7 @@ export function waitForPlay(
   ]);
 }
 
-function getPlayId(purchase: PlayPurchase): PlayId {
+export function getPlayId(purchase: PlayPurchase): PlayId {
   const height = checkArgument('height', U53, purchase.height);
   if (!('created' in purchase))
     return { height, playIndex: checkArgument('playIndex', U32, purchase.playIndex) };

@@ -1,6 +1,7 @@
 /** Reads copies of the records that a transaction depends on. */
 
-import { COIN } from '../schema/market.js';
+import type { Collection } from '../schema/collection.js';
+import { COIN, type HoldingKey } from '../schema/market.js';
 import { defineHoldingTable, MARKET_TABLES, type MarketTable } from '../schema/market-proofs.js';
 import { CHANNEL_TABLE, KEY_HISTORY_TABLE, type Table, TABLES } from '../schema/proofs.js';
 import type { CallOptions } from '../timing.js';
@@ -9,6 +10,7 @@ import { isReference, listIds } from '../transaction/references.js';
 import type { RecordByKind, Records } from '../transaction/simulated-state.js';
 import { Simulation } from '../transaction/simulation.js';
 import type { Reader } from './reader.js';
+import { fetchReservedCount } from './reservations.js';
 
 type Kind = keyof RecordByKind;
 type RecordId = { kind: Kind; id: number };
@@ -29,13 +31,18 @@ export async function fetchRecords(
   options: CallOptions,
 ): Promise<Records> {
   const maps = Object.fromEntries(Object.keys(TABLE_BY_KIND).map((kind) => [kind, new Map()]));
-  const records = { ...maps, holdings: [] } as unknown as Records;
+  const records = { ...maps, holdings: [], reservedCounts: new Map() } as unknown as Records;
   const requestedKeys = new Set([`asset ${COIN}`]);
+  const hasMinStock = parts.steps.some(
+    ({ operation }) => operation.type === 'play' && operation.minStock,
+  );
   async function fetchRecord({ kind, id }: RecordId) {
     if (requestedKeys.has(`${kind} ${id}`)) return;
     requestedKeys.add(`${kind} ${id}`);
     const table = TABLE_BY_KIND[kind] as Table<unknown> | MarketTable<unknown>;
-    const { record } = await reader.findRecord(table, id, options);
+    const { record } = await (kind === 'table' && hasMinStock
+      ? reader.findPlayableTable(id, options)
+      : reader.findRecord(table, id, options));
     if (record) (records[kind] as Map<number, unknown>).set(id, structuredClone(record));
   }
   await Promise.all(listNamedIds(parts).map(fetchRecord));
@@ -43,7 +50,7 @@ export async function fetchRecords(
   return records;
 }
 
-/** Performs {@link fetchRecords}, and adds the holdings that a simulation uses. */
+/** Performs {@link fetchRecords}, and adds the holdings and reservations that a simulation uses. */
 export async function fetchSimulatedRecords(
   reader: Reader,
   description: BodyDescription,
@@ -57,12 +64,17 @@ export async function fetchSimulatedRecords(
   );
   trial.findFailure();
   const keys = trial.records.holdings.filter(({ account, asset }) => account >= 0 && asset >= 0);
-  records.holdings = await Promise.all(
-    keys.map(async ({ account, asset }) => {
-      const { record } = await reader.findRecord(defineHoldingTable(asset), account, options);
-      return { account, asset, balance: record?.balance ?? null };
-    }),
-  );
+  const fetchHolding = async ({ account, asset }: HoldingKey) => {
+    const { record } = await reader.findRecord(defineHoldingTable(asset), account, options);
+    return { account, asset, balance: record?.balance ?? null };
+  };
+  const fetchReservation = async ([id, { issuer }]: [number, Collection]) =>
+    records.reservedCounts.set(id, await fetchReservedCount(reader, id, issuer, options));
+  const sources = [...records.collection].filter(([id]) => trial.sourceCollections.has(id));
+  [records.holdings] = await Promise.all([
+    Promise.all(keys.map(fetchHolding)),
+    Promise.all(sources.map(fetchReservation)),
+  ]);
   return records;
 }
 
@@ -97,12 +109,16 @@ function listNamedIds({ signers, steps, preconditions, scopedKey }: NamedParts):
   return ids;
 }
 
-/** Returns the collections of the items in `records`, and the sources from which its tables mint. */
-function listIndirectIds({ item, table }: Records): RecordId[] {
+/** Returns the collections of the items in `records`, the sources from which its tables mint, and the assets of its prices. */
+function listIndirectIds({ item, table, offer }: Records): RecordId[] {
   const ids: RecordId[] = [];
-  for (const { edition } of item.values())
+  for (const { edition, listing } of item.values()) {
     if (edition) ids.push({ kind: 'collection', id: edition.collection });
+    if (listing) ids.push({ kind: 'asset', id: listing.asset });
+  }
+  for (const { terms } of offer.values()) ids.push({ kind: 'asset', id: terms.asset });
   for (const { terms } of table.values()) {
+    ids.push({ kind: 'asset', id: terms.asset });
     if (terms.kind === 'fixed_odds')
       ids.push(...(listIds({ type: 'create_table', ...terms }) as RecordId[]));
   }

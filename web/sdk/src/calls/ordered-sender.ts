@@ -2,7 +2,7 @@
  * Applies operations in order and exactly once, with the numbers of a channel.
  *
  * The ledger applies each number at most once, so signing one again is always safe. The proven next
- * number is the only progress, and the caller needs no record of what it has signed.
+ * number is the only progress. The local record of signed numbers only detects a list that has changed.
  */
 
 import { ClientError, FormatError } from '../errors.js';
@@ -16,6 +16,7 @@ import { CHANNEL, type Transaction, type TransactionBody } from '../schema/trans
 import { DEFAULT_TIMEOUT_MS, type SendResult } from '../send/send.js';
 import { checkDuration, Deadline } from '../timing.js';
 import { createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
+import { ChannelLog, computeRequestDigest } from '../transaction/channel-log.js';
 import { copyData } from '../transaction/copy.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { measureTransaction } from '../transaction/fees.js';
@@ -30,6 +31,7 @@ import {
   readOwnedItems,
   selectVersions,
 } from './item-versions.js';
+import { ListCheck } from './list-check.js';
 import type { Reader } from './reader.js';
 import type { Sender, SignOptions } from './sender.js';
 
@@ -41,7 +43,6 @@ const MAX_WINDOW_BYTES = 1_000_000;
 const TRANSIENT_FAILURES: Failure[] = [
   'channel_number_early',
   'channel_number_used',
-  'fee_below_price',
   'block_limit_exceeded',
   'verification_limit_exceeded',
 ];
@@ -106,7 +107,11 @@ export class OrderedSend {
   readonly #options: OrderedOptions;
   readonly #timeoutMs: number;
   readonly #results = new Map<number, OrderedResult['results'][number]>();
+  readonly #log: ChannelLog;
+  readonly #listCheck: ListCheck;
   #appliedCount = 0;
+  /** The height at which the channel was last read. */
+  #readHeight = 0;
   #cause: string | undefined;
 
   constructor(
@@ -120,8 +125,16 @@ export class OrderedSend {
     checkArgument('channel', CHANNEL, options.channel);
     checkArgument('firstNumber', U53, options.firstNumber);
     this.#timeoutMs = checkDuration('timeoutMs', options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
-    this.#operations = operations.map((entry, index) =>
+    const copies = operations.map((entry, index) =>
       convertField(index, () => copyOperation(signer, entry)),
+    );
+    this.#operations = copies.map(({ copy }) => copy);
+    this.#log = new ChannelLog(reader.view.keys.chainId, signer.account, options.channel);
+    this.#listCheck = new ListCheck(
+      reader,
+      this.#log,
+      options.firstNumber,
+      copies.map(({ digest }) => digest),
     );
   }
 
@@ -145,12 +158,12 @@ export class OrderedSend {
     await this.#readProgress(deadline);
     while (this.#appliedCount < this.#operations.length) {
       const startIndex = this.#appliedCount;
-      const results = await this.#sendWindow(await this.#signWindow(windowLength, signal), signal);
+      const results = await this.#sendNextWindow(windowLength, signal);
       for (const [offset, result] of results.entries()) {
         if (result.status === 'applied') this.#results.set(startIndex + offset, result);
       }
       const lastOffset = results.findLastIndex(({ status }) => status === 'applied');
-      this.#recordProgress(startIndex + lastOffset + 1, deadline);
+      await this.#recordProgress(startIndex + lastOffset + 1, deadline);
       const [first] = results;
       this.#cause =
         first?.status === 'failed'
@@ -164,7 +177,7 @@ export class OrderedSend {
       const result = results[this.#appliedCount - startIndex];
       const isStopped =
         result?.status === 'refused' ||
-        (result?.status === 'failed' && !TRANSIENT_FAILURES.includes(result.failure));
+        (result?.status === 'failed' && !this.#isTransient(result.failure));
       if (isStopped) return { status: 'stopped', result };
       // Each transaction after a gap pays the fee of a failure.
       windowLength = result
@@ -172,6 +185,47 @@ export class OrderedSend {
         : Math.min(2 * windowLength, MAX_WINDOW_LENGTH);
     }
     return { status: 'applied' };
+  }
+
+  /** The default maximum fee follows the prices, and the caller's does not. */
+  #isTransient(code: string): boolean {
+    if (code === 'fee_below_price') return this.#options.maxFee === undefined;
+    return TRANSIENT_FAILURES.includes(code as Failure);
+  }
+
+  /** Signs and sends up to `maxLength` operations, and records the outcome of each signature. */
+  async #sendNextWindow(maxLength: number, signal: AbortSignal): Promise<SendResult[]> {
+    const [{ chainId }, startIndex] = [this.reader.view.keys, this.#appliedCount];
+    const startNumber = this.#options.firstNumber + startIndex;
+    const endIndex = Math.min(startIndex + maxLength, this.#operations.length);
+    await this.#listCheck.checkOpenEntries(startIndex, endIndex, this.#readHeight, signal);
+    const signedTransactions: Transaction[] = [];
+    // A transaction without a result has not left this call.
+    let results: { status: SendResult['status'] }[] = [];
+    try {
+      const transactions = await this.#signWindow(maxLength, signedTransactions, signal);
+      const refusals = await this.#checkWindow(transactions, signal);
+      if (refusals) return refusals;
+      this.#log.flushRecords(startNumber, startNumber + transactions.length);
+      results = transactions.map(() => ({ status: 'unknown' }));
+      const options = { timeoutMs: Infinity, signal, signedChainId: chainId };
+      const sendResults = await this.sender.sendTransactions(
+        transactions,
+        options,
+        transactions.length,
+      );
+      results = sendResults;
+      return sendResults;
+    } finally {
+      this.#log.storeOutcomes(
+        signedTransactions.flatMap(({ body }, offset) => {
+          const status = results[offset]?.status;
+          if (status === 'unknown') return [];
+          const [id, digest] = [computeTransactionId(chainId, body), computeRequestDigest(body)];
+          return { number: startNumber + offset, id, digest, isApplied: status === 'applied' };
+        }),
+      );
+    }
   }
 
   /** Reads a state that includes the blocks of all verified receipts. */
@@ -187,16 +241,22 @@ export class OrderedSend {
         { signal },
         (channels) => getNextNumber(channels) >= firstNumber,
       );
-    const nextNumber = getNextNumber((await this.#retryRead(read, signal)).value);
+    const { height, value } = await this.#retryRead(read, signal);
+    const nextNumber = getNextNumber(value);
+    this.#readHeight = height;
     if (nextNumber < firstNumber) {
       const reason = `expected at most ${nextNumber}, the next number of channel ${channel} of account ${account}`;
       throw new FormatError(reason, ['firstNumber']);
     }
-    this.#recordProgress(Math.min(nextNumber - firstNumber, this.#operations.length), deadline);
+    await this.#recordProgress(
+      Math.min(nextNumber - firstNumber, this.#operations.length),
+      deadline,
+    );
   }
 
-  #recordProgress(appliedCount: number, deadline: Deadline): void {
+  async #recordProgress(appliedCount: number, deadline: Deadline): Promise<void> {
     if (appliedCount <= this.#appliedCount) return;
+    await this.#listCheck.checkAppliedEntries(this.#appliedCount, appliedCount, deadline.signal);
     this.#appliedCount = appliedCount;
     deadline.restart(this.#timeoutMs);
     this.#options.onProgress?.(appliedCount);
@@ -244,8 +304,15 @@ export class OrderedSend {
     return entries;
   }
 
-  /** It ends where the balance may, since nodes drop a transaction whose sender cannot pay its fee. */
-  async #signWindow(maxLength: number, signal: AbortSignal): Promise<Transaction[]> {
+  /**
+   * It ends where the balance may, since nodes drop a transaction whose sender cannot pay its fee.
+   * `signedTransactions` also receives those that it does not return.
+   */
+  async #signWindow(
+    maxLength: number,
+    signedTransactions: Transaction[],
+    signal: AbortSignal,
+  ): Promise<Transaction[]> {
     const [{ channel, firstNumber, maxFee }, { signer }] = [this.#options, this];
     const transactions: Transaction[] = [];
     const readAccount = () => this.reader.getValue(ACCOUNT_TABLE, signer.account, { signal });
@@ -254,12 +321,17 @@ export class OrderedSend {
     const entries = await this.#retryRead(() => this.#readVersions(maxLength, signal), signal);
     for (const { operation, ...options } of entries) {
       const number = firstNumber + this.#appliedCount + transactions.length;
-      const transaction = await this.sender.signSteps([{ signer, operation }], {
-        ...options,
-        maxFee,
-        channel: { channel, number },
+      const transaction = await this.#retryRead(
+        () =>
+          this.sender.signSteps([{ signer, operation }], {
+            ...options,
+            maxFee,
+            channel: { channel, number },
+            signal,
+          }),
         signal,
-      });
+      );
+      signedTransactions.push(transaction);
       balance -= estimateCost(transaction.body);
       if (balance < 0n && transactions.length > 0) break;
       transactions.push(transaction);
@@ -269,8 +341,11 @@ export class OrderedSend {
     return transactions;
   }
 
-  /** Sends nothing if the first of `transactions` would fail, since all others would pay a fee too. */
-  async #sendWindow(transactions: Transaction[], signal: AbortSignal): Promise<SendResult[]> {
+  /** Returns the results if the first of `transactions` would fail, since all others would pay a fee too. */
+  async #checkWindow(
+    transactions: Transaction[],
+    signal: AbortSignal,
+  ): Promise<SendResult[] | undefined> {
     const { reader, sender } = this;
     const transaction = transactions[0] as Transaction;
     const error = await this.#retryRead(
@@ -278,22 +353,24 @@ export class OrderedSend {
         sender.findPersistentFailure(transaction.body, [this.signer], { precheck: true, signal }),
       signal,
     );
-    if (!error || TRANSIENT_FAILURES.includes(error.code as Failure))
-      return sender.sendTransactions(
-        transactions,
-        { timeoutMs: Infinity, signal, signedChainId: reader.view.keys.chainId },
-        transactions.length,
-      );
-    const id = computeTransactionId(reader.view.keys.chainId, transaction.body);
-    return [{ id, transaction, status: 'refused', error }];
+    // Another call has advanced the channel, which the next read shows.
+    if (error?.code === 'channel_number_used') return [];
+    if (!error || this.#isTransient(error.code)) return undefined;
+    const { chainId } = reader.view.keys;
+    const id = computeTransactionId(chainId, transaction.body);
+    return [{ id, chainId, transaction, status: 'refused', error }];
   }
 }
 
-/** Returns a copy of `entry`, and fails if its transaction could not be signed. */
-function copyOperation(signer: Signer, entry: OrderedOperation): OrderedOperation {
+/** Returns a copy of `entry` with its digest, and fails if its transaction could not be signed. */
+function copyOperation(signer: Signer, entry: OrderedOperation) {
   const copy = copyData(copyOptions(entry, ENTRY_KEYS));
-  createBody(createPlan([{ signer, operation: copy.operation }], {}), OFFLINE_CONTEXT, copy);
-  return copy;
+  const body = createBody(
+    createPlan([{ signer, operation: copy.operation }], {}),
+    OFFLINE_CONTEXT,
+    copy,
+  );
+  return { copy, digest: computeRequestDigest(body) };
 }
 
 /** Returns the highest fee of `body`, plus the coins that its operation states. */

@@ -2,12 +2,12 @@
 
 import { findRoot, MARKET_TABLES } from '../schema/market-proofs.js';
 import type { Operation } from '../schema/operation.js';
-import { type TableRoots, TABLES } from '../schema/proofs.js';
+import { CHANNEL_TABLE, type TableRoots, TABLES } from '../schema/proofs.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
 import { type AccountEffect, computeEffect } from '../transaction/effects.js';
 import { getMaxMeteredBytes, quoteBody } from '../transaction/fees.js';
-import { describeBody } from '../transaction/group.js';
+import { type BodyDescription, describeBody } from '../transaction/group.js';
 import { type IdKind, isReference, listIds } from '../transaction/references.js';
 import {
   findLatePurchase,
@@ -16,7 +16,11 @@ import {
   type PredictedRefusal,
 } from '../transaction/refusals.js';
 import type { Records } from '../transaction/simulated-state.js';
-import { type SimulatedFailure, Simulation } from '../transaction/simulation.js';
+import {
+  findChannelRejection,
+  type SimulatedFailure,
+  Simulation,
+} from '../transaction/simulation.js';
 import { fetchRecords, fetchSimulatedRecords } from './named-records.js';
 import type { Reader } from './reader.js';
 
@@ -38,7 +42,6 @@ const PLAIN_OPERATIONS: Operation['type'][] = [
   'cancel_listing',
   'buy_item',
   'buy_tickets',
-  'play',
 ];
 
 /** Returns whether the steps of `body` are worth simulating: it is not plain, or names an ID beyond `state`. */
@@ -89,7 +92,28 @@ export async function predictFailure(
       stateBytePrice: context.prices.stateByte,
     }) ??
     findLatePurchase(description, records, timeMs, view.keys.genesis.parameters);
-  return failure && { ...failure, height: view.highestHeight };
+  if (!failure) return undefined;
+  const usedNumber = await findUsedNumber(reader, description, options);
+  return { ...(usedNumber ?? failure), height: view.highestHeight };
+}
+
+/**
+ * An applied transaction with the same channel number can cause any failure, as by emptying the account.
+ * This read is the last, so it sees every transaction whose effect an earlier one has seen.
+ */
+async function findUsedNumber(
+  reader: Reader,
+  { preconditions }: BodyDescription,
+  options: CallOptions,
+): Promise<SimulatedFailure | undefined> {
+  for (const precondition of preconditions) {
+    if (precondition.type !== 'channel') continue;
+    const { record = [] } = await reader.findRecord(CHANNEL_TABLE, precondition.account, options);
+    const rejection = findChannelRejection(precondition, record);
+    if (rejection?.code === 'channel_number_used')
+      return { code: rejection.code, message: rejection.message, operationIndex: null };
+  }
+  return undefined;
 }
 
 /** Reads the records that `body` names, and returns what its steps change for `account`. */

@@ -11,20 +11,24 @@ import type { Draw } from '../schema/draw.js';
 import type { PrizeTable } from '../schema/market.js';
 import { MARKET_TABLES, type MarketTable } from '../schema/market-proofs.js';
 import type { Table } from '../schema/proofs.js';
-import { type CallOptions, waitUntil } from '../timing.js';
+import { type CallOptions, Deadline, waitUntil } from '../timing.js';
 import { getConfirmedTimeMs } from '../trust/checkpoint.js';
 import { CloseTimes } from '../transaction/close-times.js';
 import { KnownTables } from '../transaction/known-tables.js';
+import { settlePendingPlays } from '../verify/play.js';
 import type { Verified } from '../verify/proofs.js';
+import { createBeaconCaches } from './beacons.js';
 
 /** The local checks whose failure only the caller can remove. */
 const PERMANENT_CHECK_CODES = ['trust_expired', 'clock_behind'];
 /** A block's timestamp can be this many network delays ahead of a correct clock. */
 const CLOCK_TOLERANCE_DELAY_COUNT = 2;
 const RETRY_INTERVAL_MS = 250;
+const [BEACON_WAIT_ROUND_COUNT, BEACON_WAIT_MARGIN_MS] = [2, 5000];
 
 export class Reader {
   readonly closeTimes: CloseTimes;
+  readonly beacons = createBeaconCaches(this);
   readonly #knownTables = new KnownTables();
 
   constructor(
@@ -138,6 +142,33 @@ export class Reader {
   }
 
   /**
+   * Returns the table `id` with the stock that the next play meets: without what the pending plays of a
+   * series win. If their beacon is over two rounds late, it returns the record itself.
+   */
+  async findPlayableTable(id: number, options: CallOptions): Promise<RecordLookup<PrizeTable>> {
+    const { state, record } = await this.findRecord(MARKET_TABLES.table, id, options);
+    if (record?.terms.kind !== 'series' || record.pendingCount === 0) return { state, record };
+    const deadline = new Deadline(
+      BEACON_WAIT_ROUND_COUNT * this.roundIntervalMs + BEACON_WAIT_MARGIN_MS,
+      options.signal,
+    );
+    try {
+      const { randomness } =
+        record.previousBeacon?.beacon ??
+        (await this.beacons.waits.getValue(
+          state.certificate.statement.height + 1,
+          deadline.signal,
+        ));
+      return { state, record: settlePendingPlays(randomness, id, record) };
+    } catch (error) {
+      if (!deadline.signal.aborted || options.signal?.aborted) throw error;
+      return { state, record };
+    } finally {
+      deadline.release();
+    }
+  }
+
+  /**
    * Returns an existing record. With `isConclusive`, an absent record or one that it rejects comes
    * from a state that includes every block that was final at the start of the call. Block timestamps
    * are at least a round interval apart, which a lagging node cannot conceal.
@@ -168,14 +199,11 @@ export class Reader {
     }
   }
 
-  #isCurrent({ certificate }: CertifiedState, startTimeMs: number): boolean {
+  #isCurrent(state: CertifiedState, startTimeMs: number): boolean {
     const { roundIntervalMs, networkDelayMs } = this.view.keys.genesis.parameters;
-    const nextBlockTimeMs =
-      certificate.statement.timestampMs +
-      roundIntervalMs -
-      CLOCK_TOLERANCE_DELAY_COUNT * networkDelayMs;
+    const startAgeMs = this.view.getAgeMs(state) - (performance.now() - startTimeMs);
     return (
-      nextBlockTimeMs > this.view.nowMs - (performance.now() - startTimeMs) ||
+      startAgeMs < roundIntervalMs - CLOCK_TOLERANCE_DELAY_COUNT * networkDelayMs ||
       this.view.getReadQuery().allow_stale
     );
   }

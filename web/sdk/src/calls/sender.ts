@@ -8,7 +8,12 @@ import { type SendOptions, type SendResult, sendTransactions } from '../send/sen
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
-import { getDefaultExpiryDistance, type Quote, quoteBody } from '../transaction/fees.js';
+import {
+  getDefaultExpiryDistance,
+  getMaxMeteredBytes,
+  type Quote,
+  quoteBody,
+} from '../transaction/fees.js';
 import { createUnsignedTransaction, listSigners, type Plan } from '../transaction/group.js';
 import {
   createPlan,
@@ -33,6 +38,7 @@ import {
   predictFailure,
   predictMeteredBytes,
 } from './precheck.js';
+import { checkPendingRecoveries } from './pending-recoveries.js';
 import type { Reader } from './reader.js';
 
 /** Settings of a new transaction. */
@@ -42,7 +48,7 @@ export type SignOptions = BodyOptions & PartyOptions & CallOptions;
 export interface ExecuteOptions extends BodyOptions, PartyOptions, SendOptions {
   /**
    * Whether to read the state first, and to return `refused` if the transaction would fail. By
-   * default, a plain purchase, trade or transfer is checked only for what nodes would refuse. A
+   * default, a plain purchase of tickets, trade or transfer is checked only for what nodes would refuse. A
    * transaction with an explicit `salt` is never checked, since an equal one may have been sent.
    */
   precheck?: boolean;
@@ -150,7 +156,7 @@ export class Sender {
     const signedChainId = this.reader.view.keys.chainId;
     if (!error) return this.sendTransaction(transaction, { ...options, signedChainId });
     const id = computeTransactionId(signedChainId, transaction.body);
-    return { id, transaction, status: 'refused', error };
+    return { id, chainId: signedChainId, transaction, status: 'refused', error };
   }
 
   /** The default `maxFee` is part of the ID, so with an explicit salt it must not depend on the state. */
@@ -166,7 +172,7 @@ export class Sender {
     const { sender } = createBody(plan, OFFLINE_CONTEXT, { itemVersions });
     const items = listUnversionedItems(plan.steps, itemVersions);
     const records = await readOwnedItems(this.reader, items, sender, options);
-    // Version 0 needs no precondition, unless a listing of this process can replace it.
+    // Version 0 needs no precondition, unless a recorded listing can replace it.
     const readVersions = selectVersions(items, records).filter(
       ({ item, version }) => version !== 0n || hasOwnListings(this.reader.view.keys.chainId, item),
     );
@@ -196,7 +202,10 @@ export class Sender {
       const context = await this.#getContext(options, validityMs / MIN_VALIDITY_TO_AGE_RATIO);
       let body = createBody(plan, context, { ...options, itemVersions });
       // A precheck reads the draws, whose close times then limit the expiry.
-      await checkBody(body, parties);
+      await Promise.all([
+        checkBody(body, parties),
+        checkPendingRecoveries(this.reader, body, options),
+      ]);
       if (options.expiry === undefined) body = closeTimes.limitExpiry(body, context, view.nowMs);
       return signAsParties(chainId, createUnsignedTransaction(body), parties);
     });
@@ -221,7 +230,12 @@ export class Sender {
       return !(party instanceof Signer) || party.publicKey === publicKey;
     };
     const state = await this.reader.getRecentContext(options);
-    const scope = { checkKey, isSimulated: isSimulated ?? needsSimulation(body, state) };
+    // Only a simulation tells whether the caller's maximum covers a new holding or listing.
+    const mayExceedMaxFee = options.maxFee !== undefined && getMaxMeteredBytes(body) > 0;
+    const scope = {
+      checkKey,
+      isSimulated: isSimulated ?? (mayExceedMaxFee || needsSimulation(body, state)),
+    };
     const findFailure = () =>
       this.#runPrecheck(body, scope, options).catch((error: unknown) => {
         // Nodes that serve no read at the moment may still admit a plain operation.

@@ -8,7 +8,7 @@
 import type { Hex } from '../schema/codec.js';
 import { checkDuration } from '../timing.js';
 import type { Transaction } from '../schema/transaction.js';
-import { recordListings } from '../transaction/own-listings.js';
+import { recordSentListings } from '../transaction/own-listings.js';
 import type { SendContext } from './attempt.js';
 import { Chunk } from './chunk.js';
 import { Entry, type SendOutcome } from './entry.js';
@@ -17,8 +17,8 @@ import { Entry, type SendOutcome } from './entry.js';
 const MAX_CHUNK_LENGTH = 128;
 export const DEFAULT_TIMEOUT_MS = 60_000;
 
-/** A transaction with its ID and its outcome. */
-export type SendResult = { id: Hex; transaction: Transaction } & SendOutcome;
+/** A transaction with its ID and its outcome on the chain `chainId`. */
+export type SendResult = { id: Hex; chainId: Hex; transaction: Transaction } & SendOutcome;
 
 /** Settings of one send. */
 export interface SendOptions {
@@ -39,14 +39,15 @@ export async function sendTransactions(
   maxChunkLength = MAX_CHUNK_LENGTH,
 ): Promise<SendResult[]> {
   checkDuration('timeoutMs', timeoutMs);
-  const entries = transactions.map((value) => new Entry(context.view.keys.chainId, value));
+  const { chainId } = context.view.keys;
+  const entries = transactions.map((value) => new Entry(chainId, value));
   for (const entry of entries)
-    if (!entry.isResolved) recordListings(context.view.keys.chainId, entry.transaction.body);
+    if (!entry.isResolved) recordSentListings(chainId, entry.transaction.body);
   const sends: Promise<void>[] = [];
   for (let index = 0; index < entries.length; index += maxChunkLength) {
     const chunk = new Chunk(context, entries.slice(index, index + maxChunkLength));
     sends.push(chunk.resolveEntries(timeoutMs, signal));
   }
   await Promise.all(sends);
-  return entries.map(({ id, transaction, outcome }) => ({ id, transaction, ...outcome }));
+  return entries.map(({ id, transaction, outcome }) => ({ id, chainId, transaction, ...outcome }));
 }

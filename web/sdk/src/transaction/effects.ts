@@ -3,6 +3,7 @@
 import { dividePrice, findListing } from '../sale.js';
 import type { Hex } from '../schema/codec.js';
 import type { Account, Item } from '../schema/ledger.js';
+import { COIN } from '../schema/market.js';
 import type { Operation } from '../schema/operation.js';
 import type { BodyDescription } from './group.js';
 import { isReference, type Reference } from './references.js';
@@ -25,7 +26,10 @@ export interface Mint extends Reference {
   count: number;
 }
 
-/** The difference that all steps together make to one account, without the fee. */
+/**
+ * The difference that all steps together make to one account, without the fee. Each amount is the
+ * lowest that other parties can cause before the execution.
+ */
 export interface AccountEffect {
   /** Change of the balance, after royalties. */
   coins: bigint;
@@ -86,6 +90,15 @@ export function computeEffect(
     .flatMap(([item, seller]) => (seller === account ? [item] : []))
     .sort(compareNumbers);
   if (publicSales.length > 0 && simulation.requesters.includes(account)) return undefined;
+  for (const credit of simulation.unboundCredits) {
+    const record =
+      credit.asset === COIN
+        ? records.account.get(credit.account)
+        : records.holdings.find(
+            (other) => other.account === credit.account && other.asset === credit.asset,
+          );
+    if (typeof record?.balance === 'bigint') record.balance -= credit.amount;
+  }
   const getBalance = (state: Records) => state.account.get(account)?.balance ?? 0n;
   const isOwned = (item: Item | undefined) =>
     item?.owner.type === 'account' && item.owner.id === account;

@@ -17,12 +17,7 @@ import type { Operation } from '../schema/operation.js';
 import { STATE_BYTES } from './fees.js';
 import { listIds } from './references.js';
 import { getGrantUsage } from './scope.js';
-import {
-  checkPayment,
-  type PrizeSource,
-  Rejection,
-  type SimulatedState,
-} from './simulated-state.js';
+import { type PrizeSource, Rejection, type SimulatedState } from './simulated-state.js';
 
 type OperationOf<Type> = Extract<MarketOperation, { type: Type }>;
 
@@ -97,6 +92,9 @@ export function applyMarketOperation(
           `account ${signer} did not make offer ${operation.offer}`,
         );
       state.creditAsset(bidder, terms.asset, terms.price * BigInt(remainingQuantity));
+      // Other sellers can fill all but one item of an existing offer first.
+      const amount = terms.price * BigInt(operation.offer < 0 ? 0 : remainingQuantity - 1);
+      state.unboundCredits.push({ account: bidder, asset: terms.asset, amount });
       state.records.offer.delete(operation.offer);
       break;
     }
@@ -160,7 +158,7 @@ function buyItem(
   const listing = findListing(state.getItem(item));
   if (!listing) throw new Rejection('item_not_listed', `item ${item} is not for sale`);
   checkExpiry(state, listing);
-  checkPayment(`the price of item ${item}`, [asset, price], [listing.asset, listing.price]);
+  state.checkPayment(`the price of item ${item}`, [asset, price], [listing.asset, listing.price]);
   state.buyListing(item, buyer, listing);
 }
 
@@ -229,7 +227,7 @@ function buyPlays(state: SimulatedState, player: number, operation: OperationOf<
       'stock_below_minimum',
       `the stock of outcome ${minStock.outcomeIndex} of table ${id} is ${stockCount}, below minStock ${minStock.count}`,
     );
-  checkPayment(
+  state.checkPayment(
     `the price of the plays of table ${id}`,
     [asset, total],
     [terms.asset, terms.price * BigInt(count)],
@@ -268,7 +266,7 @@ function acceptOffer(
   if (!coversItem(offer, item, state.getOwnedItem(seller, item)) || isNewer)
     throw new Rejection('item_not_covered', `offer ${id} does not buy item ${item}`);
   const shares = state.sellItem(item, offer.bidder, offer.terms, true);
-  checkPayment(
+  state.checkPayment(
     `what offer ${id} pays the seller`,
     [asset, proceeds],
     [offer.terms.asset, shares.proceeds],

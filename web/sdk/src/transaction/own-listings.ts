@@ -1,5 +1,5 @@
 /**
- * The listings that this process has signed or sent, whose versions its later transactions accept.
+ * The listings that were signed or sent on this device, whose versions its later transactions accept.
  *
  * Invariant: a transaction accepts no listing that is signed after it, so it cannot undo one. Losing
  * an entry risks only a `version_conflict`.
@@ -7,8 +7,10 @@
 
 import { bytesToNumberLE } from '@noble/curves/utils.js';
 import { hexToBytes } from '@noble/hashes/utils.js';
+import { WalletError } from '../errors.js';
 import { checkArgument, HASH, type Hex } from '../schema/codec.js';
 import {
+  listPreconditions,
   MAX_ACCEPTED_VERSION_COUNT,
   type SignerId,
   type Transaction,
@@ -17,19 +19,17 @@ import {
 import { type CallOptions, waitForResult } from '../timing.js';
 import { computeTransactionId } from './encoding.js';
 import { areSignersEqual, describeBody } from './group.js';
+import { loadVersions, storeVersions, type VersionRole } from './item-log.js';
 import {
   copyPreconditionOptions,
   type ItemVersion,
+  listRequiredPreconditions,
   type PreconditionOptions,
 } from './preconditions.js';
 
-const MAX_ITEM_COUNT = 100_000;
-
 type VersionOptions = PreconditionOptions & { salt?: number };
 
-/** The versions of each item's newest listings, oldest first. The least recently listed item is first. */
-const listingVersions = new Map<string, bigint[]>();
-/** The same for each item that a running call names, once the last such call has signed. */
+/** The versions of the newest listings of each item that a running call names, once the last such call has signed. */
 const pendingVersions = new Map<string, Promise<bigint[]>>();
 
 function formatKey(chainId: Hex, item: number): string {
@@ -41,30 +41,55 @@ export function getListingVersion(id: Hex): bigint {
   return bytesToNumberLE(hexToBytes(checkArgument('id', HASH, id)).subarray(0, 8));
 }
 
-/** Records the listings of `signer` in `body`, or those of all signers. */
-export function recordListings(chainId: Hex, body: TransactionBody, signer?: SignerId): void {
-  for (const { signer: owner, operation } of describeBody(body).steps) {
-    if (operation.type !== 'list_item' || typeof operation.item !== 'number') continue;
-    if (signer && !areSignersEqual(owner, signer)) continue;
-    const key = formatKey(chainId, operation.item);
-    const versions = appendVersions(listingVersions.get(key), [computeVersion(chainId, body)]);
-    listingVersions.delete(key);
-    listingVersions.set(key, versions);
-    if (listingVersions.size <= MAX_ITEM_COUNT) continue;
-    const [oldestKey = key] = listingVersions.keys();
-    listingVersions.delete(oldestKey);
+function listListedItems(body: TransactionBody, signer?: SignerId): number[] {
+  return describeBody(body).steps.flatMap(({ signer: owner, operation }) =>
+    operation.type === 'list_item' &&
+    typeof operation.item === 'number' &&
+    (!signer || areSignersEqual(owner, signer))
+      ? operation.item
+      : [],
+  );
+}
+
+/**
+ * Records the listings of `signer` in `body`, and the versions that it accepts. It fails if an earlier
+ * signature accepts the version of such a listing, since that transaction could then undo this one.
+ */
+export function recordSignedItems(chainId: Hex, body: TransactionBody, signer: SignerId): void {
+  const items = listListedItems(body, signer);
+  const versions = items.length > 0 ? [computeVersion(chainId, body)] : [];
+  for (const item of items) {
+    const hasRole = (role: VersionRole) =>
+      loadVersions(chainId, item, role).some((other) => versions.includes(other));
+    if (!hasRole('accepted') || hasRole('signed')) continue;
+    const message = `a transaction that was signed earlier accepts the version of this listing of item ${item}, and could undo it; prepare the listing again`;
+    throw new WalletError('unknown_version', message);
+  }
+  for (const item of items) storeVersions(chainId, item, 'signed', versions);
+  const ownSteps = describeBody(body).steps.filter((step) => areSignersEqual(step.signer, signer));
+  const ownKeys = listRequiredPreconditions(ownSteps, true);
+  for (const entry of listPreconditions(body)) {
+    // No listing has the version 0.
+    if (entry.type !== 'item' || entry.versions.every((version) => version === 0n)) continue;
+    if (ownKeys.some((key) => key.type === 'item' && key.item === entry.item))
+      storeVersions(chainId, entry.item, 'accepted', entry.versions);
   }
 }
 
-/** Returns the versions of the recorded listings of `item`, oldest first. */
+/** Records the listings of all signers in `body`. */
+export function recordSentListings(chainId: Hex, body: TransactionBody): void {
+  for (const item of listListedItems(body))
+    storeVersions(chainId, item, 'sent', [computeVersion(chainId, body)]);
+}
+
+/** Returns the versions of the newest recorded listings of `item`, oldest first. */
 export function listOwnListings(chainId: Hex, item: number): bigint[] {
-  return listingVersions.get(formatKey(chainId, item)) ?? [];
+  return appendVersions(loadVersions(chainId, item, 'signed', 'sent'));
 }
 
 /** Returns whether `item` has a recorded listing, or a running call that may sign one. */
 export function hasOwnListings(chainId: Hex, item: number): boolean {
-  const key = formatKey(chainId, item);
-  return listingVersions.has(key) || pendingVersions.has(key);
+  return pendingVersions.has(formatKey(chainId, item)) || listOwnListings(chainId, item).length > 0;
 }
 
 /** Returns `options.itemVersions`, in which each version has the listings that can follow it. */

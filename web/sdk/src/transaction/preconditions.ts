@@ -27,7 +27,7 @@ import { isReference, listIds } from './references.js';
 
 /**
  * The `version` of an item's record, as the caller has read it. The transaction then also accepts this
- * process's earlier listings of the item, unless it has an explicit salt. With `versions`, it accepts
+ * device's earlier listings of the item, unless it has an explicit salt. With `versions`, it accepts
  * exactly those one to four.
  */
 export type ItemVersion = { item: number; version: bigint } | { item: number; versions: bigint[] };

@@ -16,6 +16,7 @@ import {
 } from '../schema/transaction.js';
 import { checkEncodedKeys, copyOptions } from '../unknown-keys.js';
 import { type BodyOptions, createBody, OFFLINE_CONTEXT } from './body.js';
+import { recordChannelNumbers } from './channel-log.js';
 import { copyData } from './copy.js';
 import { computeTransactionId, decodeTransaction, encodeTransaction } from './encoding.js';
 import {
@@ -25,8 +26,9 @@ import {
   formatSigner,
   listSigners,
 } from './group.js';
-import { addOwnListings, recordListings } from './own-listings.js';
+import { addOwnListings, recordSignedItems } from './own-listings.js';
 import { PRECONDITION_OPTION_KEYS } from './preconditions.js';
+import { recordRecoveries } from './recovery-log.js';
 
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
 
@@ -87,7 +89,7 @@ export class Signer {
   signBody(chainId: Hex, body: TransactionBody): Transaction {
     checkBodyKeys(body);
     this.#checkScope(body);
-    recordListings(chainId, body, this.#id);
+    recordSignature(chainId, body, this.#id);
     const signature = this.#key.signMessageSync(createMessage(chainId, body, 0));
     return { ...createUnsignedTransaction(copyData(body)), signature };
   }
@@ -142,10 +144,17 @@ export async function addSignature(
       `${formatSigner(signer)} is not a signer of the transaction`,
     );
   }
-  recordListings(chainId, copy.body, signer);
+  recordSignature(chainId, copy.body, signer);
   const signature = await key.signMessage(createMessage(chainId, copy.body, signerIndex));
   if (signerIndex === 0) return { ...copy, signature };
   return { ...copy, cosignatures: copy.cosignatures?.with(signerIndex - 1, signature) };
+}
+
+/** Stores what later transactions must know about `body`, before its signature exists. */
+function recordSignature(chainId: Hex, body: TransactionBody, signer: SignerId): void {
+  recordSignedItems(chainId, body, signer);
+  recordChannelNumbers(chainId, body, signer);
+  recordRecoveries(chainId, body);
 }
 
 /** Returns whether the signature at `signerIndex` is present, and is not that of `publicKey`. */

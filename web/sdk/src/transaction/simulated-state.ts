@@ -1,5 +1,6 @@
 /** Copies of the records that a transaction names, with the changes that several operations make. */
 
+import { quoteText } from '../errors.js';
 import { formatCount } from '../plural.js';
 import { dividePrice, type PriceShares } from '../sale.js';
 import type { StateStatement, StateSummary } from '../schema/chain.js';
@@ -20,6 +21,7 @@ import {
   type PrizeTable,
 } from '../schema/market.js';
 import type { Failure } from '../schema/outcome.js';
+import { formatUnits } from '../units.js';
 import { STATE_BYTES } from './fees.js';
 import type { IdKind } from './references.js';
 import { RoyaltyGuard, type Sale } from './royalty-guard.js';
@@ -46,6 +48,8 @@ export type Records = { [Kind in keyof RecordByKind]: Map<number, RecordByKind[K
    * with the highest balance, so a first run tells which to read.
    */
   holdings: (HoldingKey & { balance: bigint | null })[];
+  /** By collection, a lower bound on the items that its open series have reserved. */
+  reservedCounts: Map<number, number>;
 };
 
 export type FinalBlock = Pick<StateStatement, 'height' | 'timestampMs'> &
@@ -77,10 +81,14 @@ export class SimulatedState {
   /** The current owner of each item that a step buys before any lists it. No signature binds this seller. */
   readonly publicSellerByItem = new Map<number, number>();
   readonly plays: { recipient: number; table: number; count: number }[] = [];
+  /** The parts of the credits that other parties can remove before the execution. */
+  readonly unboundCredits: (HoldingKey & { amount: bigint })[] = [];
+  /** The collections whose remaining supply a step needs. */
+  readonly sourceCollections = new Set<number>();
   readonly royaltyGuard = new RoyaltyGuard();
   /** The size of the records so far whose creation depends on the state. */
   meteredBytes = 0;
-  /** What the steps reserve for prize tables. No proof covers an earlier reservation. */
+  /** What the steps reserve for prize tables. */
   readonly #reservations: (PrizeSource & { unitCount: bigint })[] = [];
 
   /** `block` is the newest final one. */
@@ -142,7 +150,11 @@ export class SimulatedState {
     const isFunded = listing.asset !== COIN && this.royaltyGuard.hasPayment(buyer);
     if (!isNewListing) this.publicSellerByItem.set(id, getSeller(this.getItem(id)));
     this.debitAsset(buyer, listing.asset, listing.price);
-    this.sellItem(id, buyer, listing, isNewListing || isFunded);
+    const shares = this.sellItem(id, buyer, listing, isNewListing || isFunded);
+    if (isNewListing || !listing.commission) return;
+    // A purchase signs only the price, so the seller can list again with another commission.
+    const [{ asset }, account] = [listing, listing.commission.recipient];
+    this.unboundCredits.push({ account, asset, amount: shares.commission });
   }
 
   /** Gives the item `id` to `buyer`, and divides the price, which is debited already. */
@@ -185,7 +197,7 @@ export class SimulatedState {
     if ((record.balance ?? 0n) < amount)
       throw new Rejection(
         code,
-        `account ${account} needs ${formatAmount(asset, amount)}, and has ${record.balance ?? 0n} left`,
+        `account ${account} needs ${this.formatAmount(asset, amount)}, and has ${this.#formatFigure(asset, record.balance ?? 0n)} left`,
       );
     if (record.balance !== null) record.balance -= amount;
   }
@@ -224,18 +236,22 @@ export class SimulatedState {
         `not_${kind}_issuer`,
         `account ${issuer} is not the issuer of ${kind} ${id}`,
       );
+    if (kind === 'collection' && unitCount > 0n) this.sourceCollections.add(id);
+    const reservedCount = kind === 'collection' ? (this.records.reservedCounts.get(id) ?? 0) : 0;
     const remainingCount = this.#reservations
       .filter((entry) => entry.kind === kind && entry.id === id)
       .reduce(
         (count, entry) => count - entry.unitCount,
         BigInt(record.terms.supplyCap ?? MAX_U64) -
-          BigInt('supply' in record ? record.supply : record.mintedCount),
+          BigInt('supply' in record ? record.supply : record.mintedCount + reservedCount),
       );
     if (unitCount <= remainingCount) return;
-    const limit = formatCount(remainingCount, kind === 'asset' ? 'more unit' : 'more item');
+    const reason = reservedCount > 0 ? `, since prize tables have reserved ${reservedCount}` : '';
     throw new Rejection(
       'supply_cap_exceeded',
-      `${kind} ${id} can mint ${limit}, not the count of ${unitCount}`,
+      kind === 'asset'
+        ? `the supply cap allows ${this.formatAmount(id, remainingCount)} more, not ${this.#formatFigure(id, unitCount)}`
+        : `${kind} ${id} can mint ${formatCount(remainingCount, 'more item')}, not the count of ${unitCount}${reason}`,
     );
   }
 
@@ -264,12 +280,38 @@ export class SimulatedState {
     const budget = budgets.find((entry) => compareBudgetKinds(entry.kind, kind) === 0) ?? {
       amount: 0n,
     };
+    const formatBudget = (value: bigint) =>
+      'asset' in kind ? this.formatAmount(kind.asset, value) : formatCount(value, 'item');
     if (budget.amount < amount)
       throw new Rejection(
         code,
-        `the transaction needs ${amount} of the budget ${Object.values(kind).join(' ')}, and grant ${grant} has ${budget.amount} left`,
+        `the transaction needs ${formatBudget(amount)} of the budget ${Object.values(kind).join(' ')}, and grant ${grant} has ${formatBudget(budget.amount)} left`,
       );
     budget.amount -= amount;
+  }
+
+  /** Fails unless the `signed` payment is the `expected` one, which `subject` describes. */
+  checkPayment(subject: string, signed: Payment, expected: Payment): void {
+    if (signed[0] === expected[0] && signed[1] === expected[1]) return;
+    throw new Rejection(
+      signed[0] === expected[0] ? 'price_mismatch' : 'asset_mismatch',
+      `${subject} is ${this.formatAmount(...expected)}, not ${this.formatAmount(...signed)}`,
+    );
+  }
+
+  /** Formats `amount` in whole units of `asset`, or in its smallest ones if its record is absent. */
+  formatAmount(asset: number, amount: bigint): string {
+    if (asset === COIN) return formatCount(amount, 'coin');
+    const [terms, id] = [
+      this.records.asset.get(asset)?.terms,
+      asset < 0 ? 'the new asset' : `asset ${asset}`,
+    ];
+    if (!terms) return `${formatCount(amount, 'smallest unit')} of ${id}`;
+    return `${formatUnits(amount, terms.decimals)} ${quoteText(terms.name)} (${id})`;
+  }
+
+  #formatFigure(asset: number, amount: bigint): string {
+    return formatUnits(amount, this.records.asset.get(asset)?.terms.decimals ?? 0);
   }
 }
 
@@ -279,20 +321,6 @@ export function setPrice(item: Item, price: bigint | null): void {
 }
 
 type Payment = [asset: number, amount: bigint];
-
-/** Fails unless the `signed` payment is the `expected` one, which `subject` describes. */
-export function checkPayment(subject: string, signed: Payment, expected: Payment): void {
-  if (signed[0] === expected[0] && signed[1] === expected[1]) return;
-  throw new Rejection(
-    signed[0] === expected[0] ? 'price_mismatch' : 'asset_mismatch',
-    `${subject} is ${formatAmount(...expected)}, not ${formatAmount(...signed)}`,
-  );
-}
-
-function formatAmount(asset: number, amount: bigint): string {
-  if (asset === COIN) return formatCount(amount, 'coin');
-  return `${formatCount(amount, 'unit')} of ${asset < 0 ? 'the new asset' : `asset ${asset}`}`;
-}
 
 /** Only an account can have listed an item, or accept an offer for it. */
 function getSeller({ owner }: Item): number {

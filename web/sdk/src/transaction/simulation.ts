@@ -1,7 +1,6 @@
 /**
  * Predicts the failure of a transaction from copies of the records that it names. It misses those
- * that depend on a buyer's earlier tickets, on a table's reservations, on validators or on the limits of
- * a block.
+ * that depend on a buyer's earlier tickets, on validators or on the limits of a block.
  */
 
 import { filterRules, getDrawAsset, isDrawActive, listEscrows } from '../draw.js';
@@ -10,6 +9,7 @@ import type { Hex } from '../schema/codec.js';
 import type { Draw } from '../schema/draw.js';
 import {
   BURNED_ITEM,
+  type Channel,
   type Item,
   MAX_KEY_CHANGE_COUNT,
   MAX_RECOVERY_COUNT,
@@ -24,7 +24,6 @@ import { applyMarketOperation, useGrant } from './market-simulation.js';
 import { listMissingPreconditions } from './preconditions.js';
 import { type Reference, resolveReferences } from './references.js';
 import {
-  checkPayment,
   type FinalBlock,
   type Records,
   Rejection,
@@ -61,6 +60,19 @@ function getNewId(index: number): number {
 /** Returns `id`, or the reference to the step that creates its record. */
 export function describeId(id: number): number | Reference {
   return id < 0 ? { createdBy: -1 - id } : id;
+}
+
+/** Returns why an account with `channels` cannot apply a transaction with a channel's number. */
+export function findChannelRejection(
+  { account, channel, number }: Extract<Precondition, { type: 'channel' }>,
+  channels: readonly Channel[],
+): Rejection | undefined {
+  const { nextNumber = 0 } = channels.find((entry) => entry.channel === channel) ?? {};
+  if (number === nextNumber) return undefined;
+  return new Rejection(
+    number < nextNumber ? 'channel_number_used' : 'channel_number_early',
+    `channel ${channel} of account ${account} has the next number ${nextNumber}, not ${number}`,
+  );
 }
 
 export class Simulation extends SimulatedState {
@@ -106,7 +118,7 @@ export class Simulation extends SimulatedState {
         if (fee > maxFee)
           throw new Rejection('fee_below_price', `maxFee ${maxFee} is below the fee ${fee}`);
         this.#debitFee(meteredFee, 'budget_exceeded');
-        this.#checkRoyalties();
+        if (this.description.steps.length > 1) this.#checkRoyalties();
       }
       this.isComplete = true;
       return undefined;
@@ -168,14 +180,8 @@ export class Simulation extends SimulatedState {
       const message = `the recovery key of account ${account} has been used or set since the transaction was made`;
       throw new Rejection('version_conflict', message);
     }
-    const { channel, number } = precondition;
-    const { nextNumber = 0 } =
-      this.records.channels.get(account)?.find((entry) => entry.channel === channel) ?? {};
-    if (number === nextNumber) return;
-    throw new Rejection(
-      number < nextNumber ? 'channel_number_used' : 'channel_number_early',
-      `channel ${channel} of account ${account} has the next number ${nextNumber}, not ${number}`,
-    );
+    const rejection = findChannelRejection(precondition, this.records.channels.get(account) ?? []);
+    if (rejection) throw rejection;
   }
 
   /** Returns `false` if the effect depends on the validators. A record that it creates gets `newId`. */
@@ -358,7 +364,7 @@ export class Simulation extends SimulatedState {
       );
     }
     const cost = draw.terms.ticketPrice * BigInt(ticketCount);
-    checkPayment(
+    this.checkPayment(
       `the price of ${formatCount(ticketCount, 'ticket')} of draw ${id}`,
       [asset, total ?? cost],
       [getDrawAsset(draw.rules), cost],

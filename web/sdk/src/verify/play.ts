@@ -58,6 +58,26 @@ export function sampleOutcomes(randomness: Hex, table: PrizeTable, play: Pending
   });
 }
 
+/** Returns the series `table` with the ID `id` after its pending plays, which `randomness` decides. */
+export function settlePendingPlays(randomness: Hex, id: number, table: PrizeTable): PrizeTable {
+  const { pendingCount: count, settledCount } = table;
+  const remainingCounts = [...table.remainingCounts];
+  for (const index of sampleOutcomes(randomness, table, {
+    table: id,
+    recipient: 0,
+    firstPosition: 0,
+    count,
+  }))
+    remainingCounts[index] = (remainingCounts[index] ?? 0) - 1;
+  return {
+    ...table,
+    remainingCounts,
+    settledCount: settledCount + count,
+    pendingCount: 0,
+    previousBeacon: null,
+  };
+}
+
 /** Returns a swap-or-not shuffle of the integers below `total`, followed by a rotation. */
 function createPermutation(seed: Hex, total: number): (position: number) => number {
   const sampler = new Sampler(seed);

@@ -3,7 +3,7 @@
 import { execFile } from 'node:child_process';
 import { readFile } from 'node:fs/promises';
 import { promisify } from 'node:util';
-import { afterAll, assert } from 'vitest';
+import { afterAll, assert, vi } from 'vitest';
 import {
   Client,
   type ClientOptions,
@@ -158,4 +158,10 @@ export async function collectElements<T>(
   const elements: T[] = [];
   for await (const element of source) if (elements.push(element) === maxCount) break;
   return elements;
+}
+
+/** Returns a copy of the SDK that shares no memory with the imported one, as after a restart. */
+export function importRestartedSdk() {
+  vi.resetModules();
+  return import('../../src/index.js');
 }
