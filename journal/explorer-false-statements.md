@@ -1,23 +1,22 @@
-# Further false statements of the explorer
+# False statements of the explorer
 
-Two models that tested the explorer in Chromium found these. Those marked "none" have no test that fails without their fix.
+A model used the explorer as a new player, studio and grantor would. Every balance was exact, but these texts and forms were not. Each fix has assertions in a real browser, in the named test file.
 
-| Statement | Fix | Test |
+| Fault | Cause and fix | Test |
 | --- | --- | --- |
-| "The sum is correct" under rows from another, unchecked download | The checked rows replace them. | `market.test.ts` |
-| A purchase read as a sale | It is an "Item purchase", "paid to" the seller. | `market.test.ts` |
-| "Everybody has signed" with a forged signature | `predictFailure` verifies the signatures. | `requests.test.ts` |
-| A cosigner was told the fee of another account | Only the payer sees it. | `requests.test.ts` |
-| "Check the clock" after one old state of a lagging node | The notice needs a majority of nodes at the verified height. | `notices.test.ts`, `text.test.ts` |
-| A search omitted validators | It lists them. | `pages.test.ts` |
-| "No draw is refunded" once such draws had left the state | The lists say that they have only recent ones. | `pages.test.ts` |
-| "The node is behind" when a pause ended, or beside current nodes | The page reads up to three times, and needs that diagnosis twice. | none |
-| "Nothing matches" after a node's `not_found` for a key, or from a lagging node | The first is an incomplete search. The second names its height, and is repeated once. | none |
-| "The sender does not own the item" for the partner's step | It names the failed step. | none |
-| Burned fees were "paid to" the proposer | The text names the reward and the burning. | none |
-| A retired group stayed "Active" | The page names the height of that fact. | none |
-| The feed replayed hundreds of old blocks after a disconnection | A stream that trails by over 12 blocks is replaced. | none |
+| "Nobody can send" a withdrawn swap, which then cost its author a fee without a notice. A completed swap looked withdrawn. | Requests were looked up only after their expiry. They are now looked up every few seconds, their outcome names the payer, and the texts state the fee. | `versions`, `draws` |
+| Another wallet's requests were listed, and one's own could not be withdrawn in a second browser. | Both followed the browser's store. They now follow the signatures. | `versions` |
+| A grant's counterparties were said to limit mints and sales. A useless grant cost 282 coins. | The form states what each permission can do, and refuses one that allows nothing. | `prize-tables` |
+| A new price dropped the listing's asset, expiry and commission. | The form starts from the listing. | `prize-tables` |
+| An expired listing had a Buy button. | No block changes its record, so the page now compares the time. | `prize-tables` |
+| Reserved or exhausted supply was offered to mints and boxes. | The pages read the mintable count. | `prize-tables` |
+| Listings and offers in assets were hidden, and the filter counted smallest units. | Nodes list one asset at a time, so the pages search the 12 newest, and offer 200 by name. | `prize-tables` |
+| `/sign` had two totals, and took consent while items were loading. | The total follows from the net result, which waits for its items. | `requests` |
+| A node without peers was "behind". | It has its own notice. | `notices` |
+| A cancelled recovery left the faucet's account active. Recovery was unreachable without an account. | A form can sign with a wallet that is not active. | `versions`, `market` |
+| Odds were rounded to the nearest value, and froze in a confirmation. | They are rounded down, and follow the record. | `text`, `draws` |
+| The wallet claimed a replaced key. | It reads the account first. | `market` |
+| A checked statement stopped updating. | A changed balance checks it again. | `market` |
+| Parameter names in errors, unlabelled refunds and fees, a warning at each second play, a dead confirmation, gaps in the search, and `/proof` calling a draw's proof damaged | Each has its own text or check. | `prize-tables`, `draws`, `play`, `market` |
 
-A true notice about lagging nodes or the clock now appears one diagnosis later, which is at least a second.
-
-The test of 12 concurrent sends failed twice during this work. The durable outbox was suspected, but the released code failed it in 1 of 6 runs too. Its proxy answered long polls at once, so each send paused by itself and they shared a request only by chance. The proxy now holds a poll, as a node does.
+A withdrawn swap still costs its payer the fee if the other party sends it, because the ledger charges every failure. An open request costs a receipt lookup every 3 s or block, and a statement one request for each row of a bare fee.

@@ -1,11 +1,14 @@
 /** Draws with rules, and a player's tickets and their proof. */
 
+import { execFile } from 'node:child_process';
 import { createHash } from 'node:crypto';
+import { promisify } from 'node:util';
 
 import { type GroupStep, MAX_GROUP_LENGTH, verifyPlayerProof } from '@dervanta/sdk';
 import type { Route } from 'playwright-core';
 import { expect, test } from 'vitest';
 
+import { BINARY_PATH } from '../../sdk/test/support/devnet.js';
 import { setUpBefore } from '../../sdk/test/support/timeliness.js';
 import {
   ACTION_TIMEOUT_MS,
@@ -67,7 +70,7 @@ test.each([DESKTOP, PHONE])(
       'Number of tickets': 1000,
       'Percent of sales': '12.5',
       'Tier 2 prizes': 248,
-      'Tier 2 coins each': 20,
+      'Tier 2 amount each': 20,
       'Tickets per account': 3,
       'Minimum tickets sold': 50,
       'Rules URI': MARKUP_URI,
@@ -128,7 +131,7 @@ test.each([DESKTOP, PHONE])(
 
     await player.clickButton('Dismiss');
     await player.submitForm('Buy tickets', { 'Number of tickets': 2 });
-    await expectText(getConfirmation(player), '1 in 2.28', 'Payment 20 coins', 'Total 55 coins');
+    await expectText(getConfirmation(player), '1 in 2.29', 'Payment 20 coins', 'Total 55 coins');
     await player.checkPage('draw-rules');
     await confirmTransaction(player, 'Buy 2 tickets');
     await player.expectSection('Your tickets', 'Reported', 'Tickets 0 to 1');
@@ -201,6 +204,14 @@ test('a winner and a loser see their results despite omitted leaves, and the pro
   await winner.clickButton('Check the proof');
   await winner.expectSection('Result', 'Verified', `Account ${loser.account} did not win`);
   await winner.checkPage('player-proof');
+  const environment = { DERVANTA_DEVNET: 'devnet.json', XDG_STATE_HOME: site.devnet.directory };
+  const { stdout } = await promisify(execFile)(BINARY_PATH, ['draw', 'export', String(index)], {
+    cwd: site.devnet.directory,
+    env: environment,
+  });
+  await winner.chooseFile('Proof file', stdout);
+  await winner.clickButton('Check the proof');
+  await winner.expectSection('Result', 'Verified', `1 winner of draw ${index}`);
 
   // Every node omits the winning ticket.
   await winner.page.route('**/ticket-proof?*', (route) => truncateLeaves(route, 0));
@@ -287,6 +298,14 @@ test('a purchase passes from the player to the promoter and to a sponsor', async
   await sponsor.clickButton('Sign and send');
   await expectReceipt(sponsor, 'Buy 1 ticket');
   await player.expectContent('The request is complete');
+  await expectText(
+    getActivity(player),
+    `Final Buy 1 ticket`,
+    `The fee was paid by account ${sponsor.account}`,
+  );
+  await player.page.goto('/wallet');
+  await player.expectSection('Balance', 'Verified');
+  expect(await player.getSection('Requests that you signed').count()).toBe(0);
   expect(await client.unverified.getPurchases(index, 0, 2)).toEqual([
     { buyer: player.account, ticketCount: 1 },
   ]);
@@ -340,8 +359,8 @@ test('a prize of 0 coins cannot be created here, and is not shown as a win', asy
   await player.page.goto('/wallet?list=tickets');
   await player.expectSection('Items and activity', 'Lost');
   await player.page.goto('/draws/new');
-  await player.submitForm('Create the draw', { 'Draw name': 'Empty', 'Coins per prize': 0 });
-  await player.expectContent('These prizes would be 0 coins');
+  await player.submitForm('Create the draw', { 'Draw name': 'Empty', 'Amount per prize': 0 });
+  await player.expectContent('These prizes would be empty');
 });
 
 test('a tier without winners and an invalid admission key are refused', async () => {
@@ -350,13 +369,18 @@ test('a tier without winners and an invalid admission key are refused', async ()
   await player.clickButton('Add a tier');
   await player.page.getByText('Limits and rules').click();
   for (const [values, message] of [
-    [{ 'Draw name': 'Typo', 'Tier 2 coins each': 5000 }, 'or set “Tier 2 coins each” to 0'],
-    [{ 'Tier 2 coins each': 0, 'Tier 2 percent': 5 }, 'or set “Tier 2 percent” to 0'],
+    [{ 'Draw name': 'Typo', 'Tier 2 amount each': 5000 }, 'or set “Tier 2 amount each” to 0'],
+    [{ 'Tier 2 amount each': 0, 'Tier 2 percent': 5 }, 'or set “Tier 2 percent” to 0'],
     [{ 'Tier 2 percent': 0, 'Admission key': '00'.repeat(32) }, 'Admission key is not a valid'],
   ] as const) {
     await player.submitForm('Create the draw', values);
     await player.expectContent(message);
   }
+  await player.page.getByLabel('Fixed odds').check();
+  await player.submitForm('Create the draw', { 'Admission key': '', 'Percent of sales': 5 });
+  await player.expectContent('With fixed odds, no prize can have a percentage');
+  for (const label of ['Ticket price', 'Amount per prize'])
+    expect(await player.page.getByLabel(label).getAttribute('inputmode')).toBeNull();
 });
 
 test('the average win before a purchase omits a tier that the sales may not reach', async () => {
@@ -381,6 +405,9 @@ test('the average win before a purchase omits a tier that the sales may not reac
     'Average win 5 coins for 500 paid at sales of 5 tickets, and 452.5 coins if all sell',
   );
   await player.checkPage('draw-lowest-odds');
+  // With six tickets sold in all, the second tier certainly has a winner.
+  await applyOperations(site.devnet, 1, [{ type: 'buy_tickets', draw: index, ticketCount: 1 }]);
+  await expectText(getConfirmation(player), 'Average win 452.5 coins for 500 paid');
 });
 
 test('a loss in a ticket list of several pages does not claim that omitted tickets do not exist', async () => {

@@ -275,7 +275,10 @@ test('a wallet moves to the CLI and to another browser, and a key change disable
   await getConfirmation(player).waitFor();
   await player.page.route(/v1\/(receipts|accounts)/, (route) => route.abort());
   await player.clickButton('Confirm');
-  await visitor.expectContent('This account has another key now');
+  await visitor.expectContent('This account has another key now', 'holds only an earlier key');
+  expect(await visitor.page.getByRole('main').innerText()).not.toMatch(
+    /holds the key|Get more coins/,
+  );
   await visitor.submitForm('Mint', { 'Item name': 'Stolen' });
   await visitor.expectSection('Mint an item', 'Your account has another key now');
   await player.page.goto('/wallet?list=history');
@@ -351,7 +354,7 @@ async function recoverAccount(visitor: Visitor, account: number, file: string) {
 test('a recovery works in another browser and in the one that lost its key, and revokes earlier ones', async () => {
   const [player, successor, client] = await Promise.all([
     createPlayer(site, PHONE),
-    createPlayer(site),
+    Visitor.create(site),
     connectClient(site.devnet),
   ]);
   const { account } = player;
@@ -363,6 +366,9 @@ test('a recovery works in another browser and in the one that lost its key, and 
   });
   await player.expectSection('Recovery key', 'Yours is', 'Current recovery file');
   await player.checkPage('keys');
+  await player.clickButton('Change the key');
+  await expectText(getConfirmation(player), 'A recovery that was signed earlier can still replace');
+  await player.clickButton('Cancel');
   const abandonedWallet = Wallet.generate();
   const delayedRecovery = await client.signOperation(
     deriveSigner(site.devnet, 0),
@@ -433,4 +439,6 @@ test('the checked rows of a statement replace false ones, and name a purchase', 
   await player.clickButton('Check the sum');
   await player.expectSection('Items and activity', 'The sum is correct', '+100,000');
   expect(await player.getSection('Items and activity').innerText()).not.toContain('900,000');
+  await executeForm(player, 'Mint', 'Mint', { 'Item name': 'Ring' });
+  await player.expectSection('Items and activity', /Fee Mint .?Ring/, 'The total of 3 rows');
 });

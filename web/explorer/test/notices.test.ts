@@ -5,7 +5,14 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, test } from 'vitest';
 
 import { changeEvents, type ProxyHandler, startProxy } from '../../sdk/test/support/proxy.js';
-import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import {
+  DESKTOP,
+  expectText,
+  modifyResponse,
+  PHONE,
+  registerSite,
+  Visitor,
+} from './support/browser.js';
 import { connectClient } from './support/ledger.js';
 import { createPlayer, executeForm, getActivity, getAddress } from './support/player.js';
 
@@ -215,13 +222,33 @@ test.each([30_000, -300_000])(
   },
 );
 
-test('a node without peers lags, and then no node answers', async () => {
+test('a node that syncs is named as behind', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  await visitor.page.goto('/address/5');
+  await visitor.expectSection('Balance', 'Verified');
+  await visitor.page.route(/v1\/(state|events|accounts|history)/, (route) => route.abort());
+  await visitor.page.route(/v1\/diagnosis/, (route) =>
+    modifyResponse(route, (text) =>
+      JSON.stringify({ ...(JSON.parse(text) as object), state: 'syncing' }),
+    ),
+  );
+  await visitor.expectSection(NOTICE_TITLE, 'The node is behind');
+  await visitor.checkPage('notice-lagging');
+});
+
+test('a node without peers says so, and then no node answers', async () => {
   signalNodes([1, 2, 3], 'SIGKILL');
   const visitors = await createVisitors('/address/5', [0, 1, 2, 3]);
   for (const visitor of visitors) {
-    await visitor.expectSection(NOTICE_TITLE, 'The node is behind');
+    await visitor.expectSection(
+      NOTICE_TITLE,
+      'The nodes reach no other node',
+      'The chain cannot progress',
+      'the newest that they know',
+    );
     await visitor.expectSection('Balance', 'Verified');
-    await visitor.checkPage('notice-lagging');
+    await visitor.checkPage('notice-disconnected');
   }
   signalNodes([0], 'SIGKILL');
   for (const visitor of visitors) {

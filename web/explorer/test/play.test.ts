@@ -65,7 +65,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
     await seller.getSection('Items and activity').getByRole('link', { name }).click();
     await executeForm(seller, 'List item \\d+ for 900', 'List for sale', { Price: 900 });
     await seller.checkPage('item-owner');
-    await executeForm(seller, 'Cancel the listing', 'Cancel the listing');
+    await executeForm(seller, 'Cancel any listing', 'Cancel the listing');
     await seller.expectSection('Ownership', 'Not for sale');
     await executeForm(seller, 'List item \\d+ for 1,500', 'List for sale', {
       Price: '1,500',
@@ -84,7 +84,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
 
     buyer.allowsFailedRequests = true;
     await buyer.submitForm('Transfer the item', { 'Recipient address': getAddress(site, 999_999) });
-    await buyer.expectSection('Transfer', 'account 999999 does not exist. Nothing was sent.');
+    await buyer.expectSection('Transfer', 'Account 999999 does not exist. Nothing was sent.');
     await executeForm(buyer, 'Transfer item', 'Transfer the item', {
       'Recipient address': getAddress(site, seller.account),
     });
@@ -335,6 +335,8 @@ test('an open confirmation offers no purchase after a price change', async () =>
   await setPrice(60n);
   await expectText(getConfirmation(buyer), /This would fail now Item 21 costs 60 coins.* Cancel$/);
   await buyer.checkPage('confirmation-outdated');
+  await buyer.clickButton('Use the new price');
+  await executeForm(buyer, 'Buy item 21 for 60 coins', 'Buy for 60 coins');
 });
 
 test('a confirmation that loses the last ticket says so, and a sold-out draw has no odds', async () => {

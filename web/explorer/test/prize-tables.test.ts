@@ -1,8 +1,9 @@
 /** Passkeys, assets, prize tables, offers and grants. */
 
-import { Wallet } from '@dervanta/sdk';
+import { buildPlay, type TableOutcome, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
+import { setUpBefore } from '../../sdk/test/support/timeliness.js';
 import {
   DESKTOP,
   expectText,
@@ -130,6 +131,25 @@ test('the browser stores no secret of a passkey, and signs only with it after a 
   await player.expectContent('passkey request was cancelled');
 });
 
+test('a sign-up survives a transient error, and works with a provider that omits the result', async () => {
+  const player = await createPasskeyVisitor(PHONE, true);
+  await player.page.evaluate(() => {
+    const { credentials } = navigator;
+    const createCredential = credentials.create.bind(credentials);
+    credentials.create = () => {
+      credentials.create = async (options) =>
+        Object.assign((await createCredential(options)) as PublicKeyCredential, {
+          getClientExtensionResults: () => ({ prf: {} }),
+        });
+      return Promise.reject(new DOMException('set by the test', 'UnknownError'));
+    };
+  });
+  await player.clickButton('Sign up with a passkey');
+  await player.expectContent('failed with UnknownError');
+  await player.clickButton('Sign up with a passkey');
+  await player.expectSection('Balance', '100,000 coins');
+});
+
 test('without the PRF extension, the page says so and offers a key in the browser', async () => {
   const player = await createPasskeyVisitor(PHONE, false);
   await player.clickButton('Sign up with a passkey');
@@ -155,6 +175,10 @@ test(
       `${amount} “\u2068Gems\u2069” (asset 1 by account ${studio.account})`;
     await studio.submitForm('Mint', { 'Amount to mint': '1.005' });
     await studio.expectContent('at most 2 decimals');
+    await studio.submitForm('Mint', { 'Amount to mint': '1,5' });
+    await studio.expectContent('is ambiguous');
+    await studio.submitForm('Mint', { 'Amount to mint': '1.000' });
+    await studio.expectContent('at most 2 decimals');
     await studio.submitForm('Mint', { 'Amount to mint': '1,200' });
     await studio.expectContent('is ambiguous');
     await executeForm(studio, 'Mint 1,200.50', 'Mint', { 'Amount to mint': '1,200.5' });
@@ -164,6 +188,11 @@ test(
     });
     await studio.expectSection('Your balance', 'Verified', '1,100.43');
     await studio.checkPage('asset');
+    await studio.submitForm('Send', { Amount: 1500 });
+    await studio.expectSection(
+      'Send units',
+      'needs 1500.00 "Gems" (asset 1), and has 1100.43 left',
+    );
 
     await studio.page.goto('/tables/new');
     await studio.submitForm('Create the table', {
@@ -194,21 +223,47 @@ test(
     await studio.page.getByRole('link', { name: 'Crown' }).click();
     await studio.page.getByText('Asset, expiry and commission').click();
     await executeForm(studio, 'List item', 'List for sale', {
-      Price: 20,
+      Price: '9.99',
       'Asset number': 1,
       'Duration in hours': 1,
       'Commission address': getAddress(site, 3),
       'Commission in percent': 2.5,
     });
-    await player.page.goto('/listings?asset=1');
+    await studio.page.reload();
+    await studio.submitForm('Change the price', { Price: 20 });
+    await expectText(
+      getConfirmation(studio),
+      `for ${formatGems('20.00')}, including a commission of 2.5% for account 3, until`,
+    );
+    await confirmTransaction(studio, 'List item \\d+ for 20.00');
+    await player.page.goto('/listings');
+    await player.expectContent('No item is for sale in coins', 'For sale in', 'Crown');
+    await player.checkPage('listings-assets');
+    await player.page.getByRole('link', { name: 'See all' }).click();
+    await player.submitForm('Apply the filter', { 'Maximum price': '19.99' });
+    await player.expectContent('matches the filter');
+    await player.submitForm('Apply the filter', { 'Maximum price': 20 });
     await player.page.getByRole('link', { name: 'Crown' }).click();
     await executeForm(player, 'Buy item \\d+ for 20.00', 'Buy the item');
     await player.expectSection('Trade history', `a commission of ${formatGems('0.50')}`);
 
     await studio.page.getByRole('link', { name: 'Make an offer' }).click();
-    await executeForm(studio, 'Offer to buy item', 'Make the offer', { 'Price of each item': 7 });
-    await executeForm(studio, 'Cancel offer', 'Cancel the offer');
+    await executeForm(studio, 'Offer to buy item', 'Make the offer', {
+      'Price of each item': 7,
+      'Asset number': 1,
+    });
+    await player.page.reload();
+    await player.expectSection('Best offers', `You receive ${formatGems('7.00')}`);
+    await studio.clickButton('Cancel the offer');
+    await expectText(getConfirmation(studio), `The offer returns ${formatGems('7.00')}`);
+    await confirmTransaction(studio, 'Cancel offer');
     await studio.expectSection('Not open', 'Verified');
+    await studio.page.goto('/wallet?list=statement&asset=1');
+    await studio.expectContent('Price held by an offer', 'Price returned by an offer');
+    await studio.page.goto('/search?q=1');
+    await studio.expectContent('Asset 1', 'Prize table 1');
+    await studio.page.goto('/asset/0');
+    await studio.expectContent('Asset 0 is the coin');
 
     await studio.page.goto('/draws/new');
     await studio.page.getByText('Limits and rules').click();
@@ -237,17 +292,166 @@ test('a player grants a key a budget, sees its use, and revokes it', async () =>
     Wallet.generate(),
   ];
   await player.page.getByRole('link', { name: 'Scoped keys' }).click();
-  await player.page.getByLabel('Transfer', { exact: true }).check();
-  await executeForm(player, 'Let the key', 'Create the grant', {
-    'Public key': wallet.publicKey,
-    'Counterparty addresses': getAddress(site, 2),
+  for (const label of ['Transfer', 'Sell', 'Mint'])
+    await player.page.getByLabel(label, { exact: true }).check();
+  await player.page.getByText('Further budgets').click();
+  for (const [values, message] of [
+    [{ 'Public key': wallet.publicKey }, 'allows nothing without a counterparty'],
+    [{ 'Counterparty addresses': getAddress(site, 2) }, '“Mint” needs a budget'],
+    [{ 'Asset number': 1 }, 'An asset number needs'],
+  ] as const) {
+    await player.submitForm('Create the grant', values);
+    await player.expectSection('New grant', message);
+  }
+  await player.submitForm('Create the grant', {
+    'Asset number': '',
+    'Collection number': 0,
+    'Items to mint': 1,
   });
+  await expectText(
+    getConfirmation(player),
+    'anybody can buy them',
+    'outlives the grant',
+    'mint for any account',
+  );
+  await confirmTransaction(player, 'Let the key');
   const signer = wallet.createScopedSigner(player.account, 0);
   const sendCoins = () =>
     client.executeOperation(signer, { type: 'transfer', recipient: 2, amount: 99n });
   expect(await sendCoins()).toMatchObject({ status: 'applied' });
   await player.expectSection('Your grants', 'spend 900 coins');
   await player.checkPage('grants');
-  await executeForm(player, 'Revoke grant 0', 'Revoke grant 0');
+  await player.clickButton('Revoke grant 0');
+  await expectText(getConfirmation(player), 'stays until you cancel it');
+  await confirmTransaction(player, 'Revoke grant 0');
   await player.expectSection('Your grants', 'The account has no grant');
+});
+
+function createTable(kind: 'series' | 'fixed_odds', outcomes: TableOutcome[]) {
+  return createRecord(site.devnet, 0, {
+    type: 'create_table',
+    name: 'Cards',
+    kind,
+    asset: 0,
+    price: 10n,
+    outcomes,
+  });
+}
+
+test('a confirmation protects the top prize, names its ties, and follows the stock', async () => {
+  const outcomes = [10n, 5000n].map((amount): TableOutcome => ({
+    weight: 1,
+    prize: { type: 'amount', asset: 0, amount },
+  }));
+  const [player, client, { index }] = await Promise.all([
+    createPlayer(site),
+    connectClient(site.devnet),
+    createTable('series', outcomes),
+  ]);
+  await player.page.goto(`/table/${index}`);
+  await player.clickButton('Play');
+  await expectText(
+    getConfirmation(player),
+    '5,000 coins 50%',
+    'Top prize: 5,000 coins',
+    'as rare: 10 coins',
+  );
+  const [purchase] = await applyOperations(site.devnet, 1, [
+    buildPlay(index, (await client.getPlayableTable(index)).value, 1),
+  ]);
+  const { results } = await client.waitForPlay(purchase ?? expect.unreachable());
+  await expectText(
+    getConfirmation(player),
+    results[0]?.outcomeIndex === 1
+      ? /5,000 coins 0% .* Somebody has won the top prize.* Cancel$/
+      : /5,000 coins 100% .* Confirm$/,
+  );
+});
+
+test('each play of a series follows the last without a warning or a failure', async () => {
+  const [player, { index }] = await Promise.all([
+    createPlayer(site),
+    createTable('series', [
+      { weight: 9, prize: { type: 'amount', asset: 0, amount: 5n } },
+      { weight: 1, prize: { type: 'nothing' } },
+    ]),
+  ]);
+  const { index: box } = await createTable('series', [{ weight: 9, prize: { type: 'nothing' } }]);
+  player.allowsFailedRequests = true;
+  for (const table of [index, box]) {
+    await player.page.goto(`/table/${table}`);
+    for (const soldCount of [1, 2]) {
+      await executeForm(player, 'Buy 1 play', 'Play');
+      await player.expectSection('Terms', `Plays sold ${soldCount}`);
+    }
+  }
+});
+
+test('the supply that a series has reserved is shown, and offered to no mint or box', async () => {
+  const studio = await createPlayer(site);
+  await executeForm(studio, 'Mint', 'Mint', { 'Item name': 'Cup' });
+  const item =
+    /\d+/.exec(
+      (await studio.page.getByRole('link', { name: 'Cup' }).getAttribute('href')) ?? '',
+    )?.[0] ?? '';
+  await studio.page.goto('/collections/new');
+  await executeForm(studio, 'Create the collection', 'Create the collection', {
+    'Collection name': 'Rare',
+    'Maximum supply': 3,
+  });
+  await studio.page.waitForURL(/collection\/\d/);
+  const collectionUrl = studio.page.url();
+  const values = {
+    'Table name': 'Box',
+    'Collection number 1': collectionUrl.split('/').at(-1) ?? '',
+    'Weight 1': 3,
+  };
+
+  await studio.page.goto('/tables/new');
+  await studio.page.getByLabel('Kind').selectOption('fixed_odds');
+  await studio.submitForm('Create the table', { 'Table name': 'Box', 'Amount 1': 5 });
+  await studio.expectContent('nobody can mint coins');
+  await studio.page.getByLabel('Prize 1').selectOption('edition');
+  await executeForm(studio, 'Create the prize table', 'Create the table', values);
+  await studio.expectSection('Odds', '75%');
+  const boxUrl = studio.page.url();
+
+  await studio.page.goto('/tables/new');
+  await studio.page.getByLabel('Prize 1').selectOption('edition');
+  await studio.page.getByLabel('Prize 2').selectOption('item');
+  await studio.submitForm('Create the table', { ...values, 'Item number 2': item, 'Weight 2': 2 });
+  await studio.expectContent('Prize 2 is an item, which can be won only once');
+  await studio.submitForm('Create the table', { 'Weight 2': 1 });
+  await expectText(getConfirmation(studio), /Total 1 item and 3 new items and \d/);
+  await confirmTransaction(studio, 'Create the prize table');
+  await studio.clickButton('Close the table');
+  await expectText(getConfirmation(studio), 'returns every remaining prize');
+  await studio.page.goto(collectionUrl);
+  await studio.expectSection('Terms', 'Minted 0 of at most 3 Reserved 3');
+  expect(await studio.getSection('Mint items').count()).toBe(0);
+  await studio.page.goto(boxUrl);
+  await studio.expectContent('The table cannot be played');
+  expect(await studio.page.getByRole('main').innerText()).not.toContain('75%');
+});
+
+test('an expired listing offers no purchase and shows no price', async () => {
+  const player = await createPlayer(site);
+  await setUpBefore(12_000, async (endTimeMs) => {
+    await applyOperations(site.devnet, 40, [
+      { type: 'list_item', item: 40, asset: 0, price: 777n, expiryTimeMs: Number(endTimeMs) },
+    ]);
+    await player.page.goto('/item/40');
+    await player.expectContent('Buy for 777 coins');
+  });
+  await player.expectSection('Ownership', 'the listing has expired');
+  expect(await player.getSection('Buy this item').count()).toBe(0);
+  await player.page.goto('/address/40');
+  await player.expectContent('The listing has expired');
+  expect(await player.page.getByRole('main').innerText()).not.toContain('777');
+});
+
+test('a play’s link of another chain shows no result', async () => {
+  const visitor = await Visitor.create(site);
+  await visitor.page.goto(`/play/5/0?chain=${'11'.repeat(32)}`);
+  await visitor.expectContent('The link does not name this chain');
 });

@@ -1,5 +1,7 @@
 /** What `/sign` says about a request that another party has composed. */
 
+import { setTimeout as sleep } from 'node:timers/promises';
+
 import { decodeTransaction, type GroupStep, type Transaction } from '@dervanta/sdk';
 import { assert, expect, test } from 'vitest';
 
@@ -73,6 +75,24 @@ test('a sale shows what remains after the royalty', async () => {
     /You give Bait #0 .* You receive Nothing after a royalty of 50,000 coins/,
   );
   await player.checkPage('sign-sale');
+});
+
+test('a request has one total, and offers no consent before it shows both sides', async () => {
+  const { player, other } = await createParties(30);
+  const sale = { item: 30, price: 500n };
+  const transaction = await signRequest([
+    { signer: other, operation: { type: 'transfer', recipient: player.account, amount: 40n } },
+    { signer: player.account, operation: { type: 'list_item', ...sale } },
+    { signer: other, operation: { type: 'buy_item', ...sale } },
+    { signer: player.account, operation: { type: 'transfer', recipient: 30, amount: 900n } },
+  ]);
+  await player.page.route('**/v1/items/30?*', (route) => sleep(300).then(() => route.continue()));
+  await openRequest(player, transaction);
+  const section = player.getSection('Your signature');
+  await player.page.getByLabel('I have checked').waitFor();
+  const text = (await section.innerText()).replace(/\s+/g, ' ');
+  expect(text).toMatch(/You give 360 coins .*Item 30 by .* Total 360 coins/);
+  expect(text).not.toMatch(/900|Loading/);
 });
 
 test('an item that the request takes back is not shown as received', async () => {

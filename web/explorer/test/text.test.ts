@@ -179,6 +179,15 @@ test('a share keeps each millionth, and an ambiguous one is refused', () => {
     expect(parseShare(text)).toBeUndefined();
 });
 
+test('odds are rounded down', () => {
+  expect([0.499, 2 / 3, 3 / 1000, 1 - 0.9].map(formatProbability)).toEqual([
+    '1 in 2.01',
+    '66.6%',
+    '1 in 334',
+    '1 in 10',
+  ]);
+});
+
 test('only a certain win has a probability of 100%', () => {
   expect([1e-6, 1 / 1234, 0.4, 0.625, 0.99999, 1].map(formatProbability)).toEqual([
     '1 in 1,000,000',

@@ -108,7 +108,7 @@ test.each([
     await page.goto('/wallet');
     await player.expectSection('Requests that you signed', 'Withdraw the offer');
     await player.checkPage('wallet-offer');
-    await executeForm(player, 'Cancel the listing', 'Withdraw the offer');
+    await executeForm(player, 'Cancel any listing or signed swap', 'Withdraw the offer');
   } else {
     await page.goto(`/item/${item}`);
     await executeForm(player, 'Transfer item', 'Transfer the item', {
@@ -117,12 +117,48 @@ test.each([
     await applyOperations(site.devnet, item, [{ type: 'transfer_item', item, recipient: account }]);
   }
   await page.goto(link.href);
-  await player.expectContent('cannot execute', 'nobody can send this offer any more');
+  await player.expectContent(
+    event === 'is withdrawn' ? 'The request is withdrawn' : 'cannot execute',
+    'can move nothing',
+    'you pay its fee of at most',
+  );
   await player.checkPage('sign-withdrawn');
   const offer = decodeTransaction(link.searchParams.get('transaction') ?? '');
   const signed = await deriveSigner(site.devnet, item).signTransaction(client.chainId, offer);
   expect(await client.sendTransaction(signed)).toMatchObject(VERSION_CONFLICT);
+  await expectText(getActivity(player), /Failed Transfer item .* Fee: \d+ coins/);
+  await player.expectContent(`It was paid by account ${account}`);
 });
+
+test('a swap can be withdrawn in another browser, and is not listed for another account', async () => {
+  const [{ visitor, account, walletFile }, otherVisitor] = await Promise.all([
+    createSharedAccount(),
+    Visitor.create(site),
+  ]);
+  await applyOperations(site.devnet, 11, [{ type: 'transfer_item', item: 11, recipient: account }]);
+  await visitor.page.goto('/swap');
+  await visitor.submitForm('Show their items', { 'Other player’s address': getAddress(site, 11) });
+  for (const id of [11, 111])
+    await visitor.page.getByRole('checkbox', { name: `Item ${id} by` }).check();
+  await visitor.clickButton('Create the offer');
+  await visitor.clickButton('Confirm');
+  await visitor.expectContent('Pass it on');
+  const link = visitor.page.url();
+
+  await importWallet(visitor, await (await createWallet(site.devnet)).exportFile());
+  expect(await visitor.getSection('Requests that you signed').count()).toBe(0);
+  await importWallet(otherVisitor, walletFile);
+  await otherVisitor.page.goto(link);
+  await executeForm(otherVisitor, 'Cancel any listing', 'Withdraw the offer');
+  await otherVisitor.expectContent('The request is withdrawn');
+});
+
+async function importWallet(visitor: Visitor, walletFile: string): Promise<void> {
+  await visitor.page.goto('/keys');
+  await visitor.chooseFile('Wallet file', walletFile);
+  await visitor.clickButton('Import the wallet');
+  await visitor.expectSection('Balance', 'Verified');
+}
 
 /** Returns a visitor whose wallet another device also uses, through `applyOperation`. */
 async function createSharedAccount() {
@@ -132,16 +168,15 @@ async function createSharedAccount() {
     connectClient(site.devnet),
   ]);
   const signer = wallet.createSigner();
-  await visitor.page.goto('/keys');
-  await visitor.chooseFile('Wallet file', await wallet.exportFile());
-  await visitor.clickButton('Import the wallet');
+  const walletFile = await wallet.exportFile();
+  await importWallet(visitor, walletFile);
   await visitor.expectContent(`account ${signer.account} (you)`);
   async function applyOperation(operation: Operation, cosigners: Wallet[] = []) {
     const versions = await readVersions(client, [{ signer, operation }]);
     const result = await client.executeOperation(signer, operation, { ...versions, cosigners });
     expect(result.status).toBe('applied');
   }
-  return { visitor, client, account: signer.account, applyOperation };
+  return { visitor, client, account: signer.account, walletFile, applyOperation };
 }
 
 /** Runs `changeRecord` at `moment`, and expects the open confirmation's transaction not to apply. */
@@ -195,7 +230,7 @@ test.each([
 test.each(['before', 'after'])(
   'a recovery fails if its key is set again %s its signing, and the account stays usable',
   async (moment) => {
-    const { visitor, applyOperation } = await createSharedAccount();
+    const { visitor, account, applyOperation } = await createSharedAccount();
     const recoveryWallet = Wallet.generate();
     const operation = { type: 'set_recovery_key', recoveryKey: recoveryWallet.publicKey } as const;
     await applyOperation(operation);
@@ -207,5 +242,8 @@ test.each(['before', 'after'])(
       applyOperation(operation, [recoveryWallet]),
     );
     await applyOperation({ type: 'transfer', recipient: 0, amount: 1n });
+    // The account that the faucet created for the fee has not become the active one.
+    await visitor.page.goto('/wallet');
+    await visitor.expectContent(`holds the key of account ${account} (you)`);
   },
 );

@@ -170,7 +170,7 @@ export type {
   TradeEntry,
   Validator,
 } from './schema/api.js';
-export type { SendOutcome } from './send/entry.js';
+export { convertReceipt, type SendOutcome } from './send/entry.js';
 export type { SendOptions, SendResult } from './send/send.js';
 export type { CallOptions } from './timing.js';
 export {

@@ -112,6 +112,13 @@ test.each([
   ).toBe(expected);
 });
 
+// `minStock` names one outcome, and a protection of several needs a new ledger rule.
+test.fails('known_issue_play_protects_only_one_of_tied_item_prizes', () => {
+  const outcomes = [7, 8].map((id) => ({ weight: 1, prize: { type: 'item', id } }));
+  const table = { terms: { price: 1n, outcomes }, remainingCounts: [1, 1] } as PrizeTable;
+  expect([buildPlay(0, table, 0).minStock].flat()).toHaveLength(outcomes.length);
+});
+
 test('a rare small amount does not displace the top prize', () => {
   const outcomes = [
     { weight: 1, prize: { type: 'amount', asset: COIN, amount: 1n } },

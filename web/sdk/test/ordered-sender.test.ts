@@ -202,10 +202,11 @@ test('counts its receipts although every later read gets 429', async () => {
 test('a repeated numbered payment is refused for its number, although its account is empty now', async () => {
   const { signer } = await createAccount(1000n);
   const options = { channel: { channel: 0, number: 0 } };
-  const operation = { type: 'transfer', recipient: 1, amount: 900n } as const;
+  const operation = { type: 'transfer', recipient: 1, amount: 500n } as const;
   await applyOperation(signer, operation, options);
   const { balance } = (await client.getAccount(signer.account)).value;
-  await applyOperation(signer, { ...operation, amount: balance - 1n });
+  const { fee } = await client.quoteOperation(signer.account, operation);
+  await applyOperation(signer, { ...operation, amount: balance - fee });
   expect(await client.executeOperation(signer, operation, options)).toMatchObject({
     error: { code: 'channel_number_used' },
   });

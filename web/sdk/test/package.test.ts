@@ -137,6 +137,8 @@ test(
     expect(output).toContain('earned 2500.30 gems');
     // Each reward and each prize in coins has a row, and each refunded ticket has two.
     expect(output).toContain('1000 statements with 1700 rows are exact');
+    // A channel of the studio's own account could belong to another season too.
+    expect((await client.getChannels(seller.account)).value).toEqual([]);
     expect(await listRewards()).toEqual(accounts.map((account) => [100n + BigInt(account % 50)]));
   },
 );

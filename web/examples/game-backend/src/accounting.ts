@@ -6,34 +6,37 @@ import type { Game } from './game.js';
 import type { Player } from './players.js';
 
 const REWARD_MEMO = 'Season reward';
-const REWARD_CHANNEL = 0;
+/** Coins for the fees of each reward, including those of attempts that a crash interrupts. */
+const FEE_ALLOWANCE = 50n;
 
 /** A real game computes the reward from the player's rank. */
 function getReward({ account }: Player): bigint {
   return 100n + BigInt(account % 50);
 }
 
-/** A channel applies each number once, so this stores no transaction, only the first number. */
+/**
+ * A channel applies each number once, so this stores no payment. Reading a channel's next number
+ * reserves nothing, so the season pays from an account of its own, whose numbers no other list can take.
+ */
 export async function payRewards(
-  { client, store, studio }: Game,
+  { client, outbox, studio, deriveWallet }: Game,
   players: Player[],
 ): Promise<void> {
   const rewards = players.map((player): OrderedOperation => ({
     operation: { type: 'transfer', recipient: player.account, amount: getReward(player) },
     memo: REWARD_MEMO,
   }));
-  let firstNumber = store.getValue('first-reward-number');
-  if (firstNumber === undefined) {
-    const { value: channels } = await client.getChannels(studio.account);
-    firstNumber = String(
-      channels.find(({ channel }) => channel === REWARD_CHANNEL)?.nextNumber ?? 0,
-    );
-    store.putEntries([['first-reward-number', firstNumber]]);
-  }
+  const amount = players.reduce((sum, player) => sum + getReward(player) + FEE_ALLOWANCE, 0n);
+  const { publicKey } = deriveWallet('reward-payer');
+  const { created } = await outbox.executeJob('reward-payer', () =>
+    client.signOperation(studio, { type: 'create_account', publicKey, amount }),
+  );
+  assert(created.type === 'account');
+  const payer = deriveWallet('reward-payer', created.id).createSigner();
   for (;;) {
-    const payout = await client.sendInOrder(studio, rewards, {
-      channel: REWARD_CHANNEL,
-      firstNumber: Number(firstNumber),
+    const payout = await client.sendInOrder(payer, rewards, {
+      channel: 0,
+      firstNumber: 0,
       onProgress: (count) => console.log(`  Paid ${count} of ${rewards.length}`),
     });
     if (payout.status === 'applied') return;

@@ -11,7 +11,7 @@ export interface Game {
   client: Client;
   outbox: Outbox;
   store: Store;
-  /** The studio's funded account. It pays every fee. */
+  /** The studio's funded account. It pays every fee, or funds the account that does. */
   studio: Signer;
   /** Returns the wallet with `name`, which has the same key after a restart. */
   deriveWallet: (name: string, account?: number) => Wallet;

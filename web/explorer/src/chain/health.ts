@@ -17,6 +17,8 @@ export type Health =
   | { type: 'delayed' }
   | { type: 'paused'; reason: PauseReason | null }
   | { type: 'lagging' }
+  /** The nodes reach no peer, so they cannot tell a paused chain from their own isolation. */
+  | { type: 'disconnected' }
   /** The nodes answer, and an answer since the last verified state has failed verification. */
   | { type: 'false_answer' }
   | { type: 'unreachable' };
@@ -41,7 +43,9 @@ export async function fetchDiagnoses(client: Client, endpoints: string[]): Promi
 export function explainStall(allReports: Report[], verifiedHeight: number): Health {
   if (allReports.length === 0) return { type: 'unreachable' };
   const reports = allReports.filter(({ height }) => height >= verifiedHeight);
-  if (findMajority(reports.map(({ state }) => state)) !== 'paused') return { type: 'lagging' };
+  const state = findMajority(reports.map(({ state }) => state));
+  if (state === 'disconnected') return { type: state };
+  if (state !== 'paused') return { type: 'lagging' };
   return { type: 'paused', reason: findMajority(reports.map(({ reason }) => reason)) ?? null };
 }
 

@@ -70,21 +70,38 @@ function createMatch(kind: IndexKind, index: number): Match {
   return { href: `/${kind}/${index}`, label: `${LABEL_BY_KIND[kind]} ${formatNumber(index)}` };
 }
 
+function checkExistence(read: Promise<unknown>): Promise<boolean> {
+  return read.then(
+    () => true,
+    (error: unknown) => {
+      if (classifyFailure(error) !== 'absent') throw error;
+      return false;
+    },
+  );
+}
+
 async function findIndexMatches(client: Client, index: number, signal: AbortSignal) {
   const cursor = String(Math.min(index, MAX_RECORD_INDEX));
-  const [{ height, value: state }, groups, hasValidator] = await Promise.all([
-    client.getState({ signal }),
-    client.unverified.listGroups({ limit: 1, signal }).getPage(cursor),
-    client.unverified
-      .listValidators({ limit: 1, signal })
-      .getPage(cursor)
-      .then(({ entries }) => entries[0]?.validator === index),
-  ]);
+  const [{ height, value: state }, groups, hasValidator, hasAsset, hasTable, hasOffer] =
+    await Promise.all([
+      client.getState({ signal }),
+      client.unverified.listGroups({ limit: 1, signal }).getPage(cursor),
+      client.unverified
+        .listValidators({ limit: 1, signal })
+        .getPage(cursor)
+        .then(({ entries }) => entries[0]?.validator === index),
+      index > 0 && index <= MAX_RECORD_INDEX && checkExistence(client.getAsset(index, { signal })),
+      checkExistence(client.getPrizeTable(index, { signal })),
+      checkExistence(client.getOffer(index, { signal })),
+    ]);
   const { accountCount, itemCount, drawCount, collections } = state.summary.ledger;
   const candidates: [IndexKind, boolean][] = [
     ['draw', index < drawCount],
     ['item', index < itemCount],
     ['collection', index < collections.leafCount],
+    ['asset', hasAsset],
+    ['table', hasTable],
+    ['offer', hasOffer],
     ['address', index < accountCount],
     ['block', index <= height],
     ['beacon', index >= 1 && index <= height],

@@ -58,6 +58,14 @@ function HealthNotice() {
           )}
         </Notice>
       )}
+      {health.type === 'disconnected' && (
+        <Notice tone="warning" title="The nodes reach no other node">
+          <p>
+            The chain cannot progress unless it runs without them, so transactions and draws wait.
+            The data is the newest that they know. <StateAge />
+          </p>
+        </Notice>
+      )}
       {health.type === 'lagging' && (
         <Notice tone="warning" title="The node is behind">
           <p>

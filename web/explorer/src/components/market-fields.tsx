@@ -1,8 +1,17 @@
 /** The fields for an asset, an amount of it, an expiry and a commission, with their readers. */
 
-import { type Client, COIN, type Commission, type Hex, parseUnits } from '@dervanta/sdk';
+import {
+  type Client,
+  COIN,
+  type Commission,
+  formatAddress,
+  formatUnits,
+  type Hex,
+  parseUnits,
+} from '@dervanta/sdk';
 
 import { getAsset } from '../chain/assets.js';
+import { useExplorer } from '../context.js';
 import { formatCount } from '../text/format.js';
 import { parseInteger } from '../text/parse.js';
 import { Field } from './form.js';
@@ -68,14 +77,21 @@ export async function readExpiry(values: FormData, client: Client): Promise<numb
   );
 }
 
-export function CommissionFields() {
+export function CommissionFields({ commission }: { commission?: Commission | null }) {
+  const { chainId } = useExplorer().client;
   return (
     <>
       <Field
         label="Commission address"
         hint="Optional: a marketplace that gets a share of the price."
+        defaultValue={commission ? formatAddress(chainId, commission.recipient) : ''}
       />
-      <Field label="Commission in percent" />
+      <Field
+        label="Commission in percent"
+        defaultValue={
+          commission ? formatUnits(BigInt(commission.sharePpm), 4).replace(/\.?0+$/, '') : ''
+        }
+      />
     </>
   );
 }

@@ -1,17 +1,16 @@
 import {
   type BlockEntry,
   describeBody,
-  type Failure,
   type Outcome,
   type StepOperation,
   type TransactionBody,
 } from '@dervanta/sdk';
 
+import { describeFailure } from '../text/failures.js';
 import {
   abbreviateHex,
   formatCoins,
   formatCount,
-  formatIdentifier,
   formatNumber,
   formatTickets,
 } from '../text/format.js';
@@ -19,57 +18,6 @@ import { describeListing } from '../text/market.js';
 import { MarketOperationSummary } from './market-operation.js';
 import { Badge } from './status.js';
 import { IndexLink, Name, RecordLink, SignerLabel } from './values.js';
-
-/** The failures of a player's operations. The others concern validators, and appear by name. */
-const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
-  insufficient_fee: 'The balance does not cover the fee',
-  insufficient_balance: 'The balance is too low',
-  unknown_account: 'The account does not exist',
-  unknown_item: 'The item does not exist',
-  unknown_draw: 'The draw does not exist',
-  not_item_owner: 'The account that offers the item does not own it',
-  item_not_listed: 'The item is not for sale',
-  price_mismatch: 'The asking price has changed',
-  draw_not_open: 'The draw is not open',
-  sold_out: 'Too few tickets or plays remain',
-  close_time_passed: 'The closing time has passed',
-  not_draw_creator: 'The sender did not create the draw',
-  draw_has_tickets: 'The draw has already sold a ticket',
-  weak_public_key: 'The key is invalid, or the account replaced it within the last day',
-  fee_below_price: 'The price of the block exceeded the maximum fee',
-  stale_listing: 'A newer listing or cancellation of the item is already final',
-  state_full: 'The ledger has no space for a new record',
-  block_limit_exceeded: 'The block had reached its limit of such operations',
-  recovery_key_required: 'The account’s recovery key has not signed since its last use',
-  unknown_collection: 'The collection does not exist',
-  not_collection_issuer: 'The sender is not the issuer of the collection',
-  supply_cap_exceeded: 'The collection or asset would exceed its maximum supply',
-  royalty_bypassed: 'An item with a royalty can be exchanged for coins only in a sale',
-  admission_key_required: 'The promoter has not approved the purchase',
-  account_limit_exceeded: 'The account would exceed the draw’s ticket limit',
-  version_conflict: 'The record changed after this was signed',
-  precondition_required: 'The transaction does not state the version of a record that it changes',
-  channel_number_used: 'The channel has already applied this number',
-  channel_number_early: 'The channel has not applied all lower numbers yet',
-  key_change_limit_exceeded: 'The account has reached its daily limit of key changes',
-  sales_suspended: 'The chain’s time is past the draw’s close, but is not confirmed yet',
-  unknown_asset: 'The asset does not exist',
-  not_asset_issuer: 'The sender is not the issuer of the asset',
-  asset_mismatch: 'The price is in another asset',
-  unknown_table: 'The prize table does not exist',
-  table_not_open: 'The prize table is no longer open',
-  not_table_creator: 'The sender did not create the prize table',
-  stock_below_minimum: 'Fewer prizes remain than the player required',
-  expiry_time_passed: 'The listing or offer has expired',
-  commission_too_high: 'The royalty and the commission exceed the price',
-  unknown_offer: 'The offer does not exist, or is filled or refunded',
-  not_bidder: 'The sender did not create the offer',
-  item_not_covered: 'The offer does not buy this item',
-  unknown_grant: 'The sender has no such grant',
-  grant_limit_exceeded: 'The account has the maximum number of grants',
-  not_permitted: 'The grant does not permit this operation',
-  budget_exceeded: 'The operation exceeds a budget of the grant',
-};
 
 /** Describes every step of `body`. One step of a trade alone would read like a gift. */
 export function BodySummary({ body }: { body: TransactionBody }) {
@@ -127,7 +75,7 @@ export function OperationSummary({ operation }: { operation: StepOperation }) {
     case 'cancel_listing':
       return (
         <>
-          Cancel the listing of <RecordLink kind="item" index={operation.item} />
+          Cancel any listing or signed swap of <RecordLink kind="item" index={operation.item} />
         </>
       );
     case 'burn_item':
@@ -241,12 +189,7 @@ export function OutcomeDetail({
   operation?: StepOperation;
 }) {
   if (outcome.type === 'failed') {
-    return (
-      <>
-        {REASON_BY_FAILURE[outcome.failure] ?? formatIdentifier(outcome.failure)}. Only the fee was
-        charged.
-      </>
-    );
+    return <>{describeFailure(outcome.failure)}. Only the fee was charged.</>;
   }
   const { created } = outcome;
   switch (created.type) {

@@ -4,9 +4,11 @@ import {
   type DrawStatus,
   getDrawAsset,
   type Item,
+  type Listing,
   type WithId,
 } from '@dervanta/sdk';
 
+import { useIsExpired } from '../chain/use-expiry.js';
 import { formatCoins, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
 import { summarizePrizes } from '../text/prizes.js';
@@ -27,6 +29,11 @@ export function DrawStatusBadge({ status }: { status: DrawStatus }) {
   return <Badge tone={TONE_BY_STATUS[status.type]}>{formatIdentifier(status.type)}</Badge>;
 }
 
+function ListingPrice({ asset, price, expiryTimeMs }: Listing) {
+  if (useIsExpired(expiryTimeMs)) return <span class="muted small">The listing has expired</span>;
+  return <strong class="price">{formatAmount(asset, price)}</strong>;
+}
+
 export function renderItemTile(item: WithId<Item>) {
   return (
     <li key={item.id}>
@@ -34,9 +41,7 @@ export function renderItemTile(item: WithId<Item>) {
         <div class="stack narrow">
           <ItemIdentity item={item} />
           {item.price !== null && <strong class="price">{formatCoins(item.price)}</strong>}
-          {item.listing && (
-            <strong class="price">{formatAmount(item.listing.asset, item.listing.price)}</strong>
-          )}
+          {item.listing && <ListingPrice {...item.listing} />}
         </div>
       </a>
     </li>

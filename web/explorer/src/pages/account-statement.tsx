@@ -1,10 +1,18 @@
-import { type BalanceCause, COIN, type Statement, type StatementRow } from '@dervanta/sdk';
-import { useState } from 'preact/hooks';
+import {
+  type BalanceCause,
+  COIN,
+  type Hex,
+  type Statement,
+  type StatementRow,
+} from '@dervanta/sdk';
+import { useEffect, useState } from 'preact/hooks';
 
 import { findAsset } from '../chain/assets.js';
 import { readLongestHistory } from '../chain/history.js';
+import { useQuery } from '../chain/use-query.js';
 import { Form } from '../components/form.js';
 import { LocalPages } from '../components/local-pages.js';
+import { BodySummary } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
 import { Notice } from '../components/status.js';
 import { IndexLink, Name } from '../components/values.js';
@@ -38,6 +46,14 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
   other: 'Other',
 };
 
+/** The labels of the same causes in a row that the account receives. */
+const REFUND_LABEL_BY_CAUSE: Partial<Record<BalanceCause, string>> = {
+  draw_escrow: 'Prizes returned by a draw',
+  draw_deposit: 'Draw deposit returned',
+  offer_escrow: 'Price returned by an offer',
+  table_escrow: 'Prizes returned by a table',
+};
+
 /**
  * Every change of the balance of `account` in `asset`, oldest first. Reconciling reads all pages, so it is on
  * request. Its rows then replace the unchecked ones, which may have come from another node.
@@ -45,16 +61,26 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
 export function AccountStatement({ account, asset }: { account: number; asset: number }) {
   const { client } = useExplorer();
   const [statement, setStatement] = useState<Statement>();
+  const readStatement = () =>
+    readLongestHistory(async (fromHeight) =>
+      asset === COIN
+        ? (await client.getStatements([account], { fromHeight }))[0]
+        : client.getAssetStatement(account, asset, { fromHeight }),
+    );
   async function reconcileStatement() {
     setStatement(undefined);
-    setStatement(
-      await readLongestHistory(async (fromHeight) =>
-        asset === COIN
-          ? (await client.getStatements([account], { fromHeight }))[0]
-          : client.getAssetStatement(account, asset, { fromHeight }),
-      ),
-    );
+    setStatement(await readStatement());
   }
+  const balanceQuery = useQuery(
+    async (signal) => statement && (await client.getAssetBalance(account, asset, { signal })).value,
+    [statement],
+    'live',
+  );
+  const isOutdated =
+    balanceQuery.status === 'ready' && balanceQuery.value !== statement?.closingBalance;
+  useEffect(() => {
+    if (isOutdated) void readStatement().then(setStatement, () => setStatement(undefined));
+  }, [isOutdated]);
   return (
     <>
       {asset !== COIN && (
@@ -100,15 +126,28 @@ export function AccountStatement({ account, asset }: { account: number; asset: n
   );
 }
 
+/** What a fee has paid for. It is empty while no node supplies the transaction. */
+function FeePurpose({ id }: { id: Hex }) {
+  const { client } = useExplorer();
+  const query = useQuery((signal) => client.getTransactionBody(id, { signal }), [id]);
+  if (query.status !== 'ready') return null;
+  return (
+    <div class="small">
+      <BodySummary body={query.value} />
+    </div>
+  );
+}
+
 function RowContent({ row }: { row: StatementRow }) {
   const { amount, fee, counterparty, item, draw, transactionId, memo } = row;
   const decimals = row.asset === COIN ? 0 : (findAsset(row.asset)?.terms.decimals ?? 0);
+  const refundLabel = amount + fee > 0n ? REFUND_LABEL_BY_CAUSE[row.cause] : undefined;
   const isPurchase = row.cause === 'item_sale' && amount + fee < 0n;
   return (
     <>
       <div>
         <p>
-          {isPurchase ? 'Item purchase' : LABEL_BY_CAUSE[row.cause]}
+          {isPurchase ? 'Item purchase' : (refundLabel ?? LABEL_BY_CAUSE[row.cause])}
           {item !== null && (
             <>
               , <IndexLink kind="item" index={item} />
@@ -126,6 +165,7 @@ function RowContent({ row }: { row: StatementRow }) {
             </>
           )}
         </p>
+        {row.cause === 'fee' && transactionId !== null && <FeePurpose id={transactionId} />}
         {memo !== null && (
           <p class="small">
             Memo:{' '}

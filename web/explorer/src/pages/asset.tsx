@@ -1,4 +1,4 @@
-import { MAX_DECIMALS } from '@dervanta/sdk';
+import { COIN, MAX_DECIMALS } from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { Field } from '../components/form.js';
@@ -59,6 +59,20 @@ export function AssetsPage() {
 }
 
 export function AssetPage({ index }: { index: number }) {
+  if (index !== COIN) return <IssuedAssetPage index={index} />;
+  return (
+    <Page
+      title="Coins"
+      subtitle="Asset 0 is the coin. It has no issuer and no decimals, and it pays every fee."
+    >
+      <p>
+        <a href="/listings">Items for sale in coins</a>
+      </p>
+    </Page>
+  );
+}
+
+function IssuedAssetPage({ index }: { index: number }) {
   const { client, player } = useExplorer();
   const query = useQuery((signal) => client.getAsset(index, { signal }), [index], 'live');
   const [account, title] = [player?.account.value, `Asset ${formatNumber(index)}`];

@@ -1,4 +1,4 @@
-import { type Collection, hashDocument, MAX_MINT_COUNT, type Operation } from '@dervanta/sdk';
+import { hashDocument, MAX_MINT_COUNT, type Operation } from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { DocumentSection } from '../components/document.js';
@@ -61,7 +61,17 @@ export function CollectionsPage() {
 
 export function CollectionPage({ index }: { index: number }) {
   const { client, collections, player } = useExplorer();
-  const query = useQuery((signal) => client.getCollection(index, { signal }), [index], 'live');
+  const query = useQuery(
+    async (signal) => {
+      const [collection, mintable] = await Promise.all([
+        client.getCollection(index, { signal }),
+        client.getMintableCount(index, { signal }),
+      ]);
+      return { ...collection, mintableCount: mintable.value };
+    },
+    [index],
+    'live',
+  );
   const account = player?.account.value;
   const header = query.status === 'ready' && {
     heading: <Name name={query.value.value.terms.name} />,
@@ -71,7 +81,7 @@ export function CollectionPage({ index }: { index: number }) {
   return (
     <Page title={`Collection ${formatNumber(index)}`} {...header}>
       <QueryView query={query}>
-        {({ height, value: collection, value: { issuer, terms, mintedCount } }) => (
+        {({ height, mintableCount, value: { issuer, terms, mintedCount } }) => (
           <>
             <div class="columns equal">
               <Section title="Terms" trust="verified">
@@ -85,6 +95,12 @@ export function CollectionPage({ index }: { index: number }) {
                   <Fact label="Minted">
                     {formatNumber(mintedCount)} of at most {formatNumber(terms.supplyCap)}
                   </Fact>
+                  {mintedCount + mintableCount < terms.supplyCap && (
+                    <Fact label="Reserved">
+                      {formatNumber(terms.supplyCap - mintedCount - mintableCount)} as prizes of
+                      tables
+                    </Fact>
+                  )}
                   <Fact label="Royalty">{formatShare(terms.royaltyPpm)} of each sale</Fact>
                   <StateHeightFact height={height} />
                 </dl>
@@ -96,8 +112,8 @@ export function CollectionPage({ index }: { index: number }) {
                 )}
               </Section>
               <div class="stack wide">
-                {issuer === account && mintedCount < terms.supplyCap && (
-                  <MintForm index={index} collection={collection} />
+                {issuer === account && mintableCount > 0 && (
+                  <MintForm index={index} issuer={issuer} mintableCount={mintableCount} />
                 )}
                 <BestOffers target={{ type: 'collection', id: index }} />
                 {terms.metadata.uri !== '' && (
@@ -128,13 +144,15 @@ export function CollectionPage({ index }: { index: number }) {
 
 function MintForm({
   index,
-  collection: { issuer, terms, mintedCount },
+  issuer,
+  mintableCount,
 }: {
   index: number;
-  collection: Collection;
+  issuer: number;
+  mintableCount: number;
 }) {
   const { chainId } = useExplorer().client;
-  const maxCount = Math.min(terms.supplyCap - mintedCount, MAX_MINT_COUNT);
+  const maxCount = Math.min(mintableCount, MAX_MINT_COUNT);
   return (
     <Section title="Mint items">
       <ActionForm

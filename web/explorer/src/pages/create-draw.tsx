@@ -101,15 +101,15 @@ export function CreateDrawPage() {
           <RequestForm submitLabel="Create the draw" createRequest={createRequest}>
             <Field label="Draw name" />
             <div class="field-row">
-              <Field label="Ticket price" defaultValue="10" isNumeric />
+              <Field label="Ticket price" defaultValue="10" />
               <Field label="Number of tickets" defaultValue="10" isNumeric />
               <Field label="Duration in minutes" defaultValue="5" isNumeric />
             </div>
             <Checkbox label={FIXED_DATE_LABEL} />
             <h3>Prizes</h3>
             <p class="muted small">
-              The winners of a tier each get its coins from you, and split its share of the ticket
-              sales.
+              The winners of a tier each get its amount from you, and split its share of the ticket
+              sales. Amounts are in coins, unless you name an asset below.
             </p>
             {Array.from({ length: tierCount }, (_, tierIndex) => (
               <TierFields key={tierIndex} tierIndex={tierIndex} />
@@ -199,9 +199,9 @@ function DrawDetails({
 
 function getTierLabels(tierIndex: number) {
   if (tierIndex === 0)
-    return { count: 'Coin prizes', amount: 'Coins per prize', share: 'Percent of sales' };
+    return { count: 'Number of prizes', amount: 'Amount per prize', share: 'Percent of sales' };
   const tier = `Tier ${tierIndex + 1}`;
-  return { count: `${tier} prizes`, amount: `${tier} coins each`, share: `${tier} percent` };
+  return { count: `${tier} prizes`, amount: `${tier} amount each`, share: `${tier} percent` };
 }
 
 function TierFields({ tierIndex }: { tierIndex: number }) {
@@ -209,7 +209,7 @@ function TierFields({ tierIndex }: { tierIndex: number }) {
   return (
     <div class="field-row tier">
       <Field label={labels.count} defaultValue={tierIndex === 0 ? '1' : '0'} isNumeric />
-      <Field label={labels.amount} defaultValue={tierIndex === 0 ? '100' : '0'} isNumeric />
+      <Field label={labels.amount} defaultValue={tierIndex === 0 ? '100' : '0'} />
       <Field label={labels.share} defaultValue="0" />
     </div>
   );
@@ -224,7 +224,7 @@ async function readDraw(values: FormData, tierCount: number): Promise<NewDraw> {
     countPrizes(prizes, tiers),
     Math.min(ticketCap, MAX_WINNER_COUNT),
   ];
-  if (prizeCount === 0) throw new Error('A draw needs a coin prize or an item prize.');
+  if (prizeCount === 0) throw new Error('A draw needs an amount or an item as a prize.');
   if (prizeCount > maxPrizeCount) {
     throw new Error(
       `The draw has ${formatCount(prizeCount, 'prize')}; with ${formatCount(ticketCap, 'ticket')} the maximum is ${formatNumber(maxPrizeCount)}.`,
@@ -254,7 +254,7 @@ async function readPrizes(values: FormData, tierCount: number) {
       );
     if (isEmpty)
       throw new Error(
-        `These prizes would be 0 coins. Raise “${labels.amount}”, or set “${labels.count}” to 0.`,
+        `These prizes would be empty. Raise “${labels.amount}”, or set “${labels.count}” to 0.`,
       );
     totalPpm += revenueSharePpm;
     // A listed prize has a lower fee than a tier, and is drawn before all tiers.
@@ -262,6 +262,8 @@ async function readPrizes(values: FormData, tierCount: number) {
       prizes.push(asset === COIN ? { type: 'coins', amount } : { type: 'asset', asset, amount });
     else tiers.push({ type: 'prize_tier', winnerCount, amount, revenueSharePpm });
   }
+  if (totalPpm > 0 && hasValue(values, FIXED_ODDS_LABEL))
+    throw new Error('With fixed odds, no prize can have a percentage of the sales.');
   if (totalPpm > MAX_SHARE_PPM)
     throw new Error(`The tiers share ${formatShare(totalPpm)} of the sales; the maximum is 100%.`);
   return { prizes, tiers };

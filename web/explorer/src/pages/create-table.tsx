@@ -1,4 +1,4 @@
-import { MAX_OUTCOME_COUNT, type TableOutcome, type TableTerms } from '@dervanta/sdk';
+import { COIN, MAX_OUTCOME_COUNT, type TableOutcome, type TableTerms } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
 import { Field, SelectField } from '../components/form.js';
@@ -40,6 +40,7 @@ export function CreateTablePage() {
       price: await readUnits(values, 'Price of a play', asset),
       outcomes: await Promise.all(numbers.map((number) => readOutcome(values, number))),
     };
+    checkOutcomes(terms);
     return {
       createSteps: () => [{ signer, operation: { type: 'create_table', ...terms } }],
       details: (
@@ -70,7 +71,8 @@ export function CreateTablePage() {
             <h3>Outcomes</h3>
             <p class="muted small">
               In a series, a weight is the number of plays with that outcome. With fixed odds, you
-              must be the issuer of every prize. An amount without an asset number is in coins.
+              must be the issuer of every prize. In a series, an amount without an asset number is
+              in coins.
             </p>
             {numbers.map((number) => (
               <OutcomeFields key={number} number={number} />
@@ -87,6 +89,20 @@ export function CreateTablePage() {
       </div>
     </Page>
   );
+}
+
+function checkOutcomes({ kind, outcomes }: TableTerms): void {
+  for (const [index, { weight, prize }] of outcomes.entries()) {
+    const number = index + 1;
+    if (prize.type === 'item' && (kind !== 'series' || weight !== 1))
+      throw new Error(
+        `Prize ${number} is an item, which can be won only once. It needs a series, and a weight of 1.`,
+      );
+    if (prize.type === 'amount' && prize.asset === COIN && kind === 'fixed_odds')
+      throw new Error(
+        `Fixed odds mint each prize, and nobody can mint coins. Fill in “Asset number ${number}”, or choose a series.`,
+      );
+  }
 }
 
 function OutcomeFields({ number }: { number: number }) {

@@ -6,9 +6,10 @@ import {
   getDrawAsset,
   isDrawActive,
 } from '@dervanta/sdk';
-import { computed } from '@preact/signals';
+import { computed, type ReadonlySignal } from '@preact/signals';
 import { useMemo } from 'preact/hooks';
 
+import { useLatest } from '../chain/use-latest.js';
 import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress, readCount } from '../components/form-values.js';
 import { Notice } from '../components/status.js';
@@ -83,9 +84,21 @@ export function DrawActions({ index, draw }: { index: number; draw: Draw }) {
   );
 }
 
+function LatestOdds({
+  draw: { value: draw },
+  ticketCount,
+}: {
+  draw: ReadonlySignal<Draw>;
+  ticketCount: number;
+}) {
+  const isAvailable = draw.ticketCount + ticketCount <= draw.terms.ticketCap;
+  return isAvailable ? <DrawOdds draw={draw} ticketCount={ticketCount} /> : null;
+}
+
 function PurchaseForm({ index, draw }: { index: number; draw: Draw }) {
   const { client } = useExplorer();
   const { terms, rules } = draw;
+  const latestDraw = useLatest(draw);
   const remainingCount = terms.ticketCap - draw.ticketCount;
   const cosigners = filterRules(rules, 'admission_key').map(({ publicKey }) => publicKey);
 
@@ -125,7 +138,7 @@ function PurchaseForm({ index, draw }: { index: number; draw: Draw }) {
         },
       ],
       options: isProposal ? { sponsor, cosigners, validForMs: PROPOSAL_VALIDITY_MS } : {},
-      details: <DrawOdds draw={draw} ticketCount={ticketCount} />,
+      details: <LatestOdds draw={latestDraw} ticketCount={ticketCount} />,
     };
   }
 

@@ -4,6 +4,7 @@ import {
   COIN,
   type GrantTerms,
   isWeakKey,
+  type Permission,
   PERMISSIONS,
 } from '@dervanta/sdk';
 
@@ -25,6 +26,19 @@ import {
   RequestForm,
   type TransactionRequest,
 } from '../wallet/action-form.js';
+
+/** What a key with each permission can do, whoever its counterparties are. */
+const WARNING_BY_PERMISSION: Partial<Record<Permission, string>> = {
+  sell: 'It can list your items at any price, and anybody can buy them. Such a listing outlives the grant.',
+  buy: 'It can buy a counterparty’s items from any seller, at any price.',
+  mint: 'It can mint for any account.',
+};
+const REVOCATION_DETAILS = (
+  <p class="small">
+    A listing that a key has made stays until you cancel it, and anybody can buy the item. Check the
+    prices in <a href="/wallet">your wallet</a>.
+  </p>
+);
 
 export function GrantsPage() {
   const account = useExplorer().player?.account.value;
@@ -54,26 +68,54 @@ function GrantList({ account }: { account: number }) {
             <div class="stack narrow">
               <HexValue hex={terms.publicKey} label="scoped key" />
               <p class="small">{describeGrant(terms)}</p>
+              <PermissionWarnings {...terms} />
               <ActionForm
                 submitLabel={`Revoke grant ${formatNumber(id)}`}
                 isPrimary={false}
+                details={terms.permissions.includes('sell') && REVOCATION_DETAILS}
                 createOperation={() => ({ type: 'revoke_grant', grant: id })}
               />
             </div>
           </li>
         )}
         layout="entries"
-        emptyText="The account has no grant."
+        emptyText="The account has no grant. Any listing that a key has made stays until you cancel it."
       />
       <ActionForm
         submitLabel="Revoke all grants"
         isPrimary={false}
+        details={REVOCATION_DETAILS}
         createOperation={() => ({ type: 'revoke_all_grants' })}
       >
         <p class="muted small">This also ends any grant that is pending, or that the list omits.</p>
       </ActionForm>
     </Section>
   );
+}
+
+function PermissionWarnings({ permissions }: GrantTerms) {
+  const warnings = permissions.flatMap((permission) => WARNING_BY_PERMISSION[permission] ?? []);
+  return warnings.length > 0 ? <p class="small">{warnings.join(' ')}</p> : null;
+}
+
+/** Fails if one of the permissions would allow nothing. */
+function checkUsability({ permissions, counterparties, budgets }: GrantTerms): void {
+  const kinds = budgets.filter(({ amount }) => amount > 0n).map(({ kind }) => kind);
+  const hasBudget = (...types: BudgetKind['type'][]) =>
+    kinds.some(({ type }) => types.includes(type));
+  const canBurnUnits = kinds.some((kind) => kind.type === 'spending' && kind.asset !== COIN);
+  for (const permission of permissions) {
+    const name = `“${formatIdentifier(permission)}”`;
+    if (permission === 'mint') {
+      if (!hasBudget('minting', 'editions'))
+        throw new Error(`${name} needs a budget of units or items to mint.`);
+    } else if (permission !== 'burn' || !canBurnUnits) {
+      if (counterparties.length === 0)
+        throw new Error(`${name} allows nothing without a counterparty address.`);
+      if ((permission === 'transfer_item' || permission === 'burn') && !hasBudget('items'))
+        throw new Error(`${name} needs a budget of items to give up.`);
+    }
+  }
 }
 
 function GrantForm() {
@@ -91,12 +133,14 @@ function GrantForm() {
       budgets: await readBudgets(values),
       expiryTimeMs: await readExpiry(values, client),
     };
+    checkUsability(terms);
     const { version } = (await client.getGrantStatus(signer)).value;
     return {
       createSteps: () => [{ signer, operation: { type: 'create_grant', ...terms, version } }],
       details: (
         <Notice tone="warning" title="Whoever has this key can take all of these budgets">
           <HexValue hex={publicKey} label="scoped key" />
+          <PermissionWarnings {...terms} />
         </Notice>
       ),
     };
@@ -115,7 +159,7 @@ function GrantForm() {
         </fieldset>
         <Field
           label="Counterparty addresses"
-          hint="The only creators, issuers and recipients with whom the key can deal."
+          hint="The only creators of draws and tables, issuers of items and recipients of transfers that the key can use. They limit no buyer, seller or mint."
         />
         <div class="field-row">
           <Field label="Coins, with fees" defaultValue="1,000" isNumeric />
@@ -140,6 +184,14 @@ function GrantForm() {
 
 /** Returns the budgets whose fields are filled, in the ledger's order. */
 function readBudgets(values: FormData): Promise<Budget[]> {
+  if (
+    hasValue(values, 'Asset number') &&
+    !hasValue(values, 'Units to spend') &&
+    !hasValue(values, 'Units to mint')
+  )
+    throw new Error('An asset number needs “Units to spend” or “Units to mint”.');
+  if (hasValue(values, 'Collection number') && !hasValue(values, 'Items to mint'))
+    throw new Error('A collection number needs “Items to mint”.');
   const readIssuedAsset = () => {
     if (readAsset(values) === COIN)
       throw new Error('A budget of units needs an asset number above 0.');

@@ -9,6 +9,7 @@ import {
 } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
+import { useIsExpired } from '../chain/use-expiry.js';
 import { useQuery } from '../chain/use-query.js';
 import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress } from '../components/form-values.js';
@@ -40,6 +41,7 @@ import {
   describePayment,
   describeProceeds,
   formatAmount,
+  formatAsset,
 } from '../text/market.js';
 import {
   ActionForm,
@@ -55,7 +57,9 @@ export function ItemPage({ index }: { index: number }) {
   const query = useQuery((signal) => client.getItem(index, { signal }), [index], 'live');
   // A purchase signs the price that the visitor accepted, which no update of the page changes.
   const [accepted, setAccepted] = useState<Listing>();
-  const listing = query.status === 'ready' ? findListing(query.value.value) : undefined;
+  const storedListing = query.status === 'ready' ? findListing(query.value.value) : undefined;
+  const isExpired = useIsExpired(storedListing?.expiryTimeMs);
+  const listing = isExpired ? undefined : storedListing;
   if (!accepted && listing) setAccepted(listing);
   const account = player?.account.value;
   const title = `Item ${formatNumber(index)}`;
@@ -85,7 +89,13 @@ export function ItemPage({ index }: { index: number }) {
                     <Fact label="Owner">
                       <OwnerLink owner={item.owner} />
                     </Fact>
-                    <Fact label="Price">{listing ? describeListing(listing) : 'Not for sale'}</Fact>
+                    <Fact label="Price">
+                      {listing
+                        ? describeListing(listing)
+                        : isExpired
+                          ? 'Not for sale: the listing has expired'
+                          : 'Not for sale'}
+                    </Fact>
                     <Fact label="Minted by">
                       <IndexLink kind="address" index={item.issuer} />
                     </Fact>
@@ -217,6 +227,7 @@ function Purchase({ item, listing, isPlain, accepted: { asset, price }, onAccept
       <ActionForm
         submitLabel={asset === COIN ? `Buy for ${formatCoins(price)}` : 'Buy the item'}
         isDisabled={isChanged}
+        termsKey={`${asset}/${price}`}
         createOperation={() => ({
           type: 'buy_item',
           item,
@@ -249,6 +260,7 @@ function OwnerActions({
 }) {
   const { client, collections, player } = useExplorer();
   const submissions = player?.outbox.submissions.value ?? [];
+  const keptExpiryMs = useIsExpired(listing?.expiryTimeMs) ? null : (listing?.expiryTimeMs ?? null);
   const isListed =
     price !== null ||
     listing !== undefined ||
@@ -258,7 +270,9 @@ function OwnerActions({
     const terms = {
       asset,
       price: await readUnits(values, 'Price', asset),
-      expiryTimeMs: hasValue(values, DURATION_LABEL) ? await readExpiry(values, client) : null,
+      expiryTimeMs: hasValue(values, DURATION_LABEL)
+        ? await readExpiry(values, client)
+        : keptExpiryMs,
       commission: readCommission(values, client.chainId),
     };
     // A plain listing has a lower fee.
@@ -284,11 +298,22 @@ function OwnerActions({
           submitLabel={isListed ? 'Change the price' : 'List for sale'}
           createRequest={createListing}
         >
-          <Field label="Price" hint="In coins, unless you name an asset." />
+          <Field
+            label="Price"
+            hint={`In ${formatAsset(listing?.asset ?? COIN)}, unless you name another asset.`}
+          />
           <Disclosure title="Asset, expiry and commission">
-            <AssetField />
-            <Field label={DURATION_LABEL} hint="Optional." isNumeric />
-            <CommissionFields />
+            <AssetField defaultValue={listing?.asset ? String(listing.asset) : ''} />
+            <Field
+              label={DURATION_LABEL}
+              hint={
+                keptExpiryMs === null
+                  ? 'Optional.'
+                  : `Optional. The listing otherwise still ends at ${formatTimestamp(keptExpiryMs)}.`
+              }
+              isNumeric
+            />
+            <CommissionFields commission={listing?.commission} />
           </Disclosure>
         </RequestForm>
         {isListed && (

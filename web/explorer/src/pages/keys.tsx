@@ -10,10 +10,10 @@ import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import { abbreviateHex, formatNumber } from '../text/format.js';
 import {
-  ActionSection,
   ReadOnlyState,
   RequestForm,
   type TransactionRequest,
+  WalletForm,
 } from '../wallet/action-form.js';
 import type { Player } from '../wallet/player.js';
 import { StoredWallet } from '../wallet/stored-wallet.js';
@@ -130,7 +130,12 @@ function OtherAccounts({ player }: { player: Player }) {
 }
 
 function KeyChange({ player }: { player: Player }) {
-  function createRequest(_: FormData, signer: number): TransactionRequest {
+  async function createRequest(_: FormData, signer: number): Promise<TransactionRequest> {
+    if (player.outbox.hasPendingKeyChange(signer))
+      throw new Error(
+        'A key change or a recovery is pending, and could replace the new key. Wait for its outcome.',
+      );
+    const hasRecoveryKey = Boolean((await player.refreshAccount()).keyChange?.recoveryKey);
     const wallet = generateWallet(signer);
     return {
       createSteps: () => [
@@ -143,6 +148,12 @@ function KeyChange({ player }: { player: Player }) {
             So does any passkey. Only this browser has the new key, so export the wallet again
             afterwards.
           </p>
+          {hasRecoveryKey && (
+            <p>
+              A recovery that was signed earlier can still replace the new key. Setting the recovery
+              key again revokes it.
+            </p>
+          )}
         </Notice>
       ),
       onConfirmed: () => player.storeFutureWallet(StoredWallet.fromWallet(wallet)),
@@ -235,8 +246,10 @@ function AccountRecovery({ player }: { player: Player }) {
       throw new Error(`Recovery file does not have the recovery key of account ${account}.`);
     if (recoveryKey === publicKey)
       throw new Error('Replacement file has the account’s own key; expected a separate key.');
-    const [signer, wallet] = [await player.ensurePayer(account), generateWallet(account)];
+    const [payer, wallet] = [await player.ensurePayer(account), generateWallet(account)];
+    const signer = payer.getAccount();
     return {
+      wallet: payer,
       createSteps: () => [
         { signer, operation: { type: 'recover_account', account, publicKey: wallet.publicKey } },
         // An earlier recovery that arrives late would otherwise reinstate its key.
@@ -254,10 +267,11 @@ function AccountRecovery({ player }: { player: Player }) {
     };
   }
   return (
-    <ActionSection title="Recover an account">
+    <Section title="Recover an account">
       <p class="muted">
         The lost or stolen account gets a new key in this browser, and a new recovery key. Your
-        current account pays the fee. If that is the stolen one, the faucet funds another.
+        current account pays the fee. If you have none, or it is the stolen one, the faucet funds
+        another.
       </p>
       <h3>1. Create a replacement for the recovery file</h3>
       <WalletDownloadForm
@@ -266,15 +280,11 @@ function AccountRecovery({ player }: { player: Player }) {
         getWallet={() => Wallet.generate()}
       />
       <h3>2. Recover the account with both files</h3>
-      <RequestForm
-        submitLabel="Recover the account"
-        isPrimary={false}
-        createRequest={createRequest}
-      >
+      <WalletForm submitLabel="Recover the account" isPrimary={false} createRequest={createRequest}>
         <WalletFileFields label="Recovery file" />
         <WalletFileFields label="Replacement file" />
         <Field label="Address to recover" hint={ADDRESS_HINT} />
-      </RequestForm>
-    </ActionSection>
+      </WalletForm>
+    </Section>
   );
 }

@@ -1,10 +1,13 @@
-import { COIN, type ListingFilter } from '@dervanta/sdk';
+import { COIN, formatUnits, type ListingFilter } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
+import { findAsset } from '../chain/assets.js';
 import { useQuery } from '../chain/use-query.js';
+import { AssetSelect, OtherAssets } from '../components/asset-choice.js';
 import { Field, Form, SelectField } from '../components/form.js';
-import { hasValue, readAmount, readText } from '../components/form-values.js';
+import { hasValue, readText } from '../components/form-values.js';
 import { Page, Section } from '../components/layout.js';
+import { readAsset, readUnits } from '../components/market-fields.js';
 import { PagedView } from '../components/paged-view.js';
 import { Notice } from '../components/status.js';
 import { renderItemTile } from '../components/tiles.js';
@@ -21,6 +24,7 @@ const SORT_OPTIONS = new Map([
 ]);
 /** The filter offers this many of the newest collections. The page of any other links to its listings. */
 const OFFERED_COLLECTION_COUNT = 200;
+const PREVIEW_LENGTH = 6;
 
 export function ListingList({
   filter = {},
@@ -30,6 +34,7 @@ export function ListingList({
   previewLength?: number;
 }) {
   const { client } = useExplorer();
+  const unit = formatAsset(filter.asset ?? COIN);
   const isFiltered = Object.values(filter).some((value) => value !== undefined);
   return (
     <PagedView
@@ -39,14 +44,18 @@ export function ListingList({
       }
       renderEntry={renderItemTile}
       layout="tiles"
-      emptyText={isFiltered ? 'No item for sale matches the filter.' : 'No item is for sale.'}
+      emptyText={
+        isFiltered
+          ? `No item for sale in ${unit} matches the filter.`
+          : `No item is for sale in ${unit}.`
+      }
       previewLength={previewLength}
     />
   );
 }
 
 export function ListingsPage() {
-  const { player } = useExplorer();
+  const { client, player } = useExplorer();
   const { url, query } = useLocation();
   const parameters = {
     asset: parseIndex(query.asset ?? ''),
@@ -63,7 +72,7 @@ export function ListingsPage() {
       title="Market"
       subtitle={
         asset ? (
-          `These items are for sale in ${formatAsset(asset)}. The filter counts its base units.`
+          `These items are for sale in ${formatAsset(asset)}.`
         ) : (
           <>
             An item and its price change owners in one transaction. Other{' '}
@@ -84,7 +93,7 @@ export function ListingsPage() {
         )
       }
     >
-      <FilterForm key={url} collection={collection} />
+      <FilterForm key={url} {...{ asset, collection, minPrice, maxPrice }} />
       <Section title="For sale" trust="reported" isPlain>
         {invalidName === undefined ? (
           <ListingList filter={{ asset, collection, minPrice, maxPrice, sort }} />
@@ -94,12 +103,34 @@ export function ListingsPage() {
           </Notice>
         )}
       </Section>
+      {invalidName === undefined && !asset && (minPrice ?? maxPrice) === undefined && (
+        <OtherAssets
+          listKey={String(collection)}
+          openList={(asset, options) =>
+            client.unverified.listListings({ ...options, asset, collection })
+          }
+        >
+          {(asset) => (
+            <Section
+              key={asset}
+              title={`For sale in ${formatAsset(asset)}`}
+              trust="reported"
+              action={
+                <a href={`/listings?asset=${asset}&collection=${collection ?? ''}`}>See all</a>
+              }
+              isPlain
+            >
+              <ListingList filter={{ asset, collection, sort }} previewLength={PREVIEW_LENGTH} />
+            </Section>
+          )}
+        </OtherAssets>
+      )}
     </Page>
   );
 }
 
-/** The filter is in the URL, so links and the back button keep it. */
-function FilterForm({ collection }: { collection: number | undefined }) {
+/** The filter is in the URL, so links and the back button keep it. There it counts smallest units. */
+function FilterForm({ asset = COIN, collection, ...bounds }: ListingFilter) {
   const { unverified } = useExplorer().client;
   const { query, route } = useLocation();
   const collectionQuery = useQuery(
@@ -115,14 +146,20 @@ function FilterForm({ collection }: { collection: number | undefined }) {
     collectionOptions.set(String(id), `${id}: \u2068${sanitizeName(terms.name)}\u2069`);
   }
 
-  function applyFilter(values: FormData) {
-    const [minPrice, maxPrice] = ['Minimum price', 'Maximum price'].map((label) =>
-      hasValue(values, label) ? readAmount(values, label) : undefined,
+  const decimals = asset === COIN ? 0 : findAsset(asset)?.terms.decimals;
+  const formatBound = (price: bigint | undefined) =>
+    price === undefined || decimals === undefined ? '' : formatUnits(price, decimals);
+
+  async function applyFilter(values: FormData) {
+    const [minPrice, maxPrice] = await Promise.all(
+      ['Minimum price', 'Maximum price'].map(async (label) =>
+        hasValue(values, label) ? readUnits(values, label, readAsset(values, 'Asset')) : undefined,
+      ),
     );
     if (maxPrice !== undefined && (minPrice ?? 0n) > maxPrice)
       throw new Error('Minimum price must not exceed the maximum price.');
     const parameters = Object.entries({
-      asset: query.asset ?? '',
+      asset: readText(values, 'Asset'),
       collection: readText(values, 'Collection'),
       min_price: String(minPrice ?? ''),
       max_price: String(maxPrice ?? ''),
@@ -141,8 +178,9 @@ function FilterForm({ collection }: { collection: number | undefined }) {
             defaultValue={String(collection ?? '')}
           />
           <SelectField label="Order" options={SORT_OPTIONS} defaultValue={query.sort ?? ''} />
-          <Field label="Minimum price" defaultValue={query.min_price ?? ''} isNumeric />
-          <Field label="Maximum price" defaultValue={query.max_price ?? ''} isNumeric />
+          <AssetSelect label="Asset" asset={asset} />
+          <Field label="Minimum price" defaultValue={formatBound(bounds.minPrice)} />
+          <Field label="Maximum price" defaultValue={formatBound(bounds.maxPrice)} />
         </div>
       </Form>
     </div>

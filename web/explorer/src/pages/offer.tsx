@@ -3,6 +3,7 @@ import { useLocation } from 'preact-iso/router';
 
 import { classifyFailure } from '../chain/failure.js';
 import { useQuery } from '../chain/use-query.js';
+import { AssetSelect, OtherAssets } from '../components/asset-choice.js';
 import { Disclosure, Field, Form } from '../components/form.js';
 import { MAX_U32, readCount } from '../components/form-values.js';
 import { VerifiedItem } from '../components/item.js';
@@ -61,14 +62,8 @@ export function BestOffers({
   const { client, player } = useExplorer();
   const { path, query, route } = useLocation();
   const asset = parseIndex(query.asset ?? '') ?? COIN;
-  return (
-    <Section
-      title="Best offers"
-      trust="reported"
-      action={
-        player && !isOwner && <a href={`/${target.type}/${target.id}/offer`}>Make an offer</a>
-      }
-    >
+  const renderOffers = (asset: number) => (
+    <div key={asset} class="stack">
       <PagedView
         listKey={`${target.id}/${asset}`}
         openList={(options) => client.unverified.listOffers(target, asset, options)}
@@ -78,13 +73,32 @@ export function BestOffers({
         previewLength={BEST_OFFER_COUNT}
       />
       {isOwner && <BestOfferForm item={target.id} asset={asset} />}
+    </div>
+  );
+  return (
+    <Section
+      title="Best offers"
+      trust="reported"
+      action={
+        player && !isOwner && <a href={`/${target.type}/${target.id}/offer`}>Make an offer</a>
+      }
+    >
+      {renderOffers(asset)}
+      {asset === COIN && (
+        <OtherAssets
+          listKey={String(target.id)}
+          openList={(other, options) => client.unverified.listOffers(target, other, options)}
+        >
+          {renderOffers}
+        </OtherAssets>
+      )}
       <Disclosure title="Offers in another asset">
         <Form
           submitLabel="Show the offers"
           isPrimary={false}
           onSubmit={(values) => route(`${path}?asset=${readAsset(values, 'Asset of the offers')}`)}
         >
-          <Field label="Asset of the offers" hint="Its number, or nothing for coins." isNumeric />
+          <AssetSelect label="Asset of the offers" asset={asset} />
         </Form>
       </Disclosure>
     </Section>
@@ -155,7 +169,13 @@ export function OfferPage({ index }: { index: number }) {
   );
 }
 
-function OfferActions({ index, offer: { bidder, terms } }: { index: number; offer: Offer }) {
+function OfferActions({
+  index,
+  offer: { bidder, terms, remainingQuantity },
+}: {
+  index: number;
+  offer: Offer;
+}) {
   const { client, player } = useExplorer();
   async function createRequest(values: FormData, signer: number) {
     const item = readCount(values, 'Item number', 0, Number.MAX_SAFE_INTEGER);
@@ -168,6 +188,13 @@ function OfferActions({ index, offer: { bidder, terms } }: { index: number; offe
       <ActionForm
         submitLabel="Cancel the offer"
         isPrimary={false}
+        details={
+          <p class="small">
+            The offer returns {formatAmount(terms.asset, terms.price * BigInt(remainingQuantity))}{' '}
+            to you
+            {remainingQuantity > 1 && ', less the price of any item that it buys first'}.
+          </p>
+        }
         createOperation={() => ({ type: 'cancel_offer', offer: index })}
       />
     </Section>

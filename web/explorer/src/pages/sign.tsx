@@ -26,11 +26,11 @@ import { SignerList, StepList } from '../components/step-list.js';
 import { HexValue, IndexLink, Name, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { downloadJson } from '../download.js';
+import { describePrediction } from '../text/failures.js';
 import { formatNumber } from '../text/format.js';
-import { sanitizeMessage } from '../text/sanitize.js';
-import { getProposalPath } from '../wallet/proposal.js';
+import { getProposalPath, hasSigned } from '../wallet/proposal.js';
 import { SignatureForm } from '../wallet/signature-form.js';
-import { Withdrawal } from '../wallet/withdrawal.js';
+import { isWithdrawn, Withdrawal } from '../wallet/withdrawal.js';
 
 const DAMAGE_ADVICE = 'Copy all of it, or ask its sender for it again.';
 
@@ -218,7 +218,12 @@ function ProposalStatus(proposal: ProposalProps) {
         title={isApplied ? 'The request is complete' : 'The request failed'}
       >
         <p>
-          {!isApplied && <OutcomeDetail outcome={outcome} />}{' '}
+          {!isApplied && (
+            <>
+              <OutcomeDetail outcome={outcome} /> It was paid by{' '}
+              <IndexLink kind="address" index={proposal.description.payer} />.
+            </>
+          )}{' '}
           {group?.type === 'failed' && `It failed at step ${group.operationIndex + 1}. `}
           <a href={`/tx/${id}`}>See the receipt</a>.
         </p>
@@ -246,11 +251,15 @@ function ProposalStatus(proposal: ProposalProps) {
     <div class="decision stack wide">
       <QueryView query={failureQuery}>
         {(failure) =>
-          failure && isReceiptLoading ? (
+          player && isWithdrawn(transaction, player.outbox.submissions.value) ? (
+            <Notice tone="neutral" title="The request is withdrawn">
+              <p>Your cancellation is final, so the request has moved nothing and never will.</p>
+            </Notice>
+          ) : failure && isReceiptLoading ? (
             <LoadingState />
           ) : failure ? (
             <Notice tone="warning" title="The request cannot execute now">
-              <p>{sanitizeMessage(failure.message)}</p>
+              <p>{describePrediction(failure)}</p>
               <p>
                 It may also have executed already: no node has supplied a receipt, but that is no
                 proof. Check your history before you trade or pay again.
@@ -276,7 +285,7 @@ function ProposalStatus(proposal: ProposalProps) {
           )
         }
       </QueryView>
-      {account !== undefined && player?.outbox.proposals.value.some((other) => other.id === id) && (
+      {account !== undefined && hasSigned(transaction, account) && (
         <Withdrawal transaction={transaction} account={account} />
       )}
     </div>

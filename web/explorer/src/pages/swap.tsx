@@ -76,7 +76,8 @@ function readOffer(values: FormData, account: number, partner: number): Transact
     details: (
       <p class="small">
         The other player can accept for about {formatDuration(PROPOSAL_VALIDITY_MS)}, unless you
-        withdraw the offer, or one of its items is listed or moved. You pay the fee only if they do.
+        withdraw the offer, or one of its items is listed or moved. You pay the fee if they send it,
+        even if it then fails.
       </p>
     ),
   };

@@ -1,16 +1,20 @@
 import {
   buildPlay,
+  type Client,
   computeTableOdds,
   countUnsoldPlays,
   MAX_PLAY_COUNT,
+  type MinStock,
   type PlayId,
   type PrizeTable,
   type TableStock,
   type Verified,
   type WithId,
 } from '@dervanta/sdk';
+import type { ReadonlySignal } from '@preact/signals';
 import { useLocation } from 'preact-iso/router';
 
+import { useLatest } from '../chain/use-latest.js';
 import { useQuery } from '../chain/use-query.js';
 import { Field } from '../components/form.js';
 import { readCount } from '../components/form-values.js';
@@ -115,9 +119,49 @@ export function PlayPage(id: PlayId) {
   );
 }
 
+/** Returns the number of plays whose largest prizes the supply caps allow. A series holds all of its prizes. */
+async function countSuppliedPlays(
+  client: Client,
+  { terms, status }: PrizeTable,
+  signal: AbortSignal,
+): Promise<number> {
+  if (terms.kind === 'series' || status !== 'open') return Infinity;
+  const prizes = terms.outcomes.map(({ prize }) => prize);
+  const collections = new Set(
+    prizes.flatMap((prize) => (prize.type === 'edition' ? prize.collection : [])),
+  );
+  const amounts = prizes
+    .filter((prize) => prize.type === 'amount')
+    .filter(({ amount }) => amount > 0n);
+  async function countAssetPlays(asset: number) {
+    const {
+      supply,
+      terms: { supplyCap },
+    } = (await client.getAsset(asset, { signal })).value;
+    if (!supplyCap) return Infinity;
+    return Math.min(
+      ...amounts
+        .filter((prize) => prize.asset === asset)
+        .map(({ amount }) => Number((supplyCap - supply) / amount)),
+    );
+  }
+  const counts = await Promise.all([
+    ...[...collections].map(async (id) => (await client.getMintableCount(id, { signal })).value),
+    ...[...new Set(amounts.map(({ asset }) => asset))].map(countAssetPlays),
+  ]);
+  return Math.min(...counts);
+}
+
 export function TablePage({ index }: { index: number }) {
   const { client, player } = useExplorer();
-  const query = useQuery((signal) => client.getPrizeTable(index, { signal }), [index], 'live');
+  const query = useQuery(
+    async (signal) => {
+      const table = await client.getPlayableTable(index, { signal });
+      return { ...table, suppliedCount: await countSuppliedPlays(client, table.value, signal) };
+    },
+    [index],
+    'live',
+  );
   const title = `Prize table ${formatNumber(index)}`;
   const header = query.status === 'ready' && {
     heading: <Name name={query.value.value.terms.name} />,
@@ -126,11 +170,15 @@ export function TablePage({ index }: { index: number }) {
   return (
     <Page title={title} {...header}>
       <QueryView query={query}>
-        {({ height, value: table, value: { terms, creator, status } }) => (
+        {({ height, suppliedCount, value: table, value: { terms, creator, status } }) => (
           <div class="columns">
             <div class="stack wide">
               <Section title="Odds" trust="verified">
-                <TableOdds height={height} value={table} />
+                {suppliedCount > 0 ? (
+                  <TableOdds height={height} value={table} />
+                ) : (
+                  <p>None apply while the table cannot be played.</p>
+                )}
               </Section>
               <Section title="Terms" trust="verified">
                 <dl class="facts">
@@ -146,13 +194,25 @@ export function TablePage({ index }: { index: number }) {
                   <ActionForm
                     submitLabel="Close the table"
                     isPrimary={false}
+                    details={
+                      <p class="small">
+                        {terms.kind === 'series'
+                          ? 'The next block returns every remaining prize to you, and frees the new items that it has reserved.'
+                          : 'The table holds no prizes, so nothing returns to you.'}{' '}
+                        It cannot open again.
+                      </p>
+                    }
                     createOperation={() => ({ type: 'close_table', table: index })}
                   />
                 )}
               </Section>
             </div>
             <div class="stack wide">
-              <PlayForm index={index} height={height} value={table} />
+              <PlayForm
+                index={index}
+                suppliedCount={suppliedCount}
+                table={{ height, value: table }}
+              />
               <LatestResult table={index} />
               <Section title="Recent plays" trust="reported">
                 <PagedView
@@ -209,8 +269,59 @@ export function TableOdds({ height, value: table }: { height?: number; value: Ta
   );
 }
 
-function PlayForm({ index, height, value: table }: Verified<PrizeTable> & { index: number }) {
-  const maxCount = Math.min(countUnsoldPlays(table), MAX_PLAY_COUNT);
+/** The newest odds, and the one prize that the purchase's signature protects. */
+function PlayDetails({
+  table,
+  minStock,
+}: {
+  table: ReadonlySignal<Verified<PrizeTable>>;
+  minStock: MinStock | null | undefined;
+}) {
+  const { terms, remainingCounts } = table.value.value;
+  const topOutcome = minStock && terms.outcomes[minStock.outcomeIndex];
+  const tiedOutcomes = terms.outcomes.filter(
+    (outcome, index) =>
+      outcome !== topOutcome &&
+      outcome.weight === topOutcome?.weight &&
+      outcome.prize.type !== 'nothing' &&
+      remainingCounts[index],
+  );
+  return (
+    <>
+      <TableOdds {...table.value} />
+      {topOutcome && (
+        <p class="small">
+          Top prize: <TablePrizeLabel prize={topOutcome.prize} />. If an earlier block has sold a
+          play that wins it, you pay only the fee. You pay in full if any other prize is gone before
+          your purchase
+          {tiedOutcomes.length > 0 && ', even one that is as rare:'}
+          {tiedOutcomes.map(({ prize }, index) => (
+            <>
+              {index > 0 && ','} <TablePrizeLabel prize={prize} />
+            </>
+          ))}
+          .
+        </p>
+      )}
+    </>
+  );
+}
+
+interface PlayFormProps {
+  index: number;
+  table: Verified<PrizeTable>;
+  suppliedCount: number;
+}
+
+function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps) {
+  const [table, latestTable] = [verifiedTable.value, useLatest(verifiedTable)];
+  if (suppliedCount === 0)
+    return (
+      <Notice tone="neutral" title="The table cannot be played">
+        <p>The supply of one of its prizes is used up, or reserved by another table.</p>
+      </Notice>
+    );
+  const maxCount = Math.min(countUnsoldPlays(table), suppliedCount, MAX_PLAY_COUNT);
   if (maxCount === 0)
     return (
       <Notice
@@ -226,20 +337,9 @@ function PlayForm({ index, height, value: table }: Verified<PrizeTable> & { inde
       signer,
       readCount(values, 'Number of plays', 1, maxCount),
     );
-    const topOutcome = operation.minStock && table.terms.outcomes[operation.minStock.outcomeIndex];
     return {
       createSteps: () => [{ signer, operation }],
-      details: (
-        <>
-          <TableOdds height={height} value={table} />
-          {topOutcome && (
-            <p class="small">
-              Top prize: <TablePrizeLabel prize={topOutcome.prize} />. If somebody has won it
-              meanwhile, you pay only the fee. Any other prize may be gone before your purchase.
-            </p>
-          )}
-        </>
-      ),
+      details: <PlayDetails table={latestTable} minStock={operation.minStock} />,
     };
   }
   return (

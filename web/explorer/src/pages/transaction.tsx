@@ -121,6 +121,7 @@ function TransactionView({ id }: { id: Hex }) {
 }
 
 function PlayResults({ height, value: outcome, group }: VerifiedReceipt) {
+  const { chainId } = useExplorer().client;
   const result = group ?? outcome;
   const plays =
     result.type === 'applied'
@@ -132,6 +133,7 @@ function PlayResults({ height, value: outcome, group }: VerifiedReceipt) {
         <PlayResult
           key={playIndex}
           title={plays.length > 1 ? `Prizes of purchase ${index + 1}` : 'Prizes'}
+          chainId={chainId}
           height={height}
           playIndex={playIndex}
         />

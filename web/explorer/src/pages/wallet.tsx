@@ -1,3 +1,4 @@
+import { useQuery } from '../chain/use-query.js';
 import { Field } from '../components/form.js';
 import { readAddress, readAmount, readName } from '../components/form-values.js';
 import { Page, Section } from '../components/layout.js';
@@ -6,14 +7,20 @@ import { IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins } from '../text/format.js';
 import { ActionForm, ActionSection, FaucetForm, ReadOnlyState } from '../wallet/action-form.js';
-import type { Outbox } from '../wallet/outbox.js';
-import { getProposalPath } from '../wallet/proposal.js';
+import type { Player } from '../wallet/player.js';
+import { getProposalPath, hasSigned } from '../wallet/proposal.js';
 import { Withdrawal } from '../wallet/withdrawal.js';
 import { AccountView } from './account.js';
 
 export function WalletPage() {
   const { client, monitor, player } = useExplorer();
-  const account = player?.account.value;
+  const [account, publicKey] = [player?.account.value, player?.publicKey.value];
+  const keyQuery = useQuery(
+    async (signal) =>
+      account === undefined ? undefined : (await player?.refreshAccount(signal))?.publicKey,
+    [account, publicKey],
+    'live',
+  );
   if (!player || account === undefined) {
     return (
       <Page title="Wallet">
@@ -24,13 +31,19 @@ export function WalletPage() {
       </Page>
     );
   }
+  const isKeyReplaced = keyQuery.status === 'ready' && keyQuery.value !== publicKey;
   const prices = monitor.state.value?.summary.ledger.prices;
   return (
     <Page
       title="Wallet"
       subtitle={
         <>
-          {player.hasPasskey.value ? (
+          {isKeyReplaced ? (
+            <>
+              This browser holds only an earlier key of <IndexLink kind="address" index={account} />
+              .
+            </>
+          ) : player.hasPasskey.value ? (
             <>
               Your passkey holds the key of <IndexLink kind="address" index={account} />. This
               browser forgets the key when you close the page.
@@ -45,7 +58,7 @@ export function WalletPage() {
         </>
       }
     >
-      <AccountView account={account} action={<FaucetForm player={player} />}>
+      <AccountView account={account} action={!isKeyReplaced && <FaucetForm player={player} />}>
         <nav class="row" aria-label="Wallet">
           <a class="button" href="/keys">
             Backup and keys
@@ -60,7 +73,7 @@ export function WalletPage() {
             Sign a request
           </a>
         </nav>
-        <Proposals outbox={player.outbox} account={account} />
+        <Proposals player={player} account={account} />
         <div class="columns equal">
           <Section title="Mint an item">
             <ActionForm
@@ -92,13 +105,18 @@ export function WalletPage() {
   );
 }
 
-function Proposals({ outbox, account }: { outbox: Outbox; account: number }) {
+function Proposals({ player, account }: { player: Player; account: number }) {
   const { chainId } = useExplorer().client;
-  if (outbox.proposals.value.length === 0) return null;
+  const proposals = player.outbox.proposals.value.filter(
+    ({ transaction }) =>
+      hasSigned(transaction, account) ||
+      player.storedKeys.value.some((key) => hasSigned(transaction, key)),
+  );
+  if (proposals.length === 0) return null;
   return (
     <Section title="Requests that you signed">
       <ul class="entries">
-        {outbox.proposals.value.map(({ id, transaction }) => (
+        {proposals.map(({ id, transaction }) => (
           <li key={id}>
             <div class="stack narrow">
               <BodySummary body={transaction.body} />

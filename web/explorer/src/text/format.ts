@@ -75,17 +75,16 @@ export function formatAverage(total: bigint, count: number): string {
   return `${formatNumber(hundredths / 100n)}${fraction} coins`;
 }
 
-/** Formats an estimate with all integer digits, and at least three significant ones. */
-function formatEstimate(value: number): string {
-  return value.toLocaleString(
-    LOCALE,
-    value < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 },
-  );
+/** Formats a `value` from 1 with all integer digits, and at least three significant ones. */
+function formatEstimate(value: number, roundValue: (value: number) => number): string {
+  const scale = value < 10 ? 100 : value < 100 ? 10 : 1;
+  // The error of floating-point arithmetic must not move an exact value to the next digit.
+  return formatNumber(roundValue(Number((value * scale).toPrecision(11))) / scale);
 }
 
-/** Formats a probability, such as "1 in 250" or "62.5%". Only a certainty is "100%". */
+/** Formats a probability, such as "1 in 250" or "62.5%". It rounds down, so it never overstates. */
 export function formatProbability(probability: number): string {
   if (probability === 0) return '0%';
-  if (probability < 0.5) return `1 in ${formatEstimate(1 / probability)}`;
-  return `${formatEstimate(probability < 1 ? Math.min(100 * probability, 99.9) : 100)}%`;
+  if (probability < 0.5) return `1 in ${formatEstimate(1 / probability, Math.ceil)}`;
+  return `${formatEstimate(probability < 1 ? Math.min(100 * probability, 99.9) : 100, Math.floor)}%`;
 }

@@ -1,4 +1,4 @@
-import { ClientError, VerificationError } from '@dervanta/sdk';
+import { ClientError, FormatError, VerificationError } from '@dervanta/sdk';
 
 /**
  * The format characters that ordinary text requires: the tags of a subdivision flag, the joiners of
@@ -51,5 +51,8 @@ export function getErrorMessage(error: unknown): string {
       ? sanitizeMessage(error.cause.message)
       : 'No node gave a usable answer.';
   }
+  // The path names the SDK's fields, which no form has.
+  if (error instanceof FormatError && error.path[0] === 'operation')
+    return sanitizeMessage(error.reason);
   return sanitizeMessage(error instanceof Error ? error.message : String(error));
 }

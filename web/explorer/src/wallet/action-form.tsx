@@ -7,10 +7,12 @@ import { Form } from '../components/form.js';
 import { Section } from '../components/layout.js';
 import { EmptyState } from '../components/status.js';
 import { useExplorer } from '../context.js';
+import { describePrediction } from '../text/failures.js';
 import { Confirmation, type ConfirmationProps, interruptedDraft } from './confirmation.js';
 import { PasskeyForms } from './passkey-forms.js';
 import type { Player } from './player.js';
 import { getProposalPath } from './proposal.js';
+import type { StoredWallet } from './stored-wallet.js';
 import { readRecords, selectVersions } from './versions.js';
 
 /** A transaction that a form asks for. */
@@ -18,6 +20,8 @@ export interface TransactionRequest {
   /** Called again after the confirmation, so that a close time counts from then. */
   createSteps: () => GroupStep[];
   options?: SignOptions;
+  /** The wallet that signs and pays, if that is not the active one. */
+  wallet?: StoredWallet;
   /** Shown in the confirmation. */
   details?: ComponentChildren;
   /** Runs after the confirmation, before anything is sent. */
@@ -30,21 +34,42 @@ interface CommonProps {
   confirmLabel?: string;
   isPrimary?: boolean;
   isDisabled?: boolean;
+  /** A change of it cancels an open confirmation, as an edit does. */
+  termsKey?: string;
   children?: ComponentChildren;
 }
 
+type RequestResult = Promise<TransactionRequest> | TransactionRequest;
+
 interface RequestFormProps extends CommonProps {
-  createRequest: (
-    values: FormData,
-    account: number,
-  ) => Promise<TransactionRequest> | TransactionRequest;
+  createRequest: (values: FormData, account: number) => RequestResult;
+}
+
+interface WalletFormProps extends CommonProps {
+  createRequest: (values: FormData) => RequestResult;
+}
+
+/** A {@link WalletForm} for a request of the active account. */
+export function RequestForm({ createRequest, ...props }: RequestFormProps) {
+  const { player } = useExplorer();
+  function createOwnRequest(values: FormData) {
+    const account = player?.account.peek();
+    if (account === undefined) throw new Error('This browser has no account.');
+    return createRequest(values, account);
+  }
+  return <WalletForm {...props} createRequest={createOwnRequest} />;
 }
 
 /**
  * A form that checks a transaction, has it confirmed, and sends it. `Activity` shows the progress
  * and the outcome. If another party must sign too, it opens the page that passes it on.
  */
-export function RequestForm({ createRequest, confirmLabel, ...formProps }: RequestFormProps) {
+export function WalletForm({
+  createRequest,
+  confirmLabel,
+  termsKey,
+  ...formProps
+}: WalletFormProps) {
   const { client, player } = useExplorer();
   const { path, route } = useLocation();
   const [confirmation, setConfirmation] = useState<ConfirmationProps>();
@@ -58,17 +83,16 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
     },
     [],
   );
+  useEffect(() => openConfirmation.current?.resolveAnswer(false), [termsKey]);
 
   async function submitRequest(values: FormData) {
-    const signer = player?.account.peek();
-    if (!player || signer === undefined) return;
+    if (!player) return;
+    const activeAccount = player.account.peek();
     const submittedEditCount = editCount.current;
-    const { createSteps, details, onConfirmed, onApplied, ...request } = await createRequest(
-      values,
-      signer,
-    );
-    // A recovery may have activated another account.
-    const account = player.account.peek() ?? signer;
+    const { createSteps, details, onConfirmed, onApplied, wallet, ...request } =
+      await createRequest(values);
+    const account = wallet?.getAccount() ?? activeAccount;
+    if (account === undefined) return;
     const records = await readRecords(client, createSteps());
     const createOptions = () => ({
       ...request.options,
@@ -79,9 +103,10 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
     const [quote, failure] = await Promise.all([
       client.quoteGroup(createSteps(), options),
       client.predictFailure(draft),
-      player.checkKey(),
+      wallet ? undefined : player.checkKey(),
     ]);
-    if (failure) throw new Error(`This would fail: ${failure.message}. Nothing was sent.`);
+    if (failure)
+      throw new Error(`This would fail. ${describePrediction(failure)} Nothing was sent.`);
     interruptedDraft.value = undefined;
     await player.outbox.dismissAppliedSubmissions();
     if (editCount.current !== submittedEditCount) return;
@@ -103,10 +128,11 @@ export function RequestForm({ createRequest, confirmLabel, ...formProps }: Reque
       setConfirmation(undefined);
       if (!isConfirmed) return;
       // The prompt of a passkey must not consume the transaction's validity.
-      await player.getWallet().openWallet();
+      await (wallet ?? player.getWallet()).openWallet();
       await onConfirmed?.();
       const transaction = await player.signTransaction(
         await client.signGroup(createSteps(), { ...createOptions(), maxFee: quote.maxFee }),
+        wallet,
       );
       const submission = await player.outbox.addTransaction(transaction, account, repeatId);
       if (!submission) continue;
@@ -192,7 +218,8 @@ export function ActionSection({ title, children }: { title: string; children: Co
       </p>
       <FaucetForm player={player} />
       <p class="small">
-        Already have an account? <a href="/keys">Import your wallet</a>.
+        Already have an account? <a href="/keys">Import your wallet</a>, or{' '}
+        <a href="/keys">recover it</a>.
       </p>
     </Section>
   );

@@ -145,7 +145,8 @@ function SubmissionDetail({
   outcome,
   canExecute,
 }: Submission & { canExecute: boolean }) {
-  const isPayer = describeBody(transaction.body).payer === useExplorer().player?.account.value;
+  const { payer } = describeBody(transaction.body);
+  const isPayer = payer === useExplorer().player?.account.value;
   switch (outcome.status) {
     case 'proposed':
       return <p>It needs another signature.</p>;
@@ -193,6 +194,12 @@ function SubmissionDetail({
               outcome.operationIndex !== null &&
               ` It failed at step ${outcome.operationIndex + 1}.`}
             {isPayer && typeof outcome.fee === 'bigint' && ` Fee: ${formatCoins(outcome.fee)}.`}
+            {!isPayer && (
+              <>
+                {' '}
+                The fee was paid by <IndexLink kind="address" index={payer} />.
+              </>
+            )}
           </p>
           <p>
             <a href={`/tx/${id}`}>Receipt</a> in <IndexLink kind="block" index={outcome.height} />{' '}

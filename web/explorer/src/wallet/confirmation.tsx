@@ -8,8 +8,8 @@ import { Notice } from '../components/status.js';
 import { StepList } from '../components/step-list.js';
 import { IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
+import { describePrediction } from '../text/failures.js';
 import { formatAmount } from '../text/market.js';
-import { sanitizeMessage } from '../text/sanitize.js';
 import { Cost } from './cost.js';
 import type { SeenRecords } from './versions.js';
 
@@ -42,7 +42,7 @@ export function RepeatNotice() {
 export function useFailureMessage(draft: Transaction): string | undefined {
   const { client } = useExplorer();
   const query = useQuery((signal) => client.predictFailure(draft, { signal }), [draft], 'live');
-  return query.status === 'ready' ? query.value && sanitizeMessage(query.value.message) : undefined;
+  return query.status === 'ready' ? query.value && describePrediction(query.value) : undefined;
 }
 
 /** Shows what a transaction does and costs, before it is signed. It offers none that would fail. */

@@ -1,8 +1,15 @@
-import { type BodyDescription, COIN, listEscrows, type Operation, type Quote } from '@dervanta/sdk';
+import {
+  type AccountEffect,
+  type BodyDescription,
+  COIN,
+  listEscrows,
+  type Operation,
+  type Quote,
+} from '@dervanta/sdk';
 
 import { Fact } from '../components/layout.js';
 import { IndexLink } from '../components/values.js';
-import { formatCoins } from '../text/format.js';
+import { formatCoins, formatCount } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
 import { listOwnOperations } from './proposal.js';
 
@@ -36,29 +43,48 @@ function listPayments(operation: Operation): { asset: number; amount: bigint }[]
   }
 }
 
+/** Describes the items that a new series takes from its creator, and those that it reserves. */
+function listItemPrizes(operation: Operation): string[] {
+  if (operation.type !== 'create_table' || operation.kind !== 'series') return [];
+  return Object.entries({ item: 'item', edition: 'new item' }).flatMap(([type, noun]) => {
+    const count = operation.outcomes.reduce(
+      (sum, { prize, weight }) => sum + (prize.type === type ? weight : 0),
+      0,
+    );
+    return count > 0 ? formatCount(count, noun) : [];
+  });
+}
+
 interface CostProps {
   description: BodyDescription;
   account: number;
   quote: Pick<Quote, 'fee' | 'maxFee'>;
+  /** The net result, if the page shows that. The total then follows from it, and not from single steps. */
+  effect?: AccountEffect;
 }
 
 /** Everything that a transaction takes from the balance of `account`. */
-export function Cost({ description, account, quote: { fee, maxFee } }: CostProps) {
+export function Cost({ description, account, quote: { fee, maxFee }, effect }: CostProps) {
   const operations = listOwnOperations(description, account);
   // A reference in place of an asset is not the coin, and `formatAmount` accepts it.
-  const payments = (operations as Operation[]).flatMap(listPayments);
+  const payments = effect
+    ? [{ asset: COIN, amount: effect.coins }, ...effect.assets]
+        .filter(({ amount }) => amount < 0n)
+        .map(({ asset, amount }) => ({ asset, amount: -amount }))
+    : (operations as Operation[]).flatMap(listPayments);
   const amount = payments.reduce(
     (sum, payment) => sum + (payment.asset === COIN ? payment.amount : 0n),
     0n,
   );
   const units = payments
     .filter(({ asset }) => asset !== COIN)
-    .map((payment) => formatAmount(payment.asset, payment.amount));
+    .map((payment) => formatAmount(payment.asset, payment.amount))
+    .concat((operations as Operation[]).flatMap(listItemPrizes));
   const paymentText = [...units, ...(amount > 0n ? [formatCoins(amount)] : [])].join(' and ');
   const isPayer = description.payer === account;
   return (
     <dl class="facts cost">
-      {paymentText !== '' && (
+      {paymentText !== '' && !effect && (
         <Fact
           label={
             ['create_draw', 'create_table'].includes(operations[0]?.type ?? '')

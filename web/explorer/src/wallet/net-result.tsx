@@ -1,10 +1,19 @@
-import { type AccountEffect, COIN, type Mint, type Reference, type Step } from '@dervanta/sdk';
+import {
+  type AccountEffect,
+  COIN,
+  type Item,
+  type Mint,
+  type Reference,
+  type Step,
+  type WithId,
+} from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 
-import { CollectionBadge, useCollectionTerms, VerifiedItem } from '../components/item.js';
+import { CollectionBadge, ItemIdentity, useCollectionTerms } from '../components/item.js';
 import { Fact } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Name, RecordLink, SignerLabel } from '../components/values.js';
+import type { Explorer } from '../context.js';
 import { formatCoins, formatCount } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
 
@@ -14,12 +23,43 @@ export function isEmptyEffect({ coins, royalty, ...changes }: AccountEffect): bo
   return coins === 0n && royalty === 0n && Object.values(changes).every(isEmptyList);
 }
 
+/** Returns the existing items that `effect` names, once the names of their collections are known too. */
+export function readEffectItems(
+  { client, collections }: Explorer,
+  effect: AccountEffect,
+  signal: AbortSignal,
+): Promise<WithId<Item>[]> {
+  const { givenItems, receivedItems, unlistedItems, listings } = effect;
+  const ids = [
+    ...givenItems,
+    ...receivedItems,
+    ...unlistedItems,
+    ...listings.map(({ item }) => item),
+  ];
+  async function readItem(id: number) {
+    const { value } = await client.getItem(id, { signal });
+    if (value.edition) await collections.getTerms(value.edition.collection);
+    return { ...value, id };
+  }
+  return Promise.all(ids.filter((id) => typeof id === 'number').map(readItem));
+}
+
+interface NetResultProps {
+  effect: AccountEffect;
+  /** The result of {@link readEffectItems}. */
+  items: WithId<Item>[];
+  steps: Step[];
+}
+
 /** What all `steps` of a request together change for the visitor, without the fee. */
-export function NetResult({ effect, steps }: { effect: AccountEffect; steps: Step[] }) {
+export function NetResult({ effect, items, steps }: NetResultProps) {
   const { coins, royalty, listings, unlistedItems } = effect;
   const renderItem = (item: number | Reference | Mint) =>
     typeof item === 'number' ? (
-      <VerifiedItem key={item} id={item} />
+      items
+        .filter(({ id }) => id === item)
+        .slice(0, 1)
+        .map((record) => <ItemIdentity key={item} item={record} />)
     ) : (
       <NewItems count={1} {...item} steps={steps} />
     );

@@ -1,5 +1,6 @@
 import {
   computeTransactionId,
+  convertReceipt,
   decodeTransaction,
   describeBody,
   encodeTransaction,
@@ -27,6 +28,8 @@ const MAX_PENDING_COUNT = 16;
 const TIMEOUT_ROUND_COUNT = 6;
 const MIN_TIMEOUT_MS = 10_000;
 const RESEND_DELAY_MS = 1000;
+/** Minimum time between two lookups of one proposal. */
+const LOOKUP_INTERVAL_MS = 3000;
 
 /**
  * Sends signed transactions until each has an outcome. It never signs, because a second signature
@@ -49,8 +52,9 @@ export class Outbox {
     ),
   );
   readonly #timeoutMs: number;
-  /** The submissions that this tab is sending or looking up. */
+  /** The submissions that this tab is sending, and the proposals that it is looking up. */
   readonly #trackedIds = new Set<Hex>();
+  readonly #proposalLookups = new Set<Hex>();
 
   private constructor(
     private readonly monitor: ChainMonitor,
@@ -89,6 +93,7 @@ export class Outbox {
       (submission) =>
         submission.id !== id &&
         mayBeApplied(submission) &&
+        !isFinishedPlay(submission) &&
         listRequests(submission.transaction, account).some((request) => requests.includes(request)),
     );
   }
@@ -188,29 +193,36 @@ export class Outbox {
     });
   }
 
-  /** Resolves the proposals whose expiry is below `height`. */
+  /** Looks up the outcome of each proposal after the block of `height`. */
   #resolveProposals(height: number): void {
     for (const proposal of this.proposals.peek()) {
       const { id, transaction } = proposal;
-      if (transaction.body.expiry >= height || this.#trackedIds.has(id)) continue;
-      this.#trackedIds.add(id);
-      void this.#resolveProposal(proposal).finally(() => this.#trackedIds.delete(id));
+      if (this.#proposalLookups.has(id)) continue;
+      this.#proposalLookups.add(id);
+      void this.#resolveProposal(proposal, transaction.body.expiry < height)
+        .then(() => waitForDelay(LOOKUP_INTERVAL_MS))
+        .finally(() => this.#proposalLookups.delete(id));
     }
   }
 
-  /** Another party may have sent the proposal, so only a proof of its failure or expiry deletes it. */
-  async #resolveProposal({ id, transaction: { body } }: Submission): Promise<void> {
+  /** Another party may have sent the proposal, at the visitor's cost. Only a proof of its expiry deletes it. */
+  async #resolveProposal(
+    { id, transaction: { body } }: Submission,
+    isPastExpiry: boolean,
+  ): Promise<void> {
     const { client } = this.monitor;
-    const hasNoEffect = await client
-      .getReceipt(id, { expiry: body.expiry })
-      .then(
-        ({ value }) => value.type === 'failed',
-        () => client.verifyExpiry(body, { signedChainId: client.chainId }).then(() => true),
-      )
-      .catch(() => false);
+    const receipt = await client.getReceipt(id, { expiry: body.expiry }).catch(() => undefined);
+    if (!receipt && !isPastExpiry) return;
+    const isExpired =
+      !receipt &&
+      (await client.verifyExpiry(body, { signedChainId: client.chainId }).then(
+        () => true,
+        () => false,
+      ));
     await this.store.updateSubmission(id, (submission) => {
       if (submission.outcome.status !== 'proposed') return submission;
-      return hasNoEffect ? undefined : { ...submission, outcome: { status: 'presumed_applied' } };
+      if (receipt) return { ...submission, outcome: convertReceipt(receipt), isDismissed: false };
+      return isExpired ? undefined : { ...submission, outcome: { status: 'presumed_applied' } };
     });
   }
 
@@ -219,6 +231,11 @@ export class Outbox {
       if (!this.#trackedIds.has(submission.id)) void this.sendSubmission(submission);
     }
   }
+}
+
+/** A player who has seen the result of a play buys the next one on purpose. */
+function isFinishedPlay({ transaction, outcome }: Submission): boolean {
+  return transaction.body.operation.type === 'play' && outcome.status === 'applied';
 }
 
 /** A submission without an outcome may have executed, so its repeat still needs confirmation. */

@@ -38,6 +38,7 @@ export class Player {
   readonly otherAccounts = signal<number[]>([]);
   /** Every key in this browser. One that an account has replaced can still be a draw's admission key. */
   readonly storedKeys = signal<Hex[]>([]);
+  #recoveryPayer: StoredWallet | undefined;
 
   private constructor(
     private readonly monitor: ChainMonitor,
@@ -78,8 +79,11 @@ export class Player {
     // The key is stored before it can own anything.
     const isNew = await this.store.storeFirstWallet(newWallet);
     const wallet = (await this.store.loadActiveWallet()) ?? newWallet;
-    if (wallet.account !== null) await this.#requestGrant(wallet);
-    else {
+    if (wallet.account !== null) {
+      await this.#loadWallet();
+      await this.checkKey();
+      await this.#requestGrant(this.getWallet());
+    } else {
       // An interrupted request may have created an account, which a restarted faucet has forgotten.
       const accountCount = isNew ? 0 : await this.#linkAccounts(wallet);
       if (!accountCount) {
@@ -93,26 +97,32 @@ export class Player {
 
   /** Has the faucet create an account for the new key of `wallet`, and activates it. */
   async createAccount(wallet: StoredWallet): Promise<void> {
+    await this.#activateWallet(await this.#createInactiveAccount(wallet));
+  }
+
+  async #createInactiveAccount(wallet: StoredWallet): Promise<StoredWallet> {
     await this.store.storeWallet(wallet, { isActive: false });
-    const account = await this.#requestGrant(wallet);
-    await this.#activateWallet(await this.store.linkWallet(wallet, account, { isComplete: true }));
+    return this.store.linkWallet(wallet, await this.#requestGrant(wallet), { isComplete: true });
   }
 
   /**
-   * Returns the account that pays for a recovery of `recoveredAccount`. The faucet creates another if
-   * the active one has lost its key, or is that account, whose thief can empty it at any time.
+   * Returns the wallet that pays for a recovery of `recoveredAccount`, and activates none. The faucet
+   * creates another account unless the active one has its key and is not that account, whose thief can
+   * empty it at any time.
    */
-  async ensurePayer(recoveredAccount: number): Promise<number> {
-    const hasCurrentKey = await this.#hasCurrentKey();
+  async ensurePayer(recoveredAccount: number): Promise<StoredWallet> {
+    const hasCurrentKey = this.account.peek() !== undefined && (await this.#hasCurrentKey());
     if (!hasCurrentKey || this.account.peek() === recoveredAccount) {
       try {
-        await this.createAccount(StoredWallet.fromWallet(Wallet.generate()));
+        return (this.#recoveryPayer ??= await this.#createInactiveAccount(
+          StoredWallet.fromWallet(Wallet.generate()),
+        ));
       } catch (error) {
         // The active account may still cover the fee.
         if (!hasCurrentKey) throw error;
       }
     }
-    return this.getWallet().getAccount();
+    return this.getWallet();
   }
 
   getWallet(): StoredWallet {
@@ -179,8 +189,8 @@ export class Player {
   }
 
   /** Adds the signature of the visitor's account to `transaction`, without sending it. */
-  async signTransaction(transaction: Transaction): Promise<Transaction> {
-    return (await this.getWallet().openWallet())
+  async signTransaction(transaction: Transaction, wallet = this.getWallet()): Promise<Transaction> {
+    return (await wallet.openWallet())
       .createSigner()
       .signTransaction(this.monitor.client.chainId, transaction);
   }

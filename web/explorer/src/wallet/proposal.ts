@@ -2,8 +2,11 @@
 
 import {
   type BodyDescription,
+  describeBody,
   encodeTransaction,
   type Hex,
+  listMissingSigners,
+  type SignerId,
   type StepOperation,
   type Transaction,
 } from '@dervanta/sdk';
@@ -41,6 +44,16 @@ export function listOwnOperations({ steps }: BodyDescription, account: number): 
   return steps
     .filter(({ signer }) => signer.type === 'account' && signer.id === account)
     .map(({ operation }) => operation);
+}
+
+/** Returns whether `transaction` has the signature of an account, or of a key by itself. */
+export function hasSigned(transaction: Transaction, party: number | Hex): boolean {
+  const isParty = (signer: SignerId) =>
+    (signer.type === 'account' ? signer.id : signer.publicKey) === party;
+  return (
+    describeBody(transaction.body).signers.some(isParty) &&
+    !listMissingSigners(transaction).some(isParty)
+  );
 }
 
 /** Returns why `account`, or its key by itself, must not sign what another party has composed. */

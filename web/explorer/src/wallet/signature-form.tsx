@@ -1,6 +1,7 @@
 /** The visitor's signature on a transaction that another party has composed. */
 
 import {
+  type AccountEffect,
   type BodyDescription,
   listMissingSigners,
   type SignerId,
@@ -19,7 +20,7 @@ import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import { RepeatNotice } from './confirmation.js';
 import { Cost } from './cost.js';
-import { isEmptyEffect, NetResult } from './net-result.js';
+import { isEmptyEffect, NetResult, readEffectItems } from './net-result.js';
 import type { Player } from './player.js';
 import {
   findRefusalReason,
@@ -55,7 +56,8 @@ function Refusal({ children }: { children: string }) {
 
 /** The steps of other parties can change the visitor's account too, so every role sees its effect. */
 function EffectForm(props: SignatureFormProps) {
-  const [{ transaction, description, account, signer }, { client }] = [props, useExplorer()];
+  const [{ transaction, description, account, signer }, explorer] = [props, useExplorer()];
+  const { client } = explorer;
   const query = useQuery(
     async (signal) => {
       try {
@@ -64,25 +66,28 @@ function EffectForm(props: SignatureFormProps) {
         if (error instanceof WalletError) return 'irrevocable';
         throw error;
       }
-      return client.predictEffect(transaction, account, { signal });
+      const effect = await client.predictEffect(transaction, account, { signal });
+      // The visitor can consent only once both sides are on the page.
+      return effect && { effect, items: await readEffectItems(explorer, effect, signal) };
     },
     [account],
     'live',
   );
   return (
     <QueryView query={query}>
-      {(effect) => {
-        if (effect === 'irrevocable')
+      {(result) => {
+        if (result === 'irrevocable')
           return <Refusal>It takes your item in a way that no cancellation could revoke.</Refusal>;
-        if (!effect)
+        if (!result)
           return <Refusal>The site cannot compute what you would give and receive.</Refusal>;
+        const { effect, items } = result;
         if (effect.publicKey !== undefined || effect.recoveryKey !== undefined)
           return <Refusal>{TAKEOVER_REASON}</Refusal>;
         const isTrader =
           signer.type === 'account' && listOwnOperations(description, account).length > 0;
         const hasResult = isTrader || !isEmptyEffect(effect);
         return (
-          <ConsentForm {...props} terms={formatValue(effect)}>
+          <ConsentForm {...props} effect={effect}>
             {!isTrader && (
               <p>
                 {signer.type === 'key'
@@ -96,7 +101,7 @@ function EffectForm(props: SignatureFormProps) {
                   This is the result of all steps together. Check the collection and the issuer of
                   each item, since anybody can copy a name.
                 </p>
-                <NetResult effect={effect} steps={description.steps} />
+                <NetResult effect={effect} items={items} steps={description.steps} />
               </>
             )}
           </ConsentForm>
@@ -107,8 +112,8 @@ function EffectForm(props: SignatureFormProps) {
 }
 
 interface ConsentFormProps extends SignatureFormProps {
-  /** Identifies what `children` show. A change withdraws the visitor's consent. */
-  terms?: string;
+  /** What `children` show. A change withdraws the visitor's consent. */
+  effect: AccountEffect;
   children: ComponentChildren;
 }
 
@@ -118,7 +123,7 @@ function ConsentForm({
   player,
   account,
   signer,
-  terms,
+  effect,
   children,
 }: ConsentFormProps) {
   const { chainId, genesis } = useExplorer().client;
@@ -126,7 +131,7 @@ function ConsentForm({
   const repeatId = player.outbox.findRepeat(transaction, account)?.id;
   // A link opens this form, so one click must not suffice to sign.
   const [checkedTerms, setCheckedTerms] = useState<string>();
-  const shownTerms = formatValue([terms, repeatId]);
+  const shownTerms = formatValue([effect, repeatId]);
 
   async function signProposal() {
     if (signer.type === 'account') await player.checkKey();
@@ -142,7 +147,12 @@ function ConsentForm({
     <Section title="Your signature">
       {repeatId !== undefined && <RepeatNotice />}
       {children}
-      <Cost description={description} account={account} quote={{ fee: maxFee, maxFee }} />
+      <Cost
+        description={description}
+        account={account}
+        quote={{ fee: maxFee, maxFee }}
+        effect={effect}
+      />
       <Form
         submitLabel={listMissingSigners(transaction).length > 1 ? 'Sign' : 'Sign and send'}
         isDisabled={checkedTerms !== shownTerms}

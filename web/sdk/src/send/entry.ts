@@ -15,7 +15,7 @@ import {
 } from '../transaction/encoding.js';
 import { findFormError } from '../transaction/form.js';
 import { formatSigner, listMissingSigners } from '../transaction/group.js';
-import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
+import { type VerifiedReceipt, verifyExpiry, verifyReceipt } from '../verify/proofs.js';
 import { FULL_WIDTH } from './pacing.js';
 
 /**
@@ -49,6 +49,16 @@ export type SendOutcome =
   | { status: 'expired'; cause?: ApiError }
   | { status: 'refused'; error: ApiError }
   | { status: 'unknown'; cause?: ApiError };
+
+/** Returns the outcome that a send reports for the transaction of `receipt`. */
+export function convertReceipt({ height, value, fee, group }: VerifiedReceipt): SendOutcome {
+  if (value.type === 'failed') {
+    const operationIndex = group?.type === 'failed' ? group.operationIndex : null;
+    return { status: 'failed', height, failure: value.failure, operationIndex, fee };
+  }
+  const allCreated = group?.type === 'applied' ? group.created : [value.created];
+  return { status: 'applied', height, created: value.created, allCreated, fee };
+}
 
 export class Entry {
   readonly id: Hex;
@@ -127,23 +137,7 @@ export class Entry {
       this.outcome = { ...this.outcome, status: 'expired' };
     } else if (result.status === 'applied' || result.status === 'failed') {
       const proof = requireField(result.receiptProof, 'receipt_proof');
-      const { height, value, fee, group } = verifyReceipt(getHistoryRoot(), this.id, proof);
-      this.outcome =
-        value.type === 'applied'
-          ? {
-              status: 'applied',
-              height,
-              created: value.created,
-              allCreated: group?.type === 'applied' ? group.created : [value.created],
-              fee,
-            }
-          : {
-              status: 'failed',
-              height,
-              failure: value.failure,
-              operationIndex: group?.type === 'failed' ? group.operationIndex : null,
-              fee,
-            };
+      this.outcome = convertReceipt(verifyReceipt(getHistoryRoot(), this.id, proof));
     }
   }
 }

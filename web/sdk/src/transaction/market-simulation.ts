@@ -283,7 +283,7 @@ function createGrant(
   if (status.version !== terms.version)
     throw new Rejection(
       'version_conflict',
-      `version ${terms.version} is not the one that getGrantStatus returns for account ${account}`,
+      `the grants of account ${account} have changed since version ${terms.version}`,
     );
   checkExpiry(state, terms);
   for (const counterparty of terms.counterparties) state.getRecord('account', counterparty);

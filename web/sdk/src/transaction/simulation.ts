@@ -301,7 +301,7 @@ export class Simulation extends SimulatedState {
     const item = this.getItem(id);
     if (item.price === null) {
       const reason = item.listing
-        ? 'has a listing with terms, so buy_item must name its asset'
+        ? 'has a listing with terms, so the purchase must name its asset'
         : 'is not for sale';
       throw new Rejection('item_not_listed', `item ${id} ${reason}`);
     }

@@ -42,7 +42,10 @@ export class Relauncher {
     await runCommand(previous, 'init --key-directory archive-keys');
     const { firstPort, releasePorts } = await reservePorts(2);
     const archiveUrl = `http://127.0.0.1:${firstPort + 1}`;
-    this.#archives.push({ node: spawnNode(previous, 'archive-keys', 0, archiveUrl), releasePorts });
+    this.#archives.push({
+      node: spawnNode(previous, 'archive-keys', 0, archiveUrl, '--index'),
+      releasePorts,
+    });
     for (const url of [...devnet.endpoints.map((url) => `${url}/ready`), `${archiveUrl}/health`])
       await vi.waitUntil(
         async () => (await fetch(url).catch(() => undefined))?.ok,
@@ -91,9 +94,15 @@ function getPeerAddress(apiUrl: string): string {
   return `127.0.0.1:${Number(new URL(apiUrl).port) - 1}`;
 }
 
-function spawnNode(cwd: string, keyDirectory: string, index: number, apiUrl: string): ChildProcess {
+function spawnNode(
+  cwd: string,
+  keyDirectory: string,
+  index: number,
+  apiUrl: string,
+  ...flags: string[]
+): ChildProcess {
   const command = `node --genesis genesis --key-directory ${keyDirectory} --data-directory nodes/${index}/data --threads 1 --archive --listen ${getPeerAddress(apiUrl)} --api-listen ${new URL(apiUrl).host}`;
-  const node = spawn(BINARY_PATH, command.split(' '), {
+  const node = spawn(BINARY_PATH, [...command.split(' '), ...flags], {
     cwd,
     env: { RUST_LOG: 'error' },
     stdio: 'inherit',
