@@ -162,10 +162,15 @@ test(
       ['receipt/draw/Launch giveaway', JSON.stringify({ created: { type: 'draw', id } })],
       ['transaction/draw/Weekly lottery', formatTransaction(client.chainId, lateLottery)],
     ];
+    // Its payout began through the outbox, as that of an earlier release did.
+    entries.push(['transaction/reward/player-0', '']);
     await writeFile(join(projectDirectory, 'late.jsonl'), `${JSON.stringify(entries)}\n`);
     const runGame = () =>
       runProgram(process.execPath, 'dist/main.js', devnet.directory, 'late.jsonl');
     expect(await runGame()).toContain('1000 statements with 1000 rows are exact');
+    expect(await readFile(join(projectDirectory, 'late.jsonl'), 'utf8')).toContain(
+      'receipt/reward/player-999',
+    );
     // The season has replaced the key of a player whose purchase failed.
     expect(await runGame()).toContain('1000 statements with 1000 rows are exact');
   },

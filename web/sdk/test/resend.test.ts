@@ -48,6 +48,7 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0, 
   const submissions: { nodeIndex: number; timeMs: number; isRetry: boolean }[] = [];
   const counts = { openPolls: 0, maxOpenPolls: 0, maxQueries: 0 };
   const probedIndices: number[] = [];
+  const polledIndices = new Set<number>();
   const isNear = (nodeIndex: number) => nodeIndex >= nodeCount - nearCount;
 
   vi.spyOn(globalThis, 'fetch').mockImplementation(async (url, options) => {
@@ -73,6 +74,7 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0, 
         return Response.json({ ...chain, results: results.map(() => ({ status: 'unknown' })) });
       }
       counts.maxOpenPolls = Math.max(counts.maxOpenPolls, ++counts.openPolls);
+      polledIndices.add(nodeIndex);
       counts.maxQueries = Math.max(counts.maxQueries, results.length);
       await waitUntil(performance.now() + request.wait_ms, signal).finally(
         () => counts.openPolls--,
@@ -128,7 +130,16 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0, 
   }
 
   const listTimes = () => submissions.map(({ timeMs }) => timeMs);
-  return { context, submissions, probedIndices, counts, listTimes, sendUntilTimeout };
+  return {
+    context,
+    view,
+    submissions,
+    probedIndices,
+    polledIndices,
+    counts,
+    listTimes,
+    sendUntilTimeout,
+  };
 }
 
 test('submits each of many concurrent sends to five nodes', async () => {
@@ -143,6 +154,22 @@ test('starts at five nodes of the nearest region, and adds three after the usual
   expect(probedIndices).toEqual([0, 7]);
   expect(listTimes()).toEqual([40, 40, 40, 40, 40, 6000, 6020, 6060]);
   expect(submissions.map(({ nodeIndex }) => nodeIndex)).toEqual([7, 8, 9, 10, 11, 0, 1, 2]);
+});
+
+test('polls a distant node although other sends use the budget of standby polls', async () => {
+  const { context, polledIndices, sendUntilTimeout } = simulateNetwork([], 12, 0, 5);
+  while (context.pacing.allowsStandbyPoll()) context.pacing.takeRedundancyPermit(true);
+  await sendUntilTimeout(6900);
+  expect([...polledIndices]).toEqual([7, 0]);
+});
+
+test('leaves a node whose answer to a poll is two blocks behind', async () => {
+  const { context, view, sendUntilTimeout } = simulateNetwork([], 1, 100);
+  // The submission has started by then, and the first poll has not.
+  setTimeout(() => (view.highestHeight += 2), 50);
+  const recordFailure = vi.spyOn(context.endpoints, 'recordFailure');
+  await sendUntilTimeout(7150);
+  expect(recordFailure.mock.calls[0]?.[1].code).toBe('lagging');
 });
 
 test('probes a second node of each region beside a silent one, once for all sends', async () => {

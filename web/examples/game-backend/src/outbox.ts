@@ -83,6 +83,11 @@ export class Outbox {
     for (const error of errors.values()) throw error;
   }
 
+  /** Returns whether a transaction has ever been stored for the job `key`. */
+  hasJob(key: string): boolean {
+    return this.store.getValue(`transaction/${key}`) !== undefined;
+  }
+
   getReceipt(key: string): Receipt {
     const text = this.store.getValue(`receipt/${key}`);
     if (!text) throw new Error(`job ${key} is not applied`);

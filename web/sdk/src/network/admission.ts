@@ -47,10 +47,7 @@ export async function submitBatch(
     const request = { path: 'transactions', query, body: { transactions } };
     const { height, results } = await node.fetchJson(SUBMIT_RESPONSE, request, signal);
     checkEntryCount(transactions.length, results.length);
-    if (height + MAX_LAG_BLOCK_COUNT < verifiedHeight) {
-      const message = `the node has height ${height}, but height ${verifiedHeight} is final`;
-      throw new NodeError('lagging', message);
-    }
+    checkLag(height, verifiedHeight);
     return results.map(({ status, error }): Admission =>
       status === 'refused'
         ? classifyError(new ResponseError(200, requireField(error, 'error')), verifiedHeight)
@@ -66,6 +63,15 @@ export async function submitBatch(
     const laterAdmission = { ...admission, error: { ...admission.error, message } };
     return transactions.map((_, index) => (index === 0 ? admission : laterAdmission));
   }
+}
+
+/** Fails if a node's `height` is far below the `verifiedHeight` from before its request. */
+export function checkLag(height: number, verifiedHeight: number): void {
+  if (height + MAX_LAG_BLOCK_COUNT >= verifiedHeight) return;
+  throw new NodeError(
+    'lagging',
+    `the node has height ${height}, but height ${verifiedHeight} is final`,
+  );
 }
 
 /** Returns whether a node, or its proxy, asks for fewer requests with `error`. */

@@ -2,7 +2,7 @@
 
 import type { ChainView } from '../chain-view.js';
 import { NodeError, requireField } from '../errors.js';
-import { isOverload, submitBatch } from '../network/admission.js';
+import { checkLag, isOverload, submitBatch } from '../network/admission.js';
 import type { Endpoint, Endpoints } from '../network/endpoints.js';
 import { requireNodeFault } from '../network/node-client.js';
 import { MAX_QUERY_COUNT, MIN_POLL_INTERVAL_MS } from '../network/receipt-poller.js';
@@ -176,7 +176,8 @@ export class Attempt {
       this.#isStandby ? MAX_STANDBY_QUERY_COUNT : MAX_QUERY_COUNT,
     );
     const remainingMs = Math.ceil(this.owner.timeoutTimeMs - performance.now());
-    const { state, results } = await node.poller.pollReceipts(
+    const verifiedHeight = view.highestHeight;
+    const { height, state, results } = await node.poller.pollReceipts(
       entries.map(({ id, expiry }) => ({ id, expiry })),
       waitMs ?? (remainingMs > 0 ? remainingMs : pacing.getPendingTimeoutMs(0)),
       signal,
@@ -201,6 +202,7 @@ export class Attempt {
     }
     this.entries = [...pendingEntries, ...otherEntries].filter((entry) => !entry.isResolved);
     if (hasOutcome) [this.#isStandby, node.failureCount] = [false, 0];
+    else checkLag(height, verifiedHeight);
     return hasOutcome;
   }
 }

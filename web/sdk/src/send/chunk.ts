@@ -29,6 +29,7 @@ export class Chunk implements AttemptOwner {
   readonly #rotation: Rotation;
   /** Number of nodes of the nearest region, at all of which the send starts. */
   #nearCount = 0;
+  #nearRegion: number | undefined;
   /** Oldest first. */
   readonly #attempts = new Set<Attempt>();
   /** Number of redundant attempts that may still start. */
@@ -64,6 +65,7 @@ export class Chunk implements AttemptOwner {
           rotation.firstNode,
         );
         this.#nearCount = rotation.nearNodes.length;
+        this.#nearRegion = rotation.nearNodes[0]?.region;
       }
       while (this.entries.some((entry) => !entry.isResolved) && !deadline.signal.aborted) {
         const nextCheck = new Promise<void>((resolve) => (this.#wakeLoop = resolve));
@@ -85,8 +87,11 @@ export class Chunk implements AttemptOwner {
 
   skipPolling(attempt: Attempt): boolean {
     if (attempt.kind !== 'redundant' || this.context.pacing.allowsStandbyPoll()) return false;
+    // The nearest region may be cut off from the chain, so none of its polls replaces a distant one.
+    const isNear = ({ node }: Attempt) =>
+      this.#nearRegion !== undefined && node.region === this.#nearRegion;
     const pollingAttempts = [...this.#attempts].filter(
-      (other) => other !== attempt && other.isAnswered,
+      (other) => other !== attempt && other.isAnswered && (isNear(attempt) || !isNear(other)),
     );
     const coversEntries = ({ entries }: Attempt) =>
       attempt.entries.every((entry) => entries.includes(entry));

@@ -68,7 +68,9 @@ export function createBody(
   const expiry = options.expiry ?? height + getExpiryDistance(roundIntervalMs, options.validForMs);
   const body = { sender, expiry, salt: options.salt ?? generateSalt(), operation, extensions };
   // The quote encodes the body, which validates each field.
-  const { maxFee } = quoteBody(body, context);
+  const fixedPrices =
+    options.salt === undefined ? undefined : (context.fixedPrices ?? context.prices);
+  const { maxFee } = quoteBody(body, { ...context, fixedPrices });
   const completeBody = { ...body, maxFee: options.maxFee ?? maxFee };
   checkSize(completeBody);
   return completeBody;

@@ -15,7 +15,7 @@ import {
   type TransactionBody,
 } from '../schema/transaction.js';
 import { describeBody, listSigners } from './group.js';
-import type { KnownTables, PlayRecords } from './known-tables.js';
+import type { KnownTables } from './known-tables.js';
 import { countSettlements } from './market-form.js';
 import { isReference } from './references.js';
 
@@ -55,16 +55,18 @@ export const STATE_BYTES = {
 };
 /** Factors by which the prices may rise before the default maximum fee is too low. */
 const PRICE_MARGINS: Prices = { spaceUnit: 4n, stateByte: 2n };
-const MAX_PLAY_RECORDS: PlayRecords = { holdingCount: MAX_PRIZE_SOURCE_COUNT, hasEdition: true };
 
 /** The newest known block, with the prices of the next. */
 export interface PriceContext {
   height: number;
   roundIntervalMs: number;
   prices: Prices;
-  /** If set, the default maximum fee follows these prices, and covers a distant expiry at any height. */
+  /**
+   * If set, the default maximum fee follows these prices, and covers a distant expiry at any height. It
+   * is part of the ID that a repeated call must reproduce, so no release may change its formula.
+   */
   fixedPrices?: Prices;
-  /** The play of any other table, and each with `fixedPrices`, has the maximum fee of the most expensive one. */
+  /** The play of any other table has the maximum fee of the most expensive one. */
   knownTables?: KnownTables;
 }
 
@@ -111,7 +113,9 @@ export function quoteBody(
   const maxFee = computeFee(
     { ...body, maxFee: MAX_U64 },
     { ...context, height, prices: maxPrices },
-    getMaxMeteredBytes(body, fixedPrices ? undefined : context.knownTables),
+    fixedPrices
+      ? sumOverOperations(body, measureMeteredLimit)
+      : getMaxMeteredBytes(body, context.knownTables),
   );
   return {
     fee: computeFee({ ...body, maxFee }, context, meteredBytes, draws),
@@ -235,42 +239,51 @@ function measureSettlement(operation: Operation): number {
 
 /** Returns an upper bound on the size of the records that `body` creates only in some states. */
 export function getMaxMeteredBytes(body: TransactionBody, knownTables?: KnownTables): number {
-  const { holding, listing, item, grantStatus } = STATE_BYTES;
   return sumOverOperations(body, (operation, referenceMask) => {
     // A reference can have the value of the coin or of a known table.
-    const hasLiteralIds = referenceMask === 0;
-    if (operation.type === 'create_draw')
-      return holding * filterRules(operation.rules ?? [], 'asset').length;
-    if (!isMarketOperation(operation)) return 0;
-    switch (operation.type) {
-      case 'mint_asset':
-      case 'transfer_asset':
-      case 'buy_tickets':
-      case 'create_table':
-        return holding;
-      case 'list_item':
-        return listing;
-      case 'buy_item':
-      case 'accept_offer':
-        // The seller, the issuer and the recipient of the commission.
-        return hasLiteralIds && operation.asset === COIN ? 0 : 3 * holding;
-      case 'play': {
-        const records = hasLiteralIds ? knownTables?.findPlayRecords(operation.table) : undefined;
-        const { holdingCount, hasEdition } = records ?? MAX_PLAY_RECORDS;
-        return holdingCount * holding + (hasEdition ? item * operation.count : 0);
-      }
-      case 'create_grant':
-      case 'revoke_grant':
-      case 'revoke_all_grants':
-        return grantStatus;
-      case 'create_asset':
-      case 'burn_asset':
-      case 'close_table':
-      case 'create_offer':
-      case 'cancel_offer':
-        return 0;
-    }
+    if (referenceMask !== 0 || !isMarketOperation(operation)) return measureMeteredLimit(operation);
+    const isSale = operation.type === 'buy_item' || operation.type === 'accept_offer';
+    if (isSale && operation.asset === COIN) return 0;
+    const records = operation.type === 'play' && knownTables?.findPlayRecords(operation.table);
+    if (!records) return measureMeteredLimit(operation);
+    return (
+      records.holdingCount * STATE_BYTES.holding +
+      (records.hasEdition ? STATE_BYTES.item * operation.count : 0)
+    );
   });
+}
+
+/** Returns that bound for `operation` with any asset and any table. */
+function measureMeteredLimit(operation: Operation): number {
+  const { holding, listing, item, grantStatus } = STATE_BYTES;
+  if (operation.type === 'create_draw')
+    return holding * filterRules(operation.rules ?? [], 'asset').length;
+  if (!isMarketOperation(operation)) return 0;
+  switch (operation.type) {
+    case 'mint_asset':
+    case 'transfer_asset':
+    case 'buy_tickets':
+    case 'create_table':
+      return holding;
+    case 'list_item':
+      return listing;
+    case 'buy_item':
+    case 'accept_offer':
+      // The seller, the issuer and the recipient of the commission.
+      return 3 * holding;
+    case 'play':
+      return MAX_PRIZE_SOURCE_COUNT * holding + item * operation.count;
+    case 'create_grant':
+    case 'revoke_grant':
+    case 'revoke_all_grants':
+      return grantStatus;
+    case 'create_asset':
+    case 'burn_asset':
+    case 'close_table':
+    case 'create_offer':
+    case 'cancel_offer':
+      return 0;
+  }
 }
 
 /** Returns the size of the entries that the purchases of `body` add to ticket lists. */
