@@ -6,7 +6,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use dervanta_crypto::serde_array;
+use dervanta_crypto::{Ed25519PublicKey, serde_array};
 use dervanta_membership::Identity;
 use dervanta_storage::{
     DirectoryLock, LogOrigin, OpenedSafetyLog, SafetyLog, StorageError, create_directory_with_mode,
@@ -18,6 +18,8 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 const IDENTITY_FILE_NAME: &str = "identity.key";
 const SAFETY_LOG_FILE_NAME: &str = "safety.log";
+/// The public identity key to which the safety log belongs, as a JSON string.
+const LOG_OWNER_FILE_NAME: &str = "safety-log-owner.json";
 const CHAIN_FILE_NAME: &str = "chain.json";
 /// An empty file in a directory whose identity has been copied for a relaunch.
 const SUCCESSOR_FILE_NAME: &str = "has-successor";
@@ -46,6 +48,16 @@ pub enum KeyError {
          that file; the node writes it again"
     )]
     MalformedChainFile { path: PathBuf, cause: String },
+    #[error(
+        "{log_path} belongs to identity key {actual}, but identity.key has {expected}, so the log \
+         lacks this validator's votes. Restore the other identity.key, or delete that log"
+    )]
+    OtherIdentity { log_path: PathBuf, actual: Ed25519PublicKey, expected: Ed25519PublicKey },
+    #[error(
+        "cannot parse {path}: {cause}. If this key directory has had no other identity.key, delete \
+         that file; the node writes it again"
+    )]
+    MalformedOwnerFile { path: PathBuf, cause: serde_json::Error },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -103,10 +115,12 @@ impl KeyDirectory {
         // A crash between the two writes leaves a key with no log, which a node treats as
         // incomplete.
         write_file_atomically(identity_path, &bytes, 0o600)?;
+        let keys = Self { directory: directory.to_owned(), identity: Identity::from_seed(seed) };
+        keys.bind_safety_log_owner()?;
         if history == SigningHistory::Unused {
             SafetyLog::create(safety_log_path, &[])?;
         }
-        Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
+        Ok(keys)
     }
 
     /// Creates the identity of `source_directory` in `directory`, for a relaunched chain. An earlier
@@ -122,7 +136,8 @@ impl KeyDirectory {
             if matches!(log, OpenedSafetyLog::Missing)
                 || matches!(log, OpenedSafetyLog::Intact { records, .. } if records.is_empty())
             {
-                return Self::open(directory);
+                let keys = Self::open(directory)?;
+                return keys.check_safety_log_owner().map(|_| keys);
             }
         }
         let keys = Self::create_from_seed(directory, &source.seed, SigningHistory::Unknown)?;
@@ -130,6 +145,7 @@ impl KeyDirectory {
         let origin = SafetyLog::read_origin(source_directory.join(SAFETY_LOG_FILE_NAME))?;
         // A read-only source cannot record its successor.
         if origin == Some(LogOrigin::Original)
+            && Self::open(source_directory)?.check_safety_log_owner().is_ok()
             && !marker_path.exists()
             && write_file_atomically(marker_path, &[], 0o600).is_ok()
         {
@@ -190,6 +206,36 @@ impl KeyDirectory {
             let file = ChainFile { version: CHAIN_FILE_VERSION, chain_id };
             let bytes = serde_json::to_vec(&file).expect("the file has a JSON form");
             write_file_atomically(self.directory.join(CHAIN_FILE_NAME), &bytes, 0o600)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the safety log is bound to this identity, and fails if it is another's. The
+    /// releases up to protocol version 4 stored no owner.
+    pub fn check_safety_log_owner(&self) -> Result<bool, KeyError> {
+        let (path, log_path) =
+            (self.directory.join(LOG_OWNER_FILE_NAME), self.get_safety_log_path());
+        let bytes = match log_path.metadata().and_then(|_| read_file_within(&path, MAX_FILE_BYTES))
+        {
+            Ok(bytes) => bytes,
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(false),
+            Err(cause) => return Err(KeyError::Io { path, cause }),
+        };
+        let expected = self.identity.signing_key.get_public_key();
+        match serde_json::from_slice(&bytes) {
+            Ok(actual) if actual == expected => Ok(true),
+            Ok(actual) => Err(KeyError::OtherIdentity { log_path, actual, expected }),
+            Err(cause) => Err(KeyError::MalformedOwnerFile { path, cause }),
+        }
+    }
+
+    /// Binds the safety log to this identity, unless it is another's. The caller has locked the
+    /// directory.
+    pub(crate) fn bind_safety_log_owner(&self) -> Result<(), KeyError> {
+        if !self.check_safety_log_owner()? {
+            let key = self.identity.signing_key.get_public_key();
+            let bytes = serde_json::to_vec(&key).expect("a key has a JSON form");
+            write_file_atomically(self.directory.join(LOG_OWNER_FILE_NAME), &bytes, 0o644)?;
         }
         Ok(())
     }

@@ -27,9 +27,10 @@ pub(crate) fn bind_safety_log(path: &StoragePath) -> Result<()> {
 pub(crate) fn lock_safety_log(
     key_directory: &Path,
 ) -> Result<(DirectoryLock, SafetyLog, SafetyState)> {
-    let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
+    let keys = KeyDirectory::open(key_directory)?;
     let lock = DirectoryLock::acquire(key_directory)?;
-    let (log, state) = open_safety_log(&path.into())?;
+    keys.bind_safety_log_owner()?;
+    let (log, state) = open_safety_log(&keys.get_safety_log_path().into())?;
     Ok((lock, log, state))
 }
 
@@ -106,6 +107,48 @@ mod tests {
             assert!(recover_safety_log(&key_directory).unwrap());
             assert!(!load_state(&key_directory).is_incomplete());
         }
+    }
+
+    #[test]
+    fn restored_identity_never_inherits_the_log_of_another() {
+        for has_owner_file in [true, false] {
+            let directory = tempfile::tempdir().unwrap();
+            let (former_directory, _, _) = create_used_log(directory.path());
+            let [key_directory, successor_directory] =
+                ["new", "successor"].map(|name| directory.path().join(name));
+            let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
+            if !has_owner_file {
+                fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
+                assert!(!load_state(&key_directory).is_incomplete());
+            }
+            fs::copy(former_directory.join("identity.key"), key_directory.join("identity.key"))
+                .unwrap();
+
+            let error = lock_safety_log(&key_directory).err().unwrap().to_string();
+            assert!(error.contains("belongs to identity key"), "{error}");
+            recover_safety_log(&key_directory).unwrap_err();
+            KeyDirectory::copy_identity(&key_directory, &successor_directory).unwrap();
+            assert!(load_state(&successor_directory).is_incomplete());
+            fs::remove_file(log_path).unwrap();
+            for _ in 0..2 {
+                assert!(load_state(&key_directory).is_incomplete());
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the log passes as current")]
+    fn known_issue_log_without_an_owner_passes_for_a_restored_identity() {
+        let directory = tempfile::tempdir().unwrap();
+        let (former_directory, _, _) = create_used_log(directory.path());
+        let key_directory = directory.path().join("new");
+        KeyDirectory::create(&key_directory).unwrap();
+        fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
+        fs::copy(former_directory.join("identity.key"), key_directory.join("identity.key"))
+            .unwrap();
+        let is_complete =
+            lock_safety_log(&key_directory).is_ok_and(|(.., state)| !state.is_incomplete());
+        assert!(!is_complete, "the log passes as current");
     }
 
     /// Erases the file identity, which the releases before protocol version 3 did not store.

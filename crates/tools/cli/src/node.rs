@@ -73,6 +73,7 @@ fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
     check_upgrade(&genesis, &node.data_directory)?;
     let keys = KeyDirectory::open(&node.key_directory)?;
     keys.check_chain(genesis.chain_id)?;
+    keys.check_safety_log_owner()?;
     node.load_checkpoints(genesis.chain_id)?;
     options.print_result(&json!({
         "chain_id": genesis.chain_id,

@@ -34,6 +34,7 @@ pub fn upgrade_node(
 ) -> Result<UpgradeReport> {
     let keys = KeyDirectory::open(key_directory)?;
     keys.check_chain(genesis.chain_id)?;
+    keys.check_safety_log_owner()?;
     let _lock = DirectoryLock::acquire(key_directory).context("the node must be stopped")?;
     upgrade_files(genesis, &keys.get_safety_log_path().into(), &data_directory.into(), options)
 }

@@ -1,0 +1,23 @@
+# A restored key inherited the safety log of another identity
+
+A model testing backups ran `dervanta init` on three new machines, and then restored three validators' `identity.key` over the new keys, as the manual's command does silently. The empty logs of the discarded identities passed as complete. With the fourth validator down, the three finalized a second block 2.
+
+## Cause
+
+A log was bound to its file, and its directory to a chain. Nothing bound it to the key whose votes it records.
+
+## Fix
+
+`safety-log-owner.json` names the log's public key. It is written before the log, and a node, `recover`, `upgrade` and `node --check` refuse a log of another key. A relaunch gives such a directory's successor no log. `restored_identity_never_inherits_the_log_of_another` shows it. The manual's move now deletes the whole old key directory, because a log that stayed there passed as current when the key returned.
+
+These alternatives were compared by reasoning:
+
+| Option | Drawback |
+| --- | --- |
+| Mark the log incomplete and keep its records | The replica would take another validator's votes for its own. |
+| Replace the log | A key that was copied by mistake would destroy the right log. |
+| Bind the log to the inode of `identity.key` | `cp` keeps the inode, and a secret that is mounted anew at each start would never have a complete log. |
+
+## Limit
+
+A directory that an earlier release wrote has no owner until this release first starts on it, so a key that is replaced before then goes undetected. Treating such a log as incomplete would stop every chain whose validators upgrade during a pause. `known_issue_log_without_an_owner_passes_for_a_restored_identity` shows it.
