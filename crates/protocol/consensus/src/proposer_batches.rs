@@ -2,6 +2,7 @@
 //!
 //! They carry only what no lane takes, so a normal block has none.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,6 +87,22 @@ impl ProposerBatches {
         self.announce_batch(env, reference);
         self.batches.insert(reference, (batch, true));
         reference
+    }
+
+    /// Adds and announces a batch of verified entries that the local node has built, if it is missing
+    /// and one of `headers` names it.
+    pub fn adopt_batch<'a>(
+        &mut self,
+        env: &mut Environment,
+        batch: &Arc<Batch>,
+        headers: impl Iterator<Item = &'a Header>,
+    ) {
+        let own_reference = LazyCell::new(|| batch.compute_reference());
+        let mut references = headers.flat_map(|header| &header.batches);
+        if references.any(|named| !self.batches.contains_key(named) && *named == *own_reference) {
+            self.downloads.remove(&own_reference);
+            self.publish_batch(env, batch.clone());
+        }
     }
 
     pub fn handle_announcement(&mut self, peer: ValidatorId, reference: BatchReference) {

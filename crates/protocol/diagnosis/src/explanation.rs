@@ -46,6 +46,9 @@ fn describe_state(diagnosis: &DiagnosisResponse) -> String {
             format!("None of the node's {neighbour_count} neighbours is connected.")
         }
         NodeState::Syncing | NodeState::Other => describe_sync(diagnosis),
+        NodeState::Paused if diagnosis.reason == Some(PauseReason::Lanes) => {
+            describe_reason(diagnosis)
+        }
         NodeState::Paused => {
             let age_seconds = diagnosis.block_age_ms / 1000;
             let start = match height.0 {
@@ -97,6 +100,12 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         }
         Some(PauseReason::CheckpointRequired) => {
             return format!("This node receives no consensus message of height {height}.");
+        }
+        Some(PauseReason::Lanes) => {
+            let height = diagnosis.height;
+            return format!(
+                "Height {height} is final, but the recent blocks name no lane, so transactions wait."
+            );
         }
         Some(PauseReason::Commit) => {
             return format!("Height {height} has a prepared block, and waits for commit votes.");
@@ -172,6 +181,10 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
         _ if diagnosis.participation == Participation::PendingCheckpoint => {
             "Start a node that has the blocks up to this node's checkpoint. If that checkpoint is \
              mistaken, remove it and restart this node."
+        }
+        (_, Some(PauseReason::Lanes)) => {
+            "Keep this node running; the chain replaces silent producers. If this lasts, check the \
+             validators' uplinks, and whether their peer ports are under attack."
         }
         (_, Some(PauseReason::BlockDownload)) => "Check this machine's network.",
         _ if diagnosis.participation == Participation::IncompleteLog => {

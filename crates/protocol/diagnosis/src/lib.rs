@@ -4,8 +4,10 @@
 //! messages and publishes its result.
 
 mod clock;
+mod delivery;
 mod event_log;
 mod explanation;
+mod lane_check;
 mod link_scores;
 mod message;
 mod monitor;
@@ -15,6 +17,7 @@ mod responder;
 #[cfg(test)]
 mod tests;
 
+pub use self::delivery::DeliveryFault;
 pub use self::explanation::{add_explanation, get_label};
 pub use self::message::DiagnosisMessage;
 pub use self::monitor::{Demand, DiagnosisUpdate, HostStatus, Monitor};

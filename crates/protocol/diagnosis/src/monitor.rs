@@ -10,7 +10,9 @@ use dervanta_types::clock::ClockReading;
 use dervanta_types::{Height, Parameters, ValidatorId, compute_quorum};
 
 use super::clock::ClockCheck;
+use super::delivery::{DeliveryCheck, DeliveryFault};
 use super::event_log::EventLog;
+use super::lane_check::LaneCheck;
 use super::link_scores::list_grid_neighbours;
 use super::message::{CollectorReport, DiagnosisMessage};
 use super::neighbours::Neighbours;
@@ -41,6 +43,8 @@ pub struct HostStatus {
     pub is_synced: bool,
     /// Whether the host drops consensus messages until it has a checkpoint.
     pub is_suspended: bool,
+    /// Whether a transaction that the node has accepted is not final.
+    pub has_pending_transactions: bool,
     /// The validator set of the height in progress, in position order.
     pub validators: Arc<[ValidatorId]>,
     /// The node's clock.
@@ -52,11 +56,14 @@ pub struct HostStatus {
 }
 
 /// The result of [`Monitor::update_diagnosis`].
+#[derive(Default)]
 pub struct DiagnosisUpdate {
     /// It lacks the text that [`add_explanation`](crate::add_explanation) adds.
     pub diagnosis: DiagnosisResponse,
     /// Whether the tallies are old, and a [`Demand`] would start a query.
     pub needs_query: bool,
+    /// Why a transaction that the node accepts now may miss the next blocks.
+    pub delivery_fault: Option<DeliveryFault>,
     /// The messages that the host sends, each with its recipients.
     pub messages: Vec<(Vec<ValidatorId>, DiagnosisMessage)>,
 }
@@ -84,6 +91,8 @@ pub struct Monitor {
     responder: Responder,
     event_log: EventLog,
     clock_check: ClockCheck,
+    delivery_check: DeliveryCheck,
+    lane_check: LaneCheck,
 }
 
 impl Monitor {
@@ -101,6 +110,15 @@ impl Monitor {
             responder: Responder::default(),
             event_log: EventLog::default(),
             clock_check: ClockCheck::default(),
+            delivery_check: DeliveryCheck::new(parameters),
+            lane_check: LaneCheck::default(),
+        }
+    }
+
+    /// Records that `peer` has `height` in progress.
+    pub fn handle_status(&mut self, now: Duration, peer: ValidatorId, height: Height) {
+        if self.neighbours.handle_status(peer, height) {
+            self.delivery_check.record_status(now, peer, height);
         }
     }
 
@@ -163,8 +181,20 @@ impl Monitor {
             self.investigate_stall(now, replica, &progress, host, diagnosis)
         } else {
             self.stall = None;
-            DiagnosisUpdate { diagnosis, needs_query: false, messages: Vec::new() }
+            DiagnosisUpdate { diagnosis, ..DiagnosisUpdate::default() }
         };
+        let is_running = update.diagnosis.state == NodeState::Running;
+        if self.lane_check.poll_stall(now, &progress, host.has_pending_transactions) && is_running {
+            update.diagnosis.state = NodeState::Paused;
+            update.diagnosis.reason = Some(PauseReason::Lanes);
+        }
+        update.delivery_fault = self.delivery_check.find_fault(
+            now,
+            &progress,
+            host.is_synced,
+            &self.neighbours,
+            &host.validators,
+        );
         if (needs_checkpoint || progress.participation == Participation::IncompleteLog)
             && now >= self.next_announcement_time
         {
@@ -264,7 +294,8 @@ impl Monitor {
         };
         diagnosis.querying = stall.open_query.is_some();
         self.stall = Some(stall);
-        DiagnosisUpdate { diagnosis, needs_query: is_allowed && !is_demanded, messages }
+        let needs_query = is_allowed && !is_demanded;
+        DiagnosisUpdate { diagnosis, needs_query, messages, delivery_fault: None }
     }
 
     /// Completes the open query of `stall`, or returns the messages of its next batch.

@@ -36,11 +36,25 @@ impl Neighbours {
         }
     }
 
-    /// Records that `peer` has `height` in progress.
-    pub fn handle_status(&mut self, peer: ValidatorId, height: Height) {
-        if let Some(final_height) = self.heights.get_mut(&peer) {
-            *final_height = Height(height.0.saturating_sub(1));
-        }
+    /// Records that `peer` has `height` in progress, and returns whether it is a neighbour.
+    pub(super) fn handle_status(&mut self, peer: ValidatorId, height: Height) -> bool {
+        let final_height = self.heights.get_mut(&peer);
+        final_height.map(|held| *held = Height(height.0.saturating_sub(1))).is_some()
+    }
+
+    pub(super) fn is_connected(&self, peer: ValidatorId) -> bool {
+        self.connected_peers.contains(&peer)
+    }
+
+    /// Returns the median final height of the connected neighbours, if the node is below it. A
+    /// minority of them thus cannot make a paused node look as if it were behind.
+    pub(super) fn find_target_height(&self, progress: &RoundProgress) -> Option<Height> {
+        let mut heights: Vec<_> = (self.heights.iter())
+            .filter_map(|(&peer, &height)| self.is_connected(peer).then_some(height))
+            .collect();
+        heights.sort_unstable();
+        let median_height = heights.get(heights.len().saturating_sub(1) / 2).copied();
+        median_height.filter(|&median| median >= progress.height)
     }
 
     /// Records that `peer` cannot vote until `expiry`.
@@ -71,19 +85,14 @@ impl Neighbours {
         snapshot: Option<SnapshotProgress>,
     ) -> DiagnosisResponse {
         let height = Height(progress.height.0 - 1);
-        let mut heights: Vec<_> = (self.heights.iter())
-            .filter_map(|(peer, &height)| self.connected_peers.contains(peer).then_some(height))
-            .collect();
-        heights.sort_unstable();
-        // A minority of the neighbours cannot make a paused node look as if it were behind.
-        let median_height = heights.get(heights.len().saturating_sub(1) / 2).copied();
-        let target_height = median_height.filter(|&median| median > height);
+        let connected_count = self.list_connected_peers().len();
+        let target_height = self.find_target_height(progress);
         let is_current = progress.is_live || is_synced;
         let state = if is_current && !progress.is_stalled {
             NodeState::Running
         } else if snapshot.is_some() || target_height.is_some() || !progress.is_stalled {
             NodeState::Syncing
-        } else if heights.is_empty() && !self.heights.is_empty() {
+        } else if connected_count == 0 && !self.heights.is_empty() {
             NodeState::Disconnected
         } else {
             NodeState::Paused
@@ -106,7 +115,7 @@ impl Neighbours {
             view: progress.view,
             participation: progress.participation,
             neighbour_count: self.heights.len() as u32,
-            connected_neighbour_count: heights.len() as u32,
+            connected_neighbour_count: connected_count as u32,
             sync: (state == NodeState::Syncing).then_some(SyncProgress {
                 stage,
                 target_height,

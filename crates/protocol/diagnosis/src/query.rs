@@ -325,6 +325,7 @@ fn select_signers(
         | PauseReason::BlockDownload
         | PauseReason::LocalWork
         | PauseReason::CheckpointRequired
+        | PauseReason::Lanes
         | PauseReason::Other => None,
     }
 }

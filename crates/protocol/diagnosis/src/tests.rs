@@ -39,6 +39,9 @@ fn create_progress(participation: Participation) -> RoundProgress {
         is_live: false,
         is_stalled: true,
         block_age: Duration::from_secs(60),
+        height_duration: Duration::from_secs(60),
+        stall_timeout: Duration::from_secs(15),
+        nonempty_height: Height(8),
         participation,
     }
 }

@@ -17,7 +17,8 @@ pub enum LaneEvent {
     /// The producer of a term has signed two batches with one sequence number, and the proof is on
     /// its way to every node.
     Equivocated(TermId),
-    /// Replaces the verified entries that the local validator adds to its proposal of a height.
+    /// Replaces the verified entries that the local validator adds to its proposal of a height, if
+    /// it gets a rank. Another validator's proposal may name the same batch.
     ProposerBatch(Height, Arc<Batch>),
     /// Whether the node holds batches whose verification it has postponed. A proposer gets them
     /// within milliseconds of [`LaneRequest::SetProposers`].

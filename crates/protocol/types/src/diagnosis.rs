@@ -57,7 +57,8 @@ pub struct DiagnosisResponse {
 pub enum NodeState {
     /// It executes blocks as they become final.
     Running,
-    /// It has had no block for the stall timeout, and most of its neighbours have no newer one.
+    /// It has had no block for the stall timeout, and most of its neighbours have no newer one. With
+    /// the reason `lanes`, it has had only empty blocks while transactions wait.
     Paused,
     /// It is starting, or behind its neighbours.
     #[default]
@@ -91,6 +92,8 @@ pub enum PauseReason {
     LocalWork,
     /// This node needs a checkpoint, and so sees no step. It counts the validators that can vote.
     CheckpointRequired,
+    /// A lane. Blocks become final, but none takes the transactions that wait at this node.
+    Lanes,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,

@@ -12,7 +12,9 @@ use dervanta_memory_storage::MemoryFileSystem;
 use dervanta_node_core::{Host, IdentityInputs, Output};
 use dervanta_state::State;
 use dervanta_storage::StoragePath;
-use dervanta_types::api::{EncodedTransaction, StatusResponse, TransactionStatus};
+use dervanta_types::api::{
+    DiagnosisResponse, EncodedTransaction, StatusResponse, TransactionStatus,
+};
 use dervanta_types::encoding::encode;
 use dervanta_types::{
     AccountId, DrawId, Entry, FinalBlock, Height, LaneSchedule, MAX_EXPIRY_DISTANCE, Operation,
@@ -318,6 +320,11 @@ impl Simulation {
     /// Returns the status that a node serves, or `None` if the node is down.
     pub fn get_status(&self, index: NodeIndex) -> Option<StatusResponse> {
         Some(self.nodes[index].get_chain()?.create_backend().status.get_status())
+    }
+
+    /// Returns the diagnosis that a node serves, or `None` if the node is down.
+    pub fn get_diagnosis(&self, index: NodeIndex) -> Option<DiagnosisResponse> {
+        Some(self.nodes[index].get_chain()?.create_backend().status.get_diagnosis())
     }
 
     pub(crate) fn iter_correct_nodes(&self) -> impl Iterator<Item = NodeIndex> {

@@ -17,6 +17,7 @@ const TEXT_BY_REASON: Record<PauseReason, string> = {
   block_download: 'they are waiting to download the next block',
   local_work: 'they are waiting for their disks or processors',
   checkpoint_required: 'their operators must confirm a long pause',
+  lanes: 'new blocks take no transactions',
   other: 'they are waiting for a step that this explorer does not know',
 };
 

@@ -221,6 +221,7 @@ export type PauseReason =
   | 'block_download'
   | 'local_work'
   | 'checkpoint_required'
+  | 'lanes'
   | 'other';
 
 export const PAUSE_REASON = codec.defineOpenEnum(
@@ -234,6 +235,7 @@ export const PAUSE_REASON = codec.defineOpenEnum(
     'block_download',
     'local_work',
     'checkpoint_required',
+    'lanes',
   ],
   'other',
 );

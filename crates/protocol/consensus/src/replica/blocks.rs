@@ -27,6 +27,7 @@ impl Replica {
         if is_valid {
             let pending = PendingBlock::new(header.clone(), Some(peer));
             self.round.blocks.entry(block_id).or_insert(pending);
+            self.round.adopt_own_batch(&mut self.env);
         }
         is_valid
     }

@@ -31,8 +31,14 @@ pub struct RoundProgress {
     pub is_live: bool,
     /// Whether no block has been final for the stall timeout.
     pub is_stalled: bool,
-    /// Age of the newest final block by the wall clock.
+    /// Age of the newest final block by the wall clock, and at least `height_duration`.
     pub block_age: Duration,
+    /// Monotonic time since the node started the height.
+    pub height_duration: Duration,
+    /// Time without a final block after which the chain counts as paused.
+    pub stall_timeout: Duration,
+    /// The newest height whose block named a batch, even one without entries.
+    pub nonempty_height: Height,
     /// Whether the node votes.
     pub participation: Participation,
 }
@@ -71,7 +77,7 @@ impl Replica {
     pub fn get_progress(&self) -> RoundProgress {
         let (round, timing, now) = (&self.round, &self.env.timing, self.env.clock.get_time());
         let schedule = round.get_slots().map(|slots| slots.schedule);
-        let block_age = round.get_parent_age(&self.env);
+        let height_duration = now - round.start_time;
         RoundProgress {
             local_id: self.env.local_id,
             height: round.height,
@@ -83,7 +89,10 @@ impl Replica {
                     .is_some_and(|held| now > held.skip_deadline + 2 * timing.retry_interval),
             is_live: round.is_live,
             is_stalled: self.is_stalled(),
-            block_age,
+            block_age: round.get_parent_age(&self.env).max(height_duration),
+            height_duration,
+            stall_timeout: timing.stall_timeout,
+            nonempty_height: round.nonempty_height,
             participation: self.get_participation(),
         }
     }
@@ -122,6 +131,7 @@ impl Replica {
             PauseReason::Proposal
             | PauseReason::BlockDownload
             | PauseReason::LocalWork
+            | PauseReason::Lanes
             | PauseReason::CheckpointRequired
             | PauseReason::Other => None,
         }

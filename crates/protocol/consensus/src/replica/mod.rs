@@ -285,6 +285,7 @@ impl Replica {
             LaneEvent::Equivocated(term) => self.lanes.record_equivocation(term),
             LaneEvent::ProposerBatch(height, batch) if height == self.round.height => {
                 self.round.own_batch = Some(batch);
+                self.round.adopt_own_batch(&mut self.env);
             }
             LaneEvent::ProposerBatch(..) => {}
             LaneEvent::VerificationDeferred(is_deferred) => {

@@ -55,6 +55,8 @@ pub(super) struct Round {
     pub start_time: Duration,
     /// Whether the previous height was decided here as it happened, and not fetched or loaded.
     pub is_live: bool,
+    /// The newest height whose block named a batch. One that the replica has not seen counts as such.
+    pub nonempty_height: Height,
     /// Neighbours that have reported being at this height.
     pub neighbours_at_height: BTreeSet<ValidatorId>,
     pub parent_roles: GroupRoles,
@@ -107,6 +109,10 @@ impl Round {
             start_time: env.clock.get_time(),
             is_live: previous
                 .is_some_and(|round| round.final_block.is_some() && !round.is_final_block_fetched),
+            nonempty_height: match previous.zip(parent_block) {
+                Some((round, block)) if block.header.sum_body_bytes() == 0 => round.nonempty_height,
+                _ => context.parent.statement.height,
+            },
             neighbours_at_height: BTreeSet::new(),
             parent_roles: GroupRoles::select_parent_group(&env.chain_id, &context),
             parent_header: parent_block.map(|block| block.header.clone()),
@@ -142,6 +148,14 @@ impl Round {
 
     pub fn get_header(&self, block_id: &BlockId) -> Option<&Arc<Header>> {
         self.blocks.get(block_id).map(|pending| &pending.header)
+    }
+
+    /// Completes the proposals that name the same batch as `own_batch`, without a download.
+    pub fn adopt_own_batch(&mut self, env: &mut Environment) {
+        if let Some(batch) = &self.own_batch {
+            let headers = self.blocks.values().map(|pending| &*pending.header);
+            self.proposer_batches.adopt_batch(env, batch, headers);
+        }
     }
 
     /// Returns the lowest valid timestamp of this height that is not behind the wall clock.

@@ -10,6 +10,7 @@ mod coverage;
 mod fair_queue;
 mod forwarding;
 mod producer;
+mod producer_fences;
 mod retry_budget;
 mod router;
 
@@ -25,6 +26,7 @@ use self::candidates::Candidates;
 use self::coverage::Coverage;
 use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
 use self::producer::Producer;
+use self::producer_fences::{ProducerFences, lacks_lanes};
 use self::router::Router;
 use crate::environment::Environment;
 use crate::{Action, EntryVerdict, LaneEvent};
@@ -38,6 +40,7 @@ pub(crate) struct Mempool {
     outbox: Outbox,
     candidates: Candidates,
     producer: Producer,
+    producer_fences: ProducerFences,
     coverage: Coverage,
     budget: RequestBudget,
     /// The height in progress at the replica, and the best ranks of its view.
@@ -55,6 +58,7 @@ impl Mempool {
             outbox: Outbox::default(),
             candidates: Candidates::default(),
             producer: Producer::default(),
+            producer_fences: ProducerFences::default(),
             coverage: Coverage::default(),
             budget: RequestBudget::new(env.limits.delay),
             proposers: Default::default(),
@@ -66,6 +70,8 @@ impl Mempool {
     pub fn submit_entries(&mut self, env: &Environment, entries: Vec<(TransactionId, Entry)>) {
         for (id, entry) in entries {
             if entry.get_expiry() > env.tip.height {
+                self.candidates.has_new_entries |=
+                    self.producer_fences.add_entry(env, id, &entry, false);
                 self.router.hold_entry(env, &self.coverage, id, entry);
             }
         }
@@ -73,6 +79,7 @@ impl Mempool {
 
     pub fn withdraw_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
         self.router.remove_entries(env, ids);
+        self.producer_fences.remove_entries(ids);
     }
 
     pub fn set_execution_height(&mut self, height: Height) {
@@ -141,6 +148,7 @@ impl Mempool {
         self.router.remove_entries(env, included_ids);
         self.router.remove_expired_entries(env);
         self.candidates.follow_tip(env, included_ids);
+        self.producer_fences.follow_tip(env, included_ids);
         self.coverage.follow_tip(env);
         self.router.backlog.remove_covered_entries(env, &self.coverage);
     }
@@ -186,6 +194,8 @@ impl Mempool {
             match verdict {
                 EntryVerdict::Valid(_) if env.tip.keys.has_stale_signer(&entry, check_height) => {}
                 EntryVerdict::Valid(admission) if route.target == env.tip.local_id => {
+                    self.candidates.has_new_entries |=
+                        self.producer_fences.add_entry(env, id, &entry, is_ahead);
                     self.candidates.add_entry(env, id, entry, admission);
                 }
                 EntryVerdict::Valid(_) => self.outbox.add_entry(route, entry),
@@ -236,11 +246,12 @@ impl Mempool {
             }
         }
         if !self.producer.is_producing(env) {
-            if proposers.contains(&local_id) {
-                self.update_proposer_batch(env);
+            if !proposers.is_empty() {
+                self.update_proposer_batch(env, proposers.contains(&local_id));
             }
             self.pass_to_successor(env);
         }
+        self.producer_fences.relay_entries(env, &self.coverage, &mut self.outbox);
         self.intake.start_check(env);
         self.candidates.start_verification(env);
         self.outbox.send_entries(env, self.execution_height.max(env.tip.height));
@@ -256,14 +267,25 @@ impl Mempool {
         }
     }
 
-    fn update_proposer_batch(&mut self, env: &mut Environment) {
+    /// Without a public rank, the batch holds only the producers' fences, and so is the same at every
+    /// node. It wins the view if the larger batches of the public ranks spread too slowly.
+    fn update_proposer_batch(&mut self, env: &mut Environment, has_public_rank: bool) {
         if !self.candidates.has_new_entries || !env.clock.has_reached(self.next_proposer_batch_time)
         {
             return;
         }
         self.candidates.has_new_entries = false;
         let max_bytes = env.limits.max_payload_bytes.saturating_sub(LIST_PREFIX_BYTES);
-        let entries = self.candidates.list_entries(env, &self.coverage, max_bytes);
+        let mut entries = self.producer_fences.list_entries(env, &self.coverage);
+        if !entries.is_empty() && !lacks_lanes(env, &self.coverage) {
+            entries.clear();
+        }
+        if has_public_rank {
+            let free_bytes = max_bytes.saturating_sub(entries.iter().map(Entry::get_weight).sum());
+            let mut candidates = self.candidates.list_entries(env, &self.coverage, free_bytes);
+            candidates.retain(|entry| !entries.contains(entry));
+            entries.extend(candidates);
+        }
         if !entries.is_empty() {
             self.next_proposer_batch_time = env.get_time() + env.limits.batch_interval / 4;
             let event =

@@ -60,7 +60,7 @@ impl Mempool {
         drop(signer_state);
         let verified_ids = self.verification_pool.install(|| verify_entries(&signed_entries));
 
-        let is_behind = self.head.read_clock().is_behind;
+        let obstacle = self.find_purchase_obstacle();
         let mut new_transactions = Vec::new();
         let (mut decided_indices, mut queries) = (Vec::new(), Vec::new());
         // No block can include a transaction between its check against `state` and its insertion.
@@ -86,7 +86,7 @@ impl Mempool {
                     continue;
                 }
             };
-            match self.admit_transaction(&state, basis, &mut pending, id, transaction, is_behind) {
+            match self.admit_transaction(&state, basis, &mut pending, id, transaction, obstacle) {
                 Ok(Admission::New) => new_transactions.push((id, transaction.clone())),
                 Ok(Admission::AlreadyPending) => {}
                 Ok(Admission::Decided) => {
@@ -199,7 +199,7 @@ impl Mempool {
         pending: &mut PendingSet,
         id: TransactionId,
         transaction: &Transaction,
-        is_clock_behind: bool,
+        purchase_obstacle: Option<&str>,
     ) -> Result<Admission, ApiError> {
         let parameters = state.get_parameters();
         if is_decided(state, &id, transaction) {
@@ -210,16 +210,14 @@ impl Mempool {
             let may_differ = has_changed_key(state, transaction);
             return Ok(if may_differ { Admission::New } else { Admission::AlreadyPending });
         }
-        // After a stall, the ledger relies on this node's clock to exclude a late purchase.
-        if is_clock_behind
+        if let Some(obstacle) = purchase_obstacle
             && transaction
                 .body
                 .iter_operations()
                 .any(|operation| operation.get_purchase().is_some())
         {
-            let message = "the node's clock is behind its newest block, so it cannot check the \
-                           close_time_ms of a draw; use another node";
-            return Err(self.head.create_error(ErrorCode::NotSynced, message.into()));
+            let message = format!("{obstacle}; use another node");
+            return Err(self.head.create_error(ErrorCode::NotSynced, message));
         }
         let now_ms = self.head.get_clock().get_unix_time_ms();
         let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))

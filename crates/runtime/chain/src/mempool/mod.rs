@@ -1,6 +1,7 @@
 //! The transactions that clients have submitted to this node.
 
 mod admission;
+mod delivery;
 mod overload;
 mod pending;
 
@@ -11,6 +12,7 @@ use dervanta_lanes::AdmissionLimit;
 use dervanta_types::{ChainId, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard};
 
+use self::delivery::DeliveryReport;
 pub(crate) use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 use crate::ChainState;
@@ -32,6 +34,8 @@ pub struct Mempool {
     verification_pool: Arc<rayon::ThreadPool>,
     admission_limit: Mutex<Option<AdmissionLimit>>,
     overload_refusal_count: AtomicU64,
+    /// `None` without a consensus driver.
+    delivery_report: Mutex<Option<DeliveryReport>>,
 }
 
 impl Mempool {
@@ -48,6 +52,7 @@ impl Mempool {
             verification_pool,
             admission_limit: Mutex::default(),
             overload_refusal_count: AtomicU64::new(0),
+            delivery_report: Mutex::default(),
         }
     }
 

@@ -49,6 +49,10 @@ impl PendingSet {
         self.entries.contains_key(id)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn sum_fees(&self, payer: u64) -> u128 {
         self.payers.get(&payer).map_or(0, |total| total.fee)
     }

@@ -11,7 +11,7 @@ use dervanta_chain::Chain;
 use dervanta_consensus::{
     Action, HeightContext, Input, Message, Now, Replica, ReplicaConfig, SafetyState,
 };
-use dervanta_diagnosis::{HostStatus, Monitor};
+use dervanta_diagnosis::{DeliveryFault, HostStatus, Monitor};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{FinalBlock, Height, ValidatorId, View};
 use tracing::{info, warn};
@@ -53,6 +53,7 @@ impl ConsensusDriver {
         context: HeightContext,
     ) -> Self {
         host.get_extension().start_replica(&config, &context);
+        chain.mempool.set_delivery_fault(Some(DeliveryFault::Disconnected));
         let monitor_seed = hash_value("dervanta/diagnosis-seed", &config.seed);
         Self {
             monitor: Monitor::new(&chain.head.get_genesis().header.parameters, monitor_seed),
@@ -118,7 +119,7 @@ impl ConsensusDriver {
             }
             PeerMessage::Consensus(message) => {
                 if let Message::Status(status) = &message {
-                    self.monitor.neighbours.handle_status(peer, status.height);
+                    self.monitor.handle_status(self.read_now().monotonic, peer, status.height);
                 }
                 if self.may_exchange(&message) {
                     self.deliver_input(Input::Message(peer, message));
@@ -210,6 +211,7 @@ impl ConsensusDriver {
         let status = HostStatus {
             is_synced: self.chain.head.is_synced(),
             is_suspended: !self.chain.head.may_follow_chain(),
+            has_pending_transactions: self.chain.mempool.has_pending_transactions(),
             validators: validators.clone(),
             clock: self.chain.head.read_clock(),
             snapshot: shared.get_snapshot_progress(),
@@ -219,6 +221,7 @@ impl ConsensusDriver {
         for (recipients, message) in update.messages {
             self.host.send_message(recipients, PeerMessage::Diagnosis(message));
         }
+        self.chain.mempool.set_delivery_fault(update.delivery_fault);
         shared.publish_diagnosis(update.diagnosis, update.needs_query);
     }
 

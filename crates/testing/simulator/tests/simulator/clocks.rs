@@ -12,6 +12,7 @@ use dervanta_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::draw_support::*;
 use crate::support::*;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -28,10 +29,6 @@ fn set_clock_offsets(simulation: &mut Simulation, nodes: Range<NodeIndex>, offse
     nodes.for_each(|index| simulation.apply_fault(Fault::SetClockOffset(index, offset_ms)));
 }
 
-fn get_true_time_ms(simulation: &Simulation) -> u64 {
-    GENESIS_TIMESTAMP_MS + simulation.get_time().as_millis() as u64
-}
-
 fn run_blocks(simulation: &mut Simulation, block_count: u64) -> TestResult {
     (0..block_count).try_for_each(|_| {
         run_to_height(simulation, simulation.get_final_height().get_next()).map(drop)
@@ -45,33 +42,6 @@ fn assert_chain_offset(simulation: &mut Simulation, offset_ms: i64) -> TestResul
     let actual_ms = timestamp_ms as i64 - get_true_time_ms(simulation) as i64;
     assert!(actual_ms.abs_diff(offset_ms) < 5000, "offset is {actual_ms} ms; expected {offset_ms}");
     Ok(())
-}
-
-fn execute_operation(simulation: &mut Simulation, operation: Operation) -> TestResult {
-    let id = simulation.submit_operation(1, operation).unwrap();
-    simulation.run_until(TIMEOUT, "a receipt", |state| state.get_receipt_height(&id).is_some())?;
-    Ok(())
-}
-
-/// Creates a draw, and returns its close time.
-fn create_draw(simulation: &mut Simulation, duration_ms: u64) -> TestResult<u64> {
-    let close_time_ms = get_true_time_ms(simulation) + duration_ms;
-    let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
-    let terms = DrawTerms { name, ticket_price: Amount(1), ticket_cap: 100, close_time_ms, prizes };
-    execute_operation(simulation, Operation::CreateDraw(terms.into()))?;
-    Ok(close_time_ms)
-}
-
-fn get_newest_draw_id(simulation: &Simulation) -> DrawId {
-    simulation.get_state().ledger.iter_draw_ids().last().unwrap()
-}
-
-fn build_purchase(simulation: &Simulation) -> Operation {
-    Operation::BuyTickets { draw: get_newest_draw_id(simulation), ticket_count: 1 }
-}
-
-fn get_draw(simulation: &Simulation) -> Draw {
-    simulation.get_state().ledger.get_draw(get_newest_draw_id(simulation)).unwrap()
 }
 
 /// Returns the time from `close_time_ms` to the closing of the draw, which must not be early.
@@ -281,5 +251,16 @@ fn random_steps_of_random_nodes_close_no_draw_early() -> TestResult {
         assert_chain_offset(&mut simulation, 0)?;
         measure_closing_delay_ms(&mut simulation, close_time_ms)?;
     }
+    Ok(())
+}
+
+#[test]
+fn diagnosis_states_the_age_of_a_block_whose_timestamp_is_ahead_of_the_clock() -> TestResult {
+    let mut simulation = start_chain(0, 4)?;
+    (2..4).for_each(|index| simulation.apply_fault(Fault::Crash(index)));
+    set_clock_offsets(&mut simulation, 0..2, -4 * HOUR_MS);
+    simulation.run_for(Duration::from_secs(30))?;
+    let diagnosis = simulation.get_diagnosis(0).unwrap();
+    assert!(diagnosis.block_age_ms >= 25_000, "{diagnosis:?}");
     Ok(())
 }

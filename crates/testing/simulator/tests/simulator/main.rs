@@ -1,13 +1,16 @@
 //! Seeded and directed schedules. The simulator checks safety at every step of each.
 
 mod clocks;
+mod draw_support;
 mod finality;
 mod groups;
 mod lanes;
+mod launch;
 mod long_pause;
 mod observers;
 mod participation;
 mod proposers;
+mod purchases;
 mod restart;
 mod seeds;
 mod slow_disks;

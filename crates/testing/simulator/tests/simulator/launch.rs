@@ -1,0 +1,111 @@
+//! The first lanes after a launch, and after a restart of every validator.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message};
+use dervanta_simulator::{Envelope, Fault, MessageClass, Simulation, SimulationConfig};
+use dervanta_types::api::{NodeState, PauseReason};
+use dervanta_types::{Height, LANE_COUNT, View};
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: usize = 60;
+/// The block after these many names the lanes that have started.
+const MAX_BLOCK_COUNT: u64 = 3;
+
+/// What keeps the batches of the public ranks out of the blocks.
+#[derive(Debug, Clone, Copy)]
+enum Obstacle {
+    /// No proposer's batch travels, as if each took longer than the hold duration.
+    SlowBatches,
+    PausedProposers,
+}
+
+/// Runs until a block from `first_height` on names most lanes, and returns the number before it.
+fn count_blocks_without_lanes(
+    simulation: &mut Simulation,
+    first_height: Height,
+    obstacle: Obstacle,
+) -> TestResult<u64> {
+    if let Obstacle::SlowBatches = obstacle {
+        simulation
+            .set_filter(|envelope| !matches!(envelope.get_message(), Some(Message::Batch(_))));
+    }
+    for height in (first_height.0..).take(10).map(Height) {
+        if let Obstacle::PausedProposers = obstacle {
+            drop_public_proposals(simulation, height);
+        }
+        run_to_height(simulation, height)?;
+        let header = &simulation.get_final_block(height).unwrap().block.header;
+        // The first block may have been prepared before a restart, with the lanes of that time.
+        if height > first_height && 2 * header.lanes.len() > LANE_COUNT {
+            return Ok(height.0 - first_height.0);
+        }
+    }
+    Ok(u64::MAX)
+}
+
+/// A producer with a public rank keeps running, so that the test measures only the missing proposals.
+fn drop_public_proposals(simulation: &mut Simulation, height: Height) {
+    let list_proposers = |view| {
+        let ranking = simulation.get_membership().get_ranking(height, view);
+        ranking.into_iter().map(move |proposer| (view, proposer))
+    };
+    let proposers = BTreeSet::from_iter((0..4).map(View).flat_map(list_proposers));
+    simulation.set_filter(move |envelope: &Envelope<'_>| {
+        !matches!(envelope.get_message(), Some(Message::Artifact(_, Artifact::Proposal(proposal)))
+            if proposers.contains(&(proposal.view, proposal.signer)))
+    });
+}
+
+fn list_cases() -> impl Iterator<Item = (SimulationConfig, Obstacle)> {
+    let obstacles = [Obstacle::SlowBatches, Obstacle::PausedProposers];
+    let cases = obstacles.into_iter().flat_map(|obstacle| [(500, obstacle), (5000, obstacle)]);
+    cases.zip(0..).map(|((round_interval_ms, obstacle), seed)| {
+        let mut config = SimulationConfig::new(seed, VALIDATOR_COUNT);
+        config.parameters.round_interval_ms = round_interval_ms;
+        (config, obstacle)
+    })
+}
+
+#[test]
+fn launch_starts_its_lanes_within_three_blocks() -> TestResult {
+    for (config, obstacle) in list_cases() {
+        let mut simulation = Simulation::new(&config);
+        let block_count = count_blocks_without_lanes(&mut simulation, Height(1), obstacle)?;
+        assert!(block_count <= MAX_BLOCK_COUNT, "seed {}: {block_count} blocks", config.seed);
+        simulation.run_until_recovered(TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restart_of_every_validator_starts_the_lanes_within_three_blocks() -> TestResult {
+    for (config, obstacle) in list_cases() {
+        let (mut simulation, _) = start_network(&config)?;
+        (0..VALIDATOR_COUNT).for_each(|index| simulation.apply_fault(Fault::Crash(index)));
+        simulation.run_for(Duration::from_secs(20))?;
+        (0..VALIDATOR_COUNT).for_each(|index| simulation.apply_fault(Fault::Start(index)));
+        let height = simulation.get_final_height().get_next();
+        let block_count = count_blocks_without_lanes(&mut simulation, height, obstacle)?;
+        assert!(block_count <= MAX_BLOCK_COUNT, "seed {}: {block_count} blocks", config.seed);
+        simulation.run_until_recovered(TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn chain_of_empty_blocks_is_paused_while_restart_fences_wait() -> TestResult {
+    let mut simulation = Simulation::new(&SimulationConfig::new(0, 30));
+    drop_messages(&mut simulation, &[MessageClass::Forward, MessageClass::Body]);
+    run_to_height(&mut simulation, Height(7))?;
+    let diagnosis = simulation.get_diagnosis(0).unwrap();
+    assert_eq!((diagnosis.state, diagnosis.reason), (NodeState::Paused, Some(PauseReason::Lanes)));
+
+    simulation.end_faults();
+    simulation.run_until_recovered(TIMEOUT)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(simulation.get_diagnosis(0).unwrap().state, NodeState::Running);
+    Ok(())
+}
