@@ -9,6 +9,7 @@ mod checker;
 mod clock;
 mod config;
 mod cpu_model;
+mod dial_model;
 mod fault;
 mod genesis;
 mod host;

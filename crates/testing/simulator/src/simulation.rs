@@ -24,6 +24,7 @@ use rand::SeedableRng;
 
 use crate::checker::Checker;
 use crate::cpu_model::CpuModel;
+use crate::dial_model::DialModel;
 use crate::genesis::SimulatedGenesis;
 use crate::keys::Keys;
 use crate::link_model::LinkModel;
@@ -51,6 +52,7 @@ pub struct Simulation {
     pub(crate) network: Network,
     pub(crate) link_model: LinkModel,
     pub(crate) cpu_model: CpuModel,
+    pub(crate) dial_model: DialModel,
     pub(crate) network_delay: Duration,
     /// Upper bound on the time that a host takes to answer an action.
     pub(crate) max_host_delay: Duration,
@@ -106,6 +108,7 @@ impl Simulation {
             max_checkpoint_delay: Duration::ZERO,
             max_poll_delay: network_delay / 10,
             cpu_model: CpuModel::default(),
+            dial_model: DialModel::default(),
             link_model: LinkModel::default(),
             are_producers_stopped: false,
             may_nodes_be_unbonded: config.spare_node_count > 0,

@@ -59,10 +59,11 @@ impl Mempool {
         Err(self.head.create_error(ErrorCode::Overloaded, message))
     }
 
-    /// Subtracts an admitted transaction from the limit.
-    pub(super) fn charge_capacity(&self, transaction: &Transaction) {
-        if let Some(limit) = &mut *self.admission_limit.lock() {
-            limit.charge_transaction(transaction);
-        }
+    /// Subtracts `transaction` from the limit, and returns whether it was within that.
+    pub fn charge_capacity(&self, transaction: &Transaction) -> bool {
+        self.admission_limit
+            .lock()
+            .as_mut()
+            .is_none_or(|limit| limit.charge_transaction(transaction))
     }
 }

@@ -30,9 +30,30 @@ impl Simulation {
         let changed_peers =
             &std::mem::replace(held_peers, peers.into_iter().collect()) ^ held_peers;
         for peer in changed_peers {
+            if self.get_process(index).is_persistent_peer(peer) {
+                self.prepare_link(index, peer);
+            }
             self.iter_instances(peer).for_each(|instance| self.schedule_link_event(instance));
             self.schedule_link_event(index);
         }
+    }
+
+    /// Dials `peer` unless it is connected, and makes both ends notice the end of that dial.
+    pub(super) fn prepare_link(&mut self, index: NodeIndex, peer: ValidatorId) {
+        let delay = self.use_link(index, peer.to_index());
+        for index in [index, peer.to_index()].into_iter().filter(|_| !delay.is_zero()) {
+            self.push_event(index, delay, EventKind::DetectLinkChanges);
+        }
+    }
+
+    /// Returns how long a message from `sender` to `recipient` waits for a dial.
+    fn use_link(&mut self, sender: NodeIndex, recipient: NodeIndex) -> Duration {
+        if !self.dial_model.is_enabled {
+            return Duration::ZERO;
+        }
+        let (time, peer) = (self.get_time(), self.nodes[recipient].id);
+        let is_persistent = self.get_process(sender).connected_peers.contains(&peer);
+        self.dial_model.use_link([sender, recipient], is_persistent, time, &mut self.cpu_model)
     }
 
     pub(super) fn send_message(
@@ -84,6 +105,7 @@ impl Simulation {
         cpu_delay: Duration,
     ) {
         let cpu_delay = cpu_delay + self.cpu_model.charge_message(sender, self.queue.get_time());
+        let cpu_delay = cpu_delay.max(self.use_link(sender, recipient));
         let envelope = Envelope { sender, recipient, payload };
         for _ in 0..self.network.sample_copy_count(&envelope, &mut self.random) {
             let delay = sample_delay(self.network.quality.max_delay, &mut self.random)
@@ -116,6 +138,7 @@ impl Simulation {
             if let (Some(local), Some(remote)) = (&local_node.process, &peer.process)
                 && (local.is_persistent_peer(peer.id) || remote.is_persistent_peer(local_node.id))
                 && self.network.is_reachable(peer_index, index)
+                && !self.dial_model.is_dialing([index, peer_index], self.get_time())
             {
                 new_peers.insert(peer.id);
             }

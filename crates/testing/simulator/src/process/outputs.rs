@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Input, Message};
-use dervanta_node_core::{ConsensusInput, Output, PeerMessage, SafetyLogCommand};
+use dervanta_node_core::{ConsensusInput, Job, Output, PeerMessage, SafetyLogCommand};
 use dervanta_types::encoding::{decode, encode};
 
 use super::EventKind;
@@ -84,9 +84,11 @@ impl Simulation {
                 self.send_message(index, &recipients, message, cpu_delay)
             }
             Output::SetLinks(owner, peers) => self.set_persistent_peers(index, owner, peers),
-            // Sends dial on demand. Only a faulty peer is banned, and it does more harm connected.
-            Output::PrepareLinks(_)
-            | Output::MeasureRoundTrip(_)
+            Output::PrepareLinks(peers) => {
+                peers.into_iter().for_each(|peer| self.prepare_link(index, peer))
+            }
+            // Only a faulty peer is banned, and it does more harm connected.
+            Output::MeasureRoundTrip(_)
             | Output::SetAddressBook(_)
             | Output::SetValidators(_)
             | Output::BanPeer(..) => {}
@@ -109,8 +111,10 @@ impl Simulation {
                 self.deliver_lane_input(index, input)
             }
             Output::Executor(input) => {
-                process.channels.executor.push_back(input);
-                self.push_event_within(index, host_delay, EventKind::ExecutorInput);
+                let delay = self.cpu_model.charge_execution(index, self.queue.get_time(), &input)
+                    + sample_delay(host_delay, &mut self.random);
+                self.get_process(index).channels.executor.push_back(input);
+                self.push_event(index, delay, EventKind::ExecutorInput);
             }
             Output::KeySetup(input) if has_real_keys => {
                 process.core.key_setup.handle_input(input);
@@ -128,12 +132,12 @@ impl Simulation {
             Output::Job(job) => {
                 let chain = process.chain.clone();
                 let (workload, keys) = (&self.workload, &self.keys);
-                let run_job = || match has_real_keys {
+                let run_job = |job: Job| match has_real_keys {
                     true => job.run_job(&chain.verifier),
                     false => job.run_job(&SyntheticChecks { chain: &chain, workload, keys }),
                 };
-                let (result, job_delay) =
-                    self.cpu_model.charge_job(index, self.queue.get_time() + cpu_delay, run_job);
+                let time = self.queue.get_time() + cpu_delay;
+                let (result, job_delay) = self.cpu_model.charge_job(index, time, job, run_job);
                 let delay = cpu_delay + job_delay + sample_delay(host_delay, &mut self.random);
                 self.push_event(index, delay, EventKind::JobResult(Box::new(result)));
             }

@@ -97,7 +97,7 @@ impl LatencyStudy {
             testbed.run_for(WARM_UP_DURATION)?;
         }
         if self.charges_cpu_time {
-            testbed.simulation.cpu_model = CpuModel::new(validator_count);
+            testbed.simulation.cpu_model = CpuModel::new(validator_count, None);
         }
         let start_height = testbed.simulation.get_final_height().0;
         match minority {

@@ -2,7 +2,9 @@
 
 mod attacker;
 mod backlog;
+mod clients;
 mod latency;
+mod load;
 mod races;
 mod recorder;
 mod shares;
@@ -17,10 +19,12 @@ use self::attacker::Attacker;
 pub use self::attacker::Target;
 pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
 pub use self::latency::{LatencyReport, LatencyStudy, Minority};
+pub use self::load::{LoadPhase, LoadStudy, PhaseReport};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
 pub(super) use self::recorder::Recorder;
 pub use self::shares::{ShareReport, measure_shares};
 use crate::clock::GENESIS_TIMESTAMP_MS;
+pub use crate::cpu_model::SharedHosts;
 use crate::node::Node;
 use crate::{Fault, LinkQuality, NodeIndex, Simulation, SimulationConfig, Violation};
 

@@ -133,7 +133,7 @@ impl Workload {
             }
         };
         assert!(self.item_name_bytes.is_some() || body.check_form().is_ok(), "malformed: {body:?}");
-        let (id, key) = (body.compute_id(&state.chain_id), &self.keys[body.sender.to_index()]);
+        let (id, key) = (body.compute_id(&state.chain_id), self.get_key(body.sender));
         let cosignatures = body.get_cosigners().iter().zip(1..).map(|(cosigner, signer_index)| {
             let key = match *cosigner {
                 Cosigner::Account(account) => &self.keys[account.to_index()],
@@ -146,6 +146,24 @@ impl Workload {
         self.signatures.insert((id, transaction.signature, transaction.cosignatures.clone()));
         self.transactions.push(transaction.clone());
         transaction
+    }
+
+    /// Returns a transaction with an item name of `name_bytes`, from a sender that has sent no other.
+    /// The ledger ignores it, so the sender need not exist.
+    pub fn create_padded_transaction(
+        &mut self,
+        state: &State,
+        name_bytes: usize,
+        random: &mut Random,
+    ) -> Transaction {
+        let sender = AccountId(ACCOUNT_COUNT + self.signatures.len() as u32);
+        let operation = Operation::MintItem { name: "x".repeat(name_bytes) };
+        let expiry = Height(state.tip.height.0 + MAX_EXPIRY_DISTANCE * 7 / 8);
+        self.sign_body(state, create_body((sender, operation), expiry, random))
+    }
+
+    fn get_key(&self, sender: AccountId) -> &SigningKey {
+        &self.keys[sender.to_index() % self.keys.len()]
     }
 
     fn find_key(&self, public_key: Ed25519PublicKey) -> &SigningKey {

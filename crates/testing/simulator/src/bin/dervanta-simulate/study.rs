@@ -5,8 +5,8 @@ use std::time::Duration;
 use clap::{Args, ValueEnum, value_parser};
 use dervanta_simulator::Violation;
 use dervanta_simulator::study::{
-    BacklogCause, LatencyStudy, Minority, Scenario, Target, measure_backlog, measure_finality,
-    measure_shares,
+    BacklogCause, LatencyStudy, LoadPhase, LoadStudy, Minority, Scenario, SharedHosts, Target,
+    measure_backlog, measure_finality, measure_shares,
 };
 use rayon::prelude::*;
 
@@ -16,6 +16,8 @@ enum Topic {
     Backlog,
     /// Time to a receipt and traffic of batches, healthy and with 30% faulty.
     Latency,
+    /// Latency and goodput on shared hosts, through phases of load and attack.
+    Load,
     /// Double notarizations and finality in view 0, with and without forced races.
     Races,
     /// Traffic of threshold shares, healthy and with the first collectors down.
@@ -36,7 +38,7 @@ pub struct Study {
     /// Padding of each of the 100 transactions a second in `latency`.
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u16).range(200..=30_000))]
     padding_bytes: u16,
-    /// Round interval of `latency`.
+    /// Round interval of `latency` and `load`.
     #[arg(long, default_value_t = 5000, value_parser = value_parser!(u64).range(100..=10_000))]
     round_interval_ms: u64,
     /// What 30% of the nodes do in one row of `latency`: `crashed`, `absent`, comma-separated
@@ -46,9 +48,33 @@ pub struct Study {
     /// The 30% of `latency` all declare region 0.
     #[arg(long)]
     false_regions: bool,
+    /// One phase of `load`: `SECONDS:RATE`, or `SECONDS:RATE:` and comma-separated classes of victims.
+    #[arg(long, value_parser = parse_phase, default_values = ["20:2000", "15:12000", "30:2000", "20:2000"])]
+    phase: Vec<LoadPhase>,
+    /// Nodes on each host of `load`.
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u16).range(1..))]
+    nodes_per_host: u16,
+    /// Thousandths of a core that a host of `load` has for each of its nodes.
+    #[arg(long, default_value_t = 125, value_parser = value_parser!(u16).range(1..))]
+    millicores: u16,
     /// Seed of the first simulation.
     #[arg(long, default_value_t = 0)]
     seed: u32,
+}
+
+fn parse_targets(text: &str) -> Result<Vec<Target>, String> {
+    text.split(',').map(|name| Target::from_str(name, false)).collect()
+}
+
+fn parse_phase(text: &str) -> Result<LoadPhase, String> {
+    let mut fields = text.splitn(3, ':');
+    let mut parse_number = |name| {
+        let number = fields.next().and_then(|field| field.parse::<u32>().ok());
+        number.filter(|&number| number > 0).ok_or(format!("{name} must be a positive integer"))
+    };
+    let (seconds, rate) = (parse_number("SECONDS")?, parse_number("RATE")?);
+    let targets = fields.next().map_or(Ok(Vec::new()), parse_targets)?;
+    Ok(LoadPhase { duration: Duration::from_secs(seconds.into()), rate, targets })
 }
 
 fn parse_minority(text: &str) -> Result<(String, Minority), String> {
@@ -57,10 +83,7 @@ fn parse_minority(text: &str) -> Result<(String, Minority), String> {
         "absent" => Minority::Absent,
         "chosen-producers-and-censors" => Minority::ChosenProducersAndCensors,
         _ if text.starts_with("chosen-") => {
-            let names = text["chosen-".len()..].split(',');
-            Minority::Chosen(
-                names.map(|name| Target::from_str(name, false)).collect::<Result<_, _>>()?,
-            )
+            Minority::Chosen(parse_targets(&text["chosen-".len()..])?)
         }
         _ => Minority::Adversary(text.parse().map_err(|error| format!("{error}"))?),
     };
@@ -133,6 +156,7 @@ impl Study {
                     ]))
                 },
             ),
+            Topic::Load => self.print_load_results(),
             Topic::Races => print_table(
                 &[
                     "Scenario",
@@ -189,6 +213,46 @@ impl Study {
                 },
             ),
         }
+    }
+
+    fn print_load_results(&self) -> Result<(), Violation> {
+        let study = LoadStudy {
+            seed: self.seed.into(),
+            validator_count: self.validators.into(),
+            round_interval: Duration::from_millis(self.round_interval_ms),
+            hosts: SharedHosts {
+                node_count: self.nodes_per_host.into(),
+                cores_per_node: f64::from(self.millicores) / 1000.0,
+            },
+        };
+        let reports = study.measure_phases(&self.phase)?;
+        print_table(
+            &[
+                "Rate",
+                "Final time",
+                "Final",
+                "Goodput",
+                "Entries per receipt",
+                "Longest gap",
+                "Standby terms",
+                "Dials",
+                "CPU load",
+            ],
+            &Vec::from_iter(self.phase.iter().zip(&reports)),
+            |(phase, report)| {
+                Ok(format_row(&[
+                    &phase.rate,
+                    &report.final_time,
+                    &format!("{:.1}%", 100.0 * report.final_fraction),
+                    &format!("{:.0}", report.goodput),
+                    &format!("{:.2}", report.entries_per_receipt),
+                    &report.max_block_gap.as_millis(),
+                    &report.standby_term_count,
+                    &report.dial_count,
+                    &format!("{:.0}%", 100.0 * report.cpu_load),
+                ]))
+            },
+        )
     }
 }
 
