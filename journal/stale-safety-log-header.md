@@ -10,6 +10,8 @@ The header holds the synced size, and was written after the fdatasync without on
 
 `sync` makes the header durable with a second fdatasync before it returns. `damage_to_a_synced_safety_record_is_detected_after_a_power_loss` shows it.
 
+The original script still shows a contradiction, because it writes the old header itself. With this fix, only a disk that ignores fsync can produce that file, and the fault model counts such a validator as faulty.
+
 These alternatives were compared by reasoning:
 
 | Option | Drawback |
