@@ -38,6 +38,9 @@ impl Dissemination {
             return;
         }
         self.add_standby_term(env, segment.term);
+        if is_chosen {
+            self.puller.prioritize_segment(env, &segment);
+        }
         let fetch = self.fetches.entry(segment).or_default();
         fetch.is_chosen |= is_chosen;
         for &holder in holders.iter().filter(|&&holder| holder != env.tip.local_id) {

@@ -5,10 +5,12 @@
 //!
 //! A poll visits only the batches whose timer has expired, or whose holder has room for a request.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
-use dervanta_types::{TermId, ValidatorId};
+use dervanta_types::{LaneSegment, TermId, ValidatorId};
 
 use super::Delivery;
 use crate::environment::Environment;
@@ -52,6 +54,9 @@ pub(super) struct Puller {
     waiting_positions: BTreeMap<ValidatorId, BTreeSet<Position>>,
     /// The last request for each batch that has not arrived twice.
     last_requests: BTreeMap<Position, (ValidatorId, Duration)>,
+    /// For each term, the end sequence of the last segment that a chosen block lacked, and the time
+    /// of that fetch.
+    chosen_segments: BTreeMap<TermId, (u32, Duration)>,
     /// Smoothed response times. A timeout doubles one, so it is also the peer's record.
     response_times: BTreeMap<ValidatorId, Duration>,
     /// When each neighbour last pushed a batch that the node had already pulled.
@@ -81,6 +86,11 @@ impl Puller {
             holders.insert(peer, time);
             self.set_timer(position, Some(Duration::ZERO));
         }
+    }
+
+    /// Requests the batches of `segment`, which correct members have signed, before all others.
+    pub fn prioritize_segment(&mut self, env: &Environment, segment: &LaneSegment) {
+        self.chosen_segments.insert(segment.term, (segment.get_end_sequence(), env.get_time()));
     }
 
     /// Makes the requests to the disconnected `peer` due.
@@ -154,15 +164,25 @@ impl Puller {
         requests
     }
 
-    /// Removes the lowest position that is due, or that waits for a holder with room for a request.
+    /// Removes the next position that is due, or that waits for a holder with room for a request.
+    ///
+    /// The newest chosen block goes first. Batches that no peer holds, which an earlier proposal can
+    /// name, would otherwise keep every request slot from the later terms.
     fn pop_position(&mut self, due_positions: &mut BTreeSet<Position>) -> Option<Position> {
         let ready_sets = (self.waiting_positions.iter_mut())
             .filter(|(peer, _)| compute_load(&self.outstanding_counts, **peer) < MAX_LOAD)
             .map(|(_, positions)| positions);
-        let sets = ready_sets.chain([due_positions]).filter(|positions| !positions.is_empty());
-        let position = sets.min_by_key(|positions| positions.first().copied())?.pop_first();
+        let get_priority = |position @ (term, sequence): Position| {
+            let segment = self.chosen_segments.get(&term).filter(|(end, _)| sequence < *end);
+            (Reverse(segment.map(|&(_, time)| time)), position)
+        };
+        let candidates = ready_sets.chain([due_positions]).filter_map(|positions| {
+            Some((iter_first_positions(positions).map(get_priority).min()?, positions))
+        });
+        let ((_, position), positions) = candidates.min_by_key(|&(priority, _)| priority)?;
+        positions.remove(&position);
         self.waiting_positions.retain(|_, positions| !positions.is_empty());
-        position
+        Some(position)
     }
 
     /// Returns the peer to ask for the batch at `position` now, and sets the batch's timer.
@@ -256,11 +276,19 @@ impl Puller {
             positions.retain(&is_pending);
             !positions.is_empty()
         });
+        self.chosen_segments.clear();
         self.last_requests.retain(|position, _| is_pending(position));
         let max_age = LATE_PUSH_DELAY_COUNT * env.limits.delay;
         self.late_push_times.retain(|_, time| env.get_time() - *time < max_age);
         self.response_times.retain(|&peer, _| env.is_neighbour(peer) || env.is_reachable(peer));
     }
+}
+
+/// Returns the lowest of `positions` in each term.
+fn iter_first_positions(positions: &BTreeSet<Position>) -> impl Iterator<Item = Position> {
+    std::iter::successors(positions.first().copied(), |&(term, _)| {
+        positions.range((Bound::Excluded((term, u32::MAX)), Bound::Unbounded)).next().copied()
+    })
 }
 
 fn compute_load(outstanding_counts: &BTreeMap<ValidatorId, usize>, peer: ValidatorId) -> usize {

@@ -52,6 +52,32 @@ fn deliver_segment(
     network.run_for(SECOND / 2);
 }
 
+/// A proposal can name batches that no node holds, since restarts lose them and proposers can lie.
+#[test]
+fn segment_that_no_node_holds_does_not_starve_the_fetch_of_a_chosen_block() {
+    let mut network = Network::create_unfenced(4);
+    network.is_paused = true;
+    let [lost_term, term] = [0, 1].map(|index| network.schedule.get_terms()[index]);
+    let [requester, holder] = [1, 2].map(|offset| ValidatorId((term.producer.0 + offset) % 4));
+    network.nodes.get_mut(&term.producer).unwrap().is_silent = true;
+    let [lost_batches, batches] = [lost_term, term].map(|term| sign_chain(&term, 1, 200, 80));
+    let fetch_batches = |network: &mut Network, batches: &[Arc<LaneBatch>], is_chosen| {
+        let (segments, holders) = (vec![LaneSegment::from_batches(batches).unwrap()], vec![holder]);
+        network
+            .send_request(requester, LaneRequest::FetchSegments { segments, holders, is_chosen });
+    };
+    fetch_batches(&mut network, &lost_batches, false);
+    network.run_for(60 * SECOND);
+
+    network.nodes.get_mut(&holder).unwrap().is_silent = true;
+    push_batches(&mut network, &term, holder, &batches[..8]);
+    network.run_for(SECOND);
+    network.nodes.get_mut(&holder).unwrap().is_silent = false;
+    fetch_batches(&mut network, &batches[..8], true);
+    network.run_for(15 * SECOND);
+    assert_eq!(network.nodes[&requester].batches.len(), 8);
+}
+
 /// Returns the longest time from `holder` verifying one of `batches` until 96% of the correct nodes
 /// have.
 fn measure_lag(network: &Network, holder: ValidatorId, batches: &[Arc<LaneBatch>]) -> Duration {
