@@ -84,6 +84,7 @@ impl TipBuilder {
             epoch_randomness: membership.get_epoch_randomness(),
             height: tip.height,
             timestamp_ms: tip.timestamp_ms,
+            segments: tip.header.as_ref().map(|header| header.lanes.clone()).unwrap_or_default(),
             parameters: state.get_parameters().clone(),
             first_weighted_height,
             local_id: find_local_id(membership, &self.identity),

@@ -7,10 +7,11 @@ use dervanta_crypto::Hash;
 use dervanta_overlay::{Now, is_guest};
 use dervanta_types::{ChainId, ValidatorId};
 
+use crate::capacity::Usage;
 use crate::dissemination::{Dissemination, Report};
-use crate::environment::Environment;
+use crate::environment::{Environment, UploadClass};
 use crate::mempool::Mempool;
-use crate::standby::LocalTicket;
+use crate::standby::{LaneFailure, LocalTicket};
 use crate::{Action, ChainTip, Content, Input, LaneEvent, LaneRequest, Message};
 
 /// One node's mempool and dissemination.
@@ -88,7 +89,6 @@ impl DataPath {
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         self.env.clock.set_time(now);
         self.env.clock.clear_deadlines();
-        self.open_standby_term();
         let Self { env, mempool, dissemination, .. } = self;
         for batch in mempool.produce_batches(env) {
             dissemination.publish_batch(env, batch);
@@ -99,8 +99,12 @@ impl DataPath {
                     mempool.record_batch(env, &batch);
                     LaneEvent::BatchVerified(id, batch)
                 }
-                Report::Announced(term) => {
-                    mempool.record_activity(env, term);
+                Report::Announced(batch) => {
+                    mempool.record_announcement(env, &batch);
+                    continue;
+                }
+                Report::Invalid(term, sequence) => {
+                    mempool.record_invalid_batch(term, sequence);
                     continue;
                 }
                 Report::BranchEnded(term) => {
@@ -115,9 +119,15 @@ impl DataPath {
             dissemination.poll_verification(env, |env, batch| mempool.awaits_batch(env, batch));
         let previous_relays = env.fallback_relays.peers.clone();
         mempool.move_entries(env, !is_blocking);
+        let usage = Usage {
+            is_computing: dissemination.verifier.is_active() || mempool.is_executing(env),
+            is_uploading: !env.may_upload(UploadClass::MeshResponse),
+        };
+        env.capacity.record_usage(now.monotonic, usage);
         if env.fallback_relays.peers != previous_relays {
             self.publish_links();
         }
+        self.open_standby_term();
         std::mem::take(&mut self.env.actions)
     }
 
@@ -132,8 +142,10 @@ impl DataPath {
     }
 
     fn open_standby_term(&mut self) {
-        if self.mempool.may_open_standby_term(&self.env)
-            && let Some((id, ticket)) = self.local_ticket.poll_ticket(&mut self.env)
+        if let Some(failure) = self.mempool.find_standby_cause(&self.env)
+            && let Some((id, ticket)) = self.local_ticket.poll_ticket(&mut self.env, |env| {
+                failure == LaneFailure::Final || self.dissemination.poll_probe(env)
+            })
         {
             self.dissemination.spread_ticket(&mut self.env, None, id, ticket);
             self.env.actions.push(Action::ReportStandbyTerm(id));

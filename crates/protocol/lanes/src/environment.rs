@@ -8,6 +8,7 @@ use dervanta_overlay::{BanCause, Clock, DEFAULT_UPLINK_BYTES_PER_SECOND, TokenBu
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{ChainId, Height, LANE_BATCH_NAMESPACE, LaneBatchId, TermId, ValidatorId};
 
+use crate::capacity::Capacity;
 use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
 use crate::limits::Limits;
 use crate::{Action, ChainTip, Content, Message, TermTip};
@@ -19,9 +20,6 @@ const MIN_PREFERRED_PARENT_COUNT: usize = 3;
 /// The part of the upload budget for the duties of a producer and a gateway, and then for the mesh's
 /// subscriptions.
 pub(crate) const PUSH_FRACTION: f64 = 76.0 / 84.0;
-
-/// Standby terms continue for a round and this many network delays after the last request.
-const STANDBY_DELAY_COUNT: u32 = 20;
 
 /// Uploads that the node may omit, each with its burst in milliseconds. All draw on one bucket, so
 /// a class with a larger burst has priority.
@@ -50,6 +48,9 @@ pub(crate) struct Environment {
     /// The peers through which a node outside the validator set follows the chain.
     pub sources: Vec<ValidatorId>,
     pub fallback_relays: FallbackRelays,
+    pub capacity: Capacity,
+    /// Whether the verification of the batches that are due has taken over a network delay so far.
+    pub is_verification_late: bool,
     /// Until when the lanes count as carrying more than the node can verify.
     pub verification_overload_end: Duration,
     /// The host's estimate.
@@ -62,8 +63,6 @@ pub(crate) struct Environment {
     pub ticket_times: BTreeMap<TermId, Duration>,
     /// By epoch. It outlives the tip, since a ticket can arrive after its epoch has ended.
     pub epoch_randomness: BTreeMap<u64, Option<Hash>>,
-    /// Until when the node reveals its tickets.
-    standby_end_time: Duration,
     sampler: Sampler,
     upload_bucket: TokenBucket,
 }
@@ -83,12 +82,13 @@ impl Environment {
             connected_peers: BTreeSet::new(),
             sources: Vec::new(),
             fallback_relays: FallbackRelays::default(),
+            capacity: Capacity::new(),
+            is_verification_late: false,
             verification_overload_end: Duration::ZERO,
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
             parent_duration: Duration::ZERO,
             ticket_times: BTreeMap::new(),
-            standby_end_time: Duration::ZERO,
             sampler: Sampler::new(seed),
             upload_bucket: TokenBucket::default(),
         }
@@ -108,22 +108,33 @@ impl Environment {
         }
         self.limits = Limits::new(&tip.parameters);
         self.parent_duration = self.get_time() - self.tip_time;
+        let interval =
+            Duration::from_millis(tip.timestamp_ms.saturating_sub(self.tip.timestamp_ms));
+        let chain_duration = interval.max(self.clock.get_time_since(tip.timestamp_ms));
+        self.capacity.record_block(
+            &self.limits,
+            self.clock.get_time(),
+            &tip.segments,
+            chain_duration,
+        );
         (self.tip, self.tip_time) = (tip, self.get_time());
     }
 
-    /// Records evidence that the scheduled lanes do not carry every entry.
-    pub fn request_standby_terms(&mut self) {
-        let duration = self.limits.round_interval + STANDBY_DELAY_COUNT * self.limits.delay;
-        self.standby_end_time = self.get_time() + duration;
-    }
-
-    /// Returns whether the node got the ticket of the term `id` less than `max_age` ago.
+    /// Returns whether the node got the ticket of the term `id` less than `max_age` ago, and the ticket
+    /// can be that recent.
+    ///
+    /// A timely ticket precedes the timestamp of the second block after its height. Only nodes that
+    /// catch up accept a later one, so no proposer would name the entries that they send to its term.
     pub fn has_recent_ticket(&self, id: TermId, max_age: Duration) -> bool {
-        self.ticket_times.get(&id).is_some_and(|&time| self.get_time() < time + max_age)
+        let is_outdated = self.tip.height.0 >= id.start_height.0.saturating_add(2)
+            && self.clock.get_time_since(self.tip.timestamp_ms) >= max_age;
+        !is_outdated
+            && self.ticket_times.get(&id).is_some_and(|&time| self.get_time() < time + max_age)
     }
 
-    pub fn needs_standby_terms(&self) -> bool {
-        self.get_time() < self.standby_end_time
+    /// Returns the part of its rate that each lane may use.
+    pub fn get_capacity_fraction(&self) -> f64 {
+        self.capacity.get_fraction(&self.limits, self.get_time())
     }
 
     /// Returns the time by which the wait for the next block exceeds two slow heights.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, Parameters, TermId, TransactionId,
-    ValidatorId,
+    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, LaneSegment, Parameters, TermId,
+    TransactionId, ValidatorId,
 };
 
 use crate::{AdmissionLimit, LaneEvent, LaneRequest, Message, Topology};
@@ -50,6 +50,8 @@ pub struct ChainTip {
     pub height: Height,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
+    /// The lane segments of the block.
+    pub segments: Vec<LaneSegment>,
     /// The protocol constants of the next height.
     pub parameters: Parameters,
     /// The batches of a term that starts at or above this height must state their weight. An

@@ -6,6 +6,7 @@
 //! between nodes. Neither waits for a height, and the safety of consensus depends on neither.
 
 mod admission_limit;
+mod capacity;
 mod consensus_interface;
 mod data_path;
 mod dissemination;

@@ -12,6 +12,12 @@ pub(crate) const WINDOW_BATCH_COUNT: u32 = (MAX_LANE_BATCH_COUNT / LANE_COUNT / 
 pub(crate) const ACCEPTED_WINDOW_COUNT: u32 = 2;
 /// Maximum number of batches in a standby term.
 const STANDBY_BATCH_COUNT: u32 = 24;
+/// Mean number of standby tickets that become due in a network delay.
+const TICKETS_PER_DELAY: u32 = 2;
+/// Upper bound on the mean number of tickets in a height of the usual duration.
+const MAX_MEAN_TICKET_COUNT: u32 = 16;
+/// Evidence for standby terms lasts for a round and this many network delays.
+const EVIDENCE_DELAY_COUNT: u32 = 20;
 
 /// Largest batch that crosses between regions whole: seven packets.
 pub(crate) const MAX_WHOLE_BATCH_BYTES: u32 = 10_000;
@@ -34,6 +40,12 @@ pub(crate) struct Limits {
     pub silence_timeout: Duration,
     /// Time for which an entry may wait at the producer of a full lane before it is sent again.
     pub queue_timeout: Duration,
+    /// A longer height is *slow*: it shows that the lanes carry more than a quorum processes.
+    pub slow_height_duration: Duration,
+    /// A longer height is *overdue*. Faulty proposers cause that only if a view fails.
+    pub overdue_height_duration: Duration,
+    /// Mean time between the standby tickets that become due in the whole set.
+    pub ticket_interval: Duration,
     /// A lane's share of a full block.
     pub window_bytes: usize,
     /// Maximum weight of a correct batch's payload.
@@ -52,6 +64,7 @@ impl Limits {
         let max_payload_bytes = MAX_BATCH_BYTES.min(block_bytes.saturating_sub(overhead_bytes));
         // Long rounds must not use up the window's batches.
         let min_interval = round_interval * 4 / WINDOW_BATCH_COUNT;
+        let slow_height_duration = (round_interval + 2 * delay).max(5 * delay);
         Self {
             delay,
             round_interval,
@@ -59,10 +72,19 @@ impl Limits {
             idle_interval: idle_interval.max(min_interval),
             silence_timeout: idle_interval.max(min_interval) * 5 / 2,
             queue_timeout: round_interval.max(6 * delay),
+            slow_height_duration,
+            overdue_height_duration: slow_height_duration + 6 * delay,
+            ticket_interval: (delay / TICKETS_PER_DELAY)
+                .max((round_interval + delay) / MAX_MEAN_TICKET_COUNT),
             window_bytes: (block_bytes / LANE_COUNT).max(max_payload_bytes + overhead_bytes),
             max_payload_bytes,
             class_bytes: parameters.get_key_setup_budget() as usize / 4,
         }
+    }
+
+    /// Returns the time for which a failure of the scheduled lanes counts as recent.
+    pub fn get_evidence_duration(&self) -> Duration {
+        self.round_interval + EVIDENCE_DELAY_COUNT * self.delay
     }
 
     /// Returns the time in which a lane carries `size_bytes`, at one window in each round.

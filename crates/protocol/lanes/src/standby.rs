@@ -14,10 +14,6 @@ use dervanta_types::{Height, TermId, ValidatorId};
 use crate::environment::{Environment, get_next_epoch};
 use crate::limits::Limits;
 
-/// Mean number of tickets that become due in a network delay.
-const TICKETS_PER_DELAY: u32 = 2;
-/// Upper bound on the mean number of tickets in a height of the usual duration.
-const MAX_MEAN_TICKET_COUNT: u32 = 16;
 /// A height that outlasts its round by this many network delays has no further tickets.
 const MAX_OVERRUN_DELAY_COUNT: u32 = 8;
 /// Bounds the terms that start at one height.
@@ -33,12 +29,11 @@ fn compute_ticket_message(env: &Environment, id: TermId) -> Option<Hash> {
 /// Returns the time from the term's start until its producer reveals `ticket`, unless the next
 /// block is final by then. The result is `None` if the ticket does not qualify.
 fn compute_ticket_delay(env: &Environment, ticket: &BlsSignature) -> Option<Duration> {
-    let Limits { round_interval, delay, .. } = env.limits;
+    let Limits { round_interval, delay, ticket_interval, .. } = env.limits;
     let hash = hash_value("dervanta/standby-ticket-value", ticket);
     let value = u32::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
     let height_duration = round_interval + delay;
-    let mean_interval = (delay / TICKETS_PER_DELAY).max(height_duration / MAX_MEAN_TICKET_COUNT);
-    let range = height_duration.max(mean_interval * env.tip.topology.get_members().len() as u32);
+    let range = height_duration.max(ticket_interval * env.tip.topology.get_members().len() as u32);
     Some(range.mul_f64(f64::from(value) / f64::from(u32::MAX)))
         .filter(|&ticket_delay| ticket_delay <= round_interval + MAX_OVERRUN_DELAY_COUNT * delay)
 }
@@ -83,6 +78,15 @@ pub(crate) fn check_ticket(
     is_valid
 }
 
+/// The evidence that the scheduled lanes fail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LaneFailure {
+    /// The node has observed it, which its own slowness could explain.
+    Observed,
+    /// Final blocks show it too.
+    Final,
+}
+
 /// The local validator's ticket for the standby term that starts at the tip.
 #[derive(Default)]
 pub(crate) struct LocalTicket {
@@ -92,11 +96,14 @@ pub(crate) struct LocalTicket {
 }
 
 impl LocalTicket {
-    /// Returns the ticket once it is due. It is computed only while standby terms are needed.
-    pub fn poll_ticket(&mut self, env: &mut Environment) -> Option<(TermId, BlsSignature)> {
-        if !env.needs_standby_terms() || env.tip.topology.get_region(env.tip.local_id).is_none() {
-            return None;
-        }
+    /// Returns the ticket once it is due and `confirm_evidence` holds. That is first called half a
+    /// network delay earlier, so that it can ask peers.
+    pub fn poll_ticket(
+        &mut self,
+        env: &mut Environment,
+        confirm_evidence: impl FnOnce(&mut Environment) -> bool,
+    ) -> Option<(TermId, BlsSignature)> {
+        env.tip.topology.get_region(env.tip.local_id)?;
         let id = TermId::from_standby_producer(env.tip.local_id, env.tip.height);
         if std::mem::replace(&mut self.height, env.tip.height) != env.tip.height {
             let message =
@@ -104,9 +111,10 @@ impl LocalTicket {
             let ticket = env.tip.keys.sign_ticket(&message);
             self.pending = compute_ticket_delay(env, &ticket).map(|delay| (ticket, delay));
         }
-        let tip_time = env.tip_time;
-        let (ticket, _) =
-            self.pending.take_if(|(_, delay)| env.clock.has_reached(tip_time + *delay))?;
-        Some((id, ticket))
+        let due_time = env.tip_time + self.pending?.1;
+        let is_due = env.clock.has_reached(due_time.saturating_sub(env.limits.delay / 2))
+            && confirm_evidence(env)
+            && env.clock.has_reached(due_time);
+        Some((id, self.pending.take_if(|_| is_due)?.0))
     }
 }

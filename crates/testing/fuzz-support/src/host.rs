@@ -192,6 +192,7 @@ fn create_tip(local_id: ValidatorId, context: &HeightContext) -> ChainTip {
         first_weighted_height: Height(0),
         height: context.parent.statement.height,
         timestamp_ms: context.parent.statement.timestamp_ms,
+        segments: Vec::new(),
         parameters: context.parameters.clone(),
         local_id,
         schedule: context.lane_schedule.clone(),

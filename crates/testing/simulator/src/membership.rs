@@ -202,6 +202,7 @@ impl Membership {
 
     fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
         ChainTip {
+            segments: state.tip.header.iter().flat_map(|header| header.lanes.clone()).collect(),
             epoch_randomness: state.membership.get_epoch_randomness(),
             first_weighted_height: Height(0),
             height: state.tip.height,

@@ -22,6 +22,8 @@ const MAX_HOLDER_COUNT: usize = 16;
 pub(super) struct Fetch {
     holders: Vec<ValidatorId>,
     retry: Retry,
+    /// When a batch was first missing.
+    start_time: Option<Duration>,
     /// Whether correct members have signed the block. Other proposals cannot use up its capacity.
     is_chosen: bool,
 }
@@ -41,6 +43,7 @@ impl Dissemination {
         if is_chosen {
             self.puller.prioritize_segment(env, &segment);
         }
+        self.verifier.prioritize_segment(&segment);
         let fetch = self.fetches.entry(segment).or_default();
         fetch.is_chosen |= is_chosen;
         for &holder in holders.iter().filter(|&&holder| holder != env.tip.local_id) {
@@ -79,9 +82,15 @@ impl Dissemination {
         for (segment, mut fetch) in std::mem::take(&mut self.fetches) {
             let Some(log) = self.logs.get_mut(&segment.term) else { continue };
             match log.trace_segment(&segment) {
-                Trace::Complete(ids) => ids.into_iter().for_each(|id| log.queue_report(id)),
+                Trace::Complete(ids) => {
+                    ids.into_iter().for_each(|id| log.queue_report(id));
+                    if let Some(start_time) = fetch.start_time {
+                        env.capacity.record_download(env.get_time() - start_time);
+                    }
+                }
                 Trace::Invalid => {}
                 Trace::Missing(Link { id, sequence, .. }) => {
+                    fetch.start_time.get_or_insert(env.get_time());
                     let interval = env.limits.delay + self.puller.get_delay(env);
                     if fetch.retry.poll_attempt(&mut env.clock, interval).is_some() {
                         self.request_branch(env, &fetch, segment.term, id, sequence);

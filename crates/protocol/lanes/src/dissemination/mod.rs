@@ -2,6 +2,7 @@
 
 mod branches;
 mod deferred_responses;
+mod probe;
 mod pull;
 mod regions;
 mod stripes;
@@ -21,6 +22,7 @@ use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
 use self::deferred_responses::DeferredResponses;
+use self::probe::Probe;
 use self::pull::{Position, Puller};
 
 pub(crate) use self::regions::count_produced_copies;
@@ -52,7 +54,9 @@ pub(crate) enum Report {
         batch: Arc<LaneBatch>,
     },
     /// A batch has extended the term's main branch. Its verification may be much later.
-    Announced(TermId),
+    Announced(Arc<LaneBatch>),
+    /// The batch with this sequence number holds an invalid entry.
+    Invalid(TermId, u32),
     /// The term's batches are not one chain. Other nodes may not know that.
     BranchEnded(TermId),
     /// The node has passed on a proof.
@@ -71,6 +75,7 @@ pub(crate) struct Dissemination {
     trees: Trees,
     subscribers: Subscribers,
     puller: Puller,
+    probe: Probe,
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
     early_tickets: tickets::EarlyTickets,
@@ -92,6 +97,7 @@ impl Dissemination {
             trees: Trees::new(),
             subscribers: Subscribers::new(),
             puller: Puller::default(),
+            probe: Probe::default(),
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
             early_tickets: BTreeMap::new(),
@@ -153,7 +159,7 @@ impl Dissemination {
     }
 
     pub fn finish_verification(&mut self, verdicts: &[bool]) {
-        self.verifier.finish_verification(&mut self.logs, verdicts);
+        self.verifier.finish_verification(&mut self.logs, verdicts, &mut self.reports);
     }
 
     pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {
@@ -173,6 +179,7 @@ impl Dissemination {
                     self.logs.get(&term).into_iter().flat_map(|log| log.iter_branch(tip_id));
                 self.serve_batches(env, peer, branch.take(batch_count as usize).cloned().collect());
             }
+            Content::Status => self.probe.record_status(env, peer, &message.tips),
             Content::StatusRequest if self.budget.charge_peer(env, peer, 0) => {
                 self.send_message(env, &[peer], Content::Status);
             }
@@ -358,7 +365,7 @@ impl Dissemination {
     ) {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
-            self.reports.push(Report::Announced(term));
+            self.reports.push(Report::Announced(batch.clone()));
             let mut subscribers = self.subscribers.route_batch(env, &batch.header);
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);

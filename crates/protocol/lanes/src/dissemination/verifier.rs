@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_types::{LaneBatch, LaneBatchId, TermId};
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId};
 
+use super::Report;
 use super::term_log::TermLog;
 use crate::environment::Environment;
 use crate::limits::INCLUSION_DELAY_COUNT;
@@ -39,6 +40,8 @@ pub(crate) struct Verifier {
     /// Until when the verification in progress holds back the entries that the node forwards.
     blocking_deadline: Duration,
     phase: RoundPhase,
+    /// For each term, the end of the sequence numbers that the proposals of this height name.
+    named_end_sequences: BTreeMap<TermId, u32>,
     /// Whether the node is known to have no public rank in the current view.
     is_unranked: bool,
     /// Whether the tip has advanced since the last poll that could start a verification.
@@ -58,7 +61,9 @@ impl Verifier {
         logs: &BTreeMap<TermId, TermLog>,
         is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
     ) {
-        if self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay) {
+        env.is_verification_late =
+            self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay);
+        if env.is_verification_late {
             env.verification_overload_end = env.get_time() + 2 * env.limits.delay;
         }
         if !self.active_ids.is_empty() {
@@ -95,10 +100,12 @@ impl Verifier {
         self.has_height_started = false;
         self.awaited_batches.clear();
         // Terms take turns, so that one term's backlog delays no other.
-        due_batches.sort_by_key(|&(index, _)| index);
+        due_batches.sort_by_key(|(index, (_, batch))| (!self.is_named(batch), *index));
         let (mut batches, mut entry_count, due_count) = (Vec::new(), 0, due_batches.len());
+        // A vote waits for the named batches, and at a node that is behind not for the later ones too.
+        let skips_unnamed = env.is_verification_late && self.is_named(&due_batches[0].1.1);
         for (_, (id, batch)) in due_batches {
-            if entry_count < 2 * TARGET_ENTRY_COUNT {
+            if entry_count < 2 * TARGET_ENTRY_COUNT && (!skips_unnamed || self.is_named(&batch)) {
                 entry_count += batch.payload.count_entries();
                 self.active_ids.push((batch.header.term, id));
                 batches.push(batch);
@@ -118,6 +125,22 @@ impl Verifier {
     pub(super) fn follow_tip(&mut self) {
         (self.phase, self.has_tip_advanced) = (RoundPhase::Waiting, true);
         self.has_height_started = true;
+        self.named_end_sequences.clear();
+    }
+
+    /// Has the batches of a proposal's `segment` verified before all others.
+    pub(super) fn prioritize_segment(&mut self, segment: &LaneSegment) {
+        let end_sequence = self.named_end_sequences.entry(segment.term).or_default();
+        *end_sequence = segment.get_end_sequence().max(*end_sequence);
+    }
+
+    fn is_named(&self, LaneBatch { header, .. }: &LaneBatch) -> bool {
+        self.named_end_sequences.get(&header.term).is_some_and(|&end| header.sequence < end)
+    }
+
+    /// Returns whether a verification is in progress.
+    pub fn is_active(&self) -> bool {
+        !self.active_ids.is_empty()
     }
 
     fn report_deferral(&mut self, env: &mut Environment, is_deferring: bool) {
@@ -145,10 +168,15 @@ impl Verifier {
         &mut self,
         logs: &mut BTreeMap<TermId, TermLog>,
         verdicts: &[bool],
+        reports: &mut Vec<Report>,
     ) {
         for ((term, id), &is_valid) in self.active_ids.drain(..).zip(verdicts) {
             if let Some(log) = logs.get_mut(&term) {
                 log.finish_verification(id, is_valid, self.has_tip_advanced);
+                let invalid_batch = log.get_batch(&id).filter(|_| !is_valid);
+                reports.extend(
+                    invalid_batch.map(|batch| Report::Invalid(term, batch.header.sequence)),
+                );
             }
         }
         self.blocking_deadline = Duration::ZERO;

@@ -15,9 +15,6 @@ const ATTEMPT_LANE_COUNTS: [usize; 3] = [1, 3, 4];
 /// Number of proposers that first get a validator transaction which no lane takes. Retries add two.
 const PROPOSER_COUNT: usize = 3;
 
-/// A lane goes last for this many network delays after a first attempt on it has timed out.
-const AVOIDANCE_DELAY_COUNT: u32 = 30;
-
 /// All payers prefer a lane of their entry node's region below this part of its rate, and none
 /// above twice as much. A region with most of the players thus spreads them over all lanes.
 const REGIONAL_LOAD: f64 = 0.2;
@@ -55,7 +52,8 @@ pub(super) struct Destinations<'a> {
     terms: Vec<Term>,
     coverage: &'a Coverage,
     proposers: &'a [ValidatorId],
-    is_saturated: bool,
+    pub is_saturated: bool,
+    has_many_duplicates: bool,
     prefers_region: bool,
 }
 
@@ -72,8 +70,10 @@ impl<'a> Destinations<'a> {
             coverage,
             proposers,
             is_saturated: coverage.is_saturated(env),
+            has_many_duplicates: coverage.has_many_duplicates(env),
             // In a long round, one hop is not worth sending the start of a burst to one lane.
             prefers_region: is_fast
+                && !coverage.activity.have_copies_diverged(env)
                 && env.limits.round_interval <= 2 * env.limits.delay
                 && env.tip.topology.get_region(env.tip.local_id).is_some(),
         }
@@ -88,7 +88,7 @@ impl<'a> Destinations<'a> {
         entry: &Entry,
     ) -> Vec<Term> {
         let sender_index = get_sender_index(entry);
-        let is_stable = |term: &Term| self.coverage.is_lane_stable(env, term.id);
+        let is_stable = |term: &Term| self.coverage.activity.is_stable(env, term.id.lane as usize);
         let is_avoided = |term: &Term| avoided_terms.contains_key(&term.id);
         let working_count =
             self.terms.iter().filter(|term| is_stable(term) && !is_avoided(term)).count();
@@ -118,7 +118,7 @@ impl<'a> Destinations<'a> {
             && !self.is_saturated
             && !env.is_remote(term.producer)
             && !self.coverage.is_term_full(env, term.id)
-            && self.coverage.get_lane_load(term.id) < max_load
+            && self.coverage.activity.get_load(env, term.id.lane as usize) < max_load
     }
 
     /// Moves the full ones among `terms` to the end. If all are full, a payer's entries spread over
@@ -132,7 +132,7 @@ impl<'a> Destinations<'a> {
         terms.sort_by_key(is_full);
         if terms.first().is_some_and(is_full) {
             let hash = hash_value("dervanta/lane-spread", entry);
-            terms.rotate_left(usize::from(hash.0[0]) % terms.len());
+            terms.sort_by_cached_key(|term| hash_value("dervanta/lane-spread", &(hash, term.id)));
         }
     }
 
@@ -148,6 +148,10 @@ pub(super) struct Attempts {
     attempt_count: usize,
     /// The terms that they went to, since the last time that every live lane had one.
     tried_terms: Vec<TermId>,
+    /// The length of `tried_terms` before each attempt since the last that an overload delayed.
+    attempt_offsets: Vec<usize>,
+    /// The number of attempts since that one.
+    unexplained_count: usize,
     /// The time of the first, and its lane if one was live.
     first_attempt: Option<(Duration, Option<TermId>)>,
 }
@@ -195,6 +199,18 @@ impl Attempts {
             && self.first_attempt.is_some_and(|(_, first_term)| first_term == Some(term))
     }
 
+    /// Returns the terms that had timed out when an attempt went to `term`, unless none went there.
+    pub fn list_earlier_terms(&self, term: TermId) -> Option<&[TermId]> {
+        let index = self.tried_terms.iter().position(|&id| id == term)?;
+        let offset = self.attempt_offsets.iter().rfind(|&&offset| offset <= index)?;
+        Some(&self.tried_terms[self.attempt_offsets[0]..*offset])
+    }
+
+    /// Returns whether the attempts that reach every lane have timed out, and overload is no cause.
+    pub fn have_lanes_failed(&self, destinations: &Destinations<'_>) -> bool {
+        self.unexplained_count >= ATTEMPT_LANE_COUNTS.len() && !destinations.is_saturated
+    }
+
     /// Returns whether the first attempt went to a standby term, whose links are all new.
     pub fn has_started_in_standby(&self) -> bool {
         matches!(self.first_attempt, Some((_, Some(term))) if term.is_standby())
@@ -214,7 +230,7 @@ impl Attempts {
     }
 
     pub fn restart_backoff(&mut self) {
-        self.attempt_count = 0;
+        (self.attempt_count, self.unexplained_count) = (0, 0);
     }
 
     /// Returns the factor of the timeout, which doubles once most lanes have had an attempt.
@@ -225,35 +241,33 @@ impl Attempts {
     /// Returns the routes of the next attempt, and counts it.
     pub fn start_attempt(
         &mut self,
-        env: &mut Environment,
+        env: &Environment,
         destinations: &Destinations<'_>,
-        avoided_terms: &mut AvoidedTerms,
+        avoided_terms: &AvoidedTerms,
         entry: &Entry,
         may_widen: bool,
     ) -> Vec<Route> {
-        let now = env.get_time();
-        avoided_terms.retain(|_, end_time| now < *end_time && !destinations.is_saturated);
-        if let (1, Some((_, Some(term)))) = (self.attempt_count, self.first_attempt)
-            && !destinations.is_saturated
-        {
-            avoided_terms.insert(term, now + AVOIDANCE_DELAY_COUNT * env.limits.delay);
-        }
         let mut terms = destinations.order_terms(env, avoided_terms, entry);
         if terms.iter().all(|term| self.tried_terms.contains(&term.id)) {
-            self.tried_terms.clear();
+            (self.tried_terms, self.attempt_offsets) = Default::default();
         }
-        terms.sort_by_key(|term| self.tried_terms.contains(&term.id));
+        // A full lane probably still has the entry in its queue, so it gets a second attempt.
+        let full_term = self.tried_terms.last().filter(|&&term| {
+            destinations.is_saturated
+                && destinations.coverage.is_term_full(env, term)
+                && self.tried_terms.iter().filter(|&&other| other == term).count() == 1
+        });
+        terms
+            .sort_by_key(|term| (full_term != Some(&term.id), self.tried_terms.contains(&term.id)));
         // Copies of a slow standby term's entries would make the next ones slower still.
-        let is_wide = may_widen && self.attempt_count > usize::from(self.has_started_in_standby());
+        let is_wide = may_widen
+            && !destinations.has_many_duplicates
+            && self.attempt_count > usize::from(self.has_started_in_standby());
         let lane_count = ATTEMPT_LANE_COUNTS.get(self.attempt_count).filter(|_| is_wide);
         terms.truncate(lane_count.map_or(1, |&count| count));
         let mut targets = BTreeSet::from_iter(terms.iter().map(|term| term.producer));
 
-        let have_lanes_failed =
-            self.attempt_count >= ATTEMPT_LANE_COUNTS.len() && !destinations.is_saturated;
-        if have_lanes_failed {
-            env.request_standby_terms();
-        }
+        let have_lanes_failed = self.have_lanes_failed(destinations);
         // No lane runs before its producer's restart fence is final, so fences need another path.
         let is_from_validator = matches!(entry, Entry::Validator(_));
         if is_from_validator && (terms.is_empty() || have_lanes_failed) {
@@ -265,12 +279,19 @@ impl Attempts {
         if targets.is_empty() && (is_from_validator || self.has_started()) {
             let mut scheduled_terms = env.tip.schedule.get_scheduled_terms().to_vec();
             scheduled_terms.sort_by_key(|term| term.end_height);
-            targets.extend(
-                scheduled_terms.iter().rev().take(PROPOSER_COUNT).map(|term| term.producer),
-            );
+            let producers =
+                scheduled_terms.iter().rev().take(PROPOSER_COUNT).map(|term| term.producer);
+            // The lanes may be silent only for this node, and each would publish its copy.
+            let count = if is_from_validator { PROPOSER_COUNT } else { 1 };
+            targets.extend(producers.cycle().skip(self.attempt_count % PROPOSER_COUNT).take(count));
         }
         self.first_attempt.get_or_insert((env.get_time(), terms.first().map(|term| term.id)));
         self.attempt_count += usize::from(!targets.is_empty());
+        self.unexplained_count += usize::from(!targets.is_empty());
+        self.attempt_offsets.push(self.tried_terms.len());
+        if destinations.is_saturated {
+            (self.attempt_offsets, self.unexplained_count) = Default::default();
+        }
         self.tried_terms.extend(terms.iter().map(|term| term.id));
         let (relay_count, path_count) = (MAX_RELAY_COUNT, if is_wide { 2 } else { 1 });
         targets.into_iter().map(|target| Route { target, relay_count, path_count }).collect()

@@ -189,9 +189,10 @@ impl Backlog {
             self.mark_heavy(env, sender_index);
         }
 
-        // A node that has sent nothing gets its part of an eighth of a block.
+        // A node that has sent nothing gets its part of one lane's round, and at least one entry.
         let member_count = env.tip.topology.get_members().len().max(1);
-        let min_bytes = (env.limits.window_bytes / member_count).max(MAX_LIGHT_BYTES);
+        let lane_bytes = env.get_capacity_fraction() * env.limits.window_bytes as f64;
+        let min_bytes = (lane_bytes as usize / member_count).max(1);
         let factor = (WAIT_DELAY_COUNT * env.limits.delay).div_duration_f64(get_period(env));
         let [mut served_bytes, mut waiting_bytes] = [[0; CLASS_COUNT]; 2];
         let mut served_sender_bytes = HashMap::<u64, usize>::default();

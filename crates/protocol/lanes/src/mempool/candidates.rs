@@ -140,25 +140,27 @@ impl Candidates {
     }
 
     /// Returns the size of the queues from which [`Self::take_entry`] can return something.
-    pub fn sum_ready_bytes(&self, env: &Environment) -> usize {
-        let classes =
-            self.classes.values().filter(|class| is_next_entry_within(env, class, usize::MAX));
+    pub fn sum_ready_bytes(&self, env: &Environment, has_capacity: bool) -> usize {
+        let classes = (self.classes.values())
+            .filter(|class| is_next_entry_within(env, class, usize::MAX, has_capacity));
         classes.map(|class| class.queue.get_weight()).sum()
     }
 
     /// Removes the next entry of at most `max_bytes` that no lane covers, and returns it with its
-    /// size. It comes from the class that has published least since the last block.
+    /// size. It comes from the class that has published least since the last block. Unless the lane
+    /// `has_capacity`, that is a class with a limited share.
     pub fn take_entry(
         &mut self,
         env: &Environment,
         coverage: &Coverage,
         max_bytes: usize,
+        has_capacity: bool,
     ) -> Option<(usize, TransactionId, Entry)> {
         loop {
             let classes = self
                 .classes
                 .values_mut()
-                .filter(|class| is_next_entry_within(env, class, max_bytes));
+                .filter(|class| is_next_entry_within(env, class, max_bytes, has_capacity));
             let class = classes.min_by_key(|class| class.published_bytes)?;
             let (weight, (id, entry)) = class.queue.pop_value()?;
             if !coverage.covers_entry(env, &id)
@@ -236,8 +238,14 @@ fn has_current_keys(env: &Environment, record: Option<&Record>, entry: &Entry) -
     record.is_some_and(|record| !env.tip.keys.has_stale_signer(entry, record.check_height))
 }
 
-fn is_next_entry_within(env: &Environment, class: &Class, max_bytes: usize) -> bool {
+fn is_next_entry_within(
+    env: &Environment,
+    class: &Class,
+    max_bytes: usize,
+    has_capacity: bool,
+) -> bool {
     // Validators pay no fee, and a block executes only a few entries with costly checks.
-    (!class.has_limited_share || class.published_bytes <= env.limits.class_bytes)
+    let has_share = class.published_bytes <= env.limits.class_bytes;
+    (if class.has_limited_share { has_share } else { has_capacity })
         && class.queue.iter_values().next().is_some_and(|(weight, _)| weight <= max_bytes)
 }

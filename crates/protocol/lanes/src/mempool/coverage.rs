@@ -1,26 +1,25 @@
-//! What the verified batches show: which entries are on their way into a block, and which lanes run.
+//! What the batches show: which entries are on their way into a block, and which terms take more.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
-use dervanta_overlay::TokenBucket;
-use dervanta_types::{Height, LANE_COUNT, LaneBatchHeader, Term, TermId, TransactionId};
+use dervanta_types::{Height, LANE_COUNT, LaneBatch, Term, TermId, TransactionId};
 use foldhash::HashMap;
 
+use super::activity::Activity;
 use crate::environment::Environment;
 use crate::limits::WINDOW_BATCH_COUNT;
 
-/// The block in progress may be sealed already, but the one after it must hold a verified batch.
+/// The block in progress may be sealed already, but the one after it must name a verified batch's term.
 const COVERED_HEIGHT_COUNT: u64 = 2;
+/// A batch whose check height is ahead of the chain covers its entries for this many network delays.
+const EARLY_BATCH_DELAY_COUNT: u32 = 2;
 
-/// A lane is stable once it has published for this many network delays without falling silent.
-const STABLE_DELAY_COUNT: u32 = 5;
-
-/// Time constant of a lane's average load, in network delays.
-const LOAD_DELAY_COUNT: u32 = 4;
-/// A lane may spend its rate divided by this on entries that another lane has.
-const DUPLICATE_RATE_DIVISOR: u32 = 32;
+/// A lane that spends this part of its rate on duplicates counts as full.
+const FULL_DUPLICATE_LOAD: f64 = 1.0 / 32.0;
+/// Retries take one lane at a time while half of the lanes spend this part of their rate on duplicates.
+const MAX_WIDE_DUPLICATE_LOAD: f64 = 1.0 / 256.0;
 
 /// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
 type IdPrefix = [u8; 16];
@@ -29,28 +28,59 @@ fn get_prefix(id: &TransactionId) -> IdPrefix {
     *id.0.first_chunk().expect("an ID has 32 bytes")
 }
 
+/// Returns the IDs of the entries of `batch`, without the stale ones. A stale entry is a no-op, so it
+/// must not stop a copy that has current signatures.
+fn list_current_ids<'a>(env: &Environment, batch: &'a LaneBatch) -> Cow<'a, [TransactionId]> {
+    let (keys, check_height) = (&env.tip.keys, batch.header.check_height);
+    let ids = batch.payload.get_entry_ids(&env.chain_id);
+    if keys.get_max_key_change_height() <= check_height {
+        return ids.into();
+    }
+    let entries = ids.iter().zip(batch.payload.iter_entries());
+    let entries = entries.filter(|(_, entry)| !keys.has_stale_signer(entry, check_height));
+    entries.map(|(&id, _)| id).collect()
+}
+
 /// Where a batch is in a lane.
 #[derive(Clone, Copy)]
 struct Location {
     term: TermId,
+    sequence: u32,
     /// The [`Progress::end_offset`] after the batch.
     end_offset: u64,
-    /// Height of the tip when the batch was verified.
+    /// Height of the tip when the batch was verified, or else when it arrived.
     height: Height,
+    /// `None` once it is verified.
+    arrival: Option<Arrival>,
+}
+
+/// What is known of a batch before its verification.
+#[derive(Clone, Copy)]
+struct Arrival {
+    time: Duration,
+    /// The height from which the batch and its predecessors can be verified.
+    check_height: Height,
+    /// The number of entries that the batch was the first to cover.
+    covered_count: usize,
 }
 
 #[derive(Default)]
 struct Progress {
-    /// The sequence number and end offset of each batch that is not final.
-    batches: VecDeque<(u32, u64)>,
+    /// The sequence number and the key in [`Coverage::locations`] of each batch that is not final.
+    batches: VecDeque<(u32, u32)>,
     /// Total size of the batches seen, and of those among them that are final.
     end_offset: u64,
     final_offset: u64,
+    /// The highest check height of the batches seen.
+    check_height: Height,
+    /// Height of the last block that named the term.
+    named_height: Height,
+    /// The sequence number of a batch whose last verification failed.
+    invalid_sequence: Option<u32>,
     last_batch_time: Duration,
     /// Whether the last batch states that entries wait at the producer.
     has_backlog: bool,
     last_batch_bytes: usize,
-    duplicate_bucket: TokenBucket,
     has_equivocated: bool,
 }
 
@@ -74,60 +104,86 @@ pub(super) struct Coverage {
     locations: HashMap<u32, Location>,
     last_batch_key: u32,
     terms: BTreeMap<TermId, Progress>,
-    /// For each scheduled lane, the first and the last arrival of a batch since it was last silent.
-    active_periods: [Range<Duration>; LANE_COUNT],
-    /// For each scheduled lane, the moving average of its part of a lane's rate, and its last update.
-    loads: [(f64, Duration); LANE_COUNT],
+    pub activity: Activity,
 }
 
 impl Coverage {
-    pub fn record_batch(
+    /// Records the arrival of a batch. A lagging node verifies only old ones, perhaps of ended terms.
+    pub fn record_announcement(&mut self, env: &Environment, batch: &LaneBatch) {
+        self.terms.entry(batch.header.term).or_default().last_batch_time = env.get_time();
+        self.activity.record_arrival(env, batch.header.term.lane as usize);
+        self.add_batch(env, batch);
+    }
+
+    /// Records that `batch` is valid, and returns the IDs of its entries that can execute.
+    pub fn record_verification<'a>(
         &mut self,
         env: &Environment,
-        header: &LaneBatchHeader,
-        ids: &[TransactionId],
-    ) {
-        let progress = self.terms.entry(header.term).or_default();
+        batch: &'a LaneBatch,
+    ) -> Cow<'a, [TransactionId]> {
+        let ids = list_current_ids(env, batch);
+        let Some(key) = self.add_batch(env, batch) else { return ids };
+        let progress = self.terms.entry(batch.header.term).or_default();
+        progress.invalid_sequence.take_if(|sequence| *sequence <= batch.header.sequence);
+        let location = self.locations.get_mut(&key).expect("each key has a location");
+        location.height = env.tip.height;
+        let covered_count = location.arrival.take().map(|arrival| arrival.covered_count);
+        let all_ids = batch.payload.get_entry_ids(&env.chain_id);
+        if covered_count != Some(all_ids.len()) || ids.len() != all_ids.len() {
+            // A signer's key may have changed, and the first batch with an entry may be invalid.
+            for prefix in all_ids.iter().map(get_prefix) {
+                if self
+                    .batch_keys
+                    .get(&prefix)
+                    .is_some_and(|&first_key| first_key == key || !self.is_reliable(env, first_key))
+                {
+                    self.batch_keys.remove(&prefix);
+                }
+            }
+            ids.iter().for_each(|id| _ = self.batch_keys.entry(get_prefix(id)).or_insert(key));
+        }
+        ids
+    }
+
+    /// Ends the coverage by a batch that has failed its verification, and by its successors.
+    pub fn record_invalid_batch(&mut self, term: TermId, sequence: u32) {
+        let invalid_sequence = &mut self.terms.entry(term).or_default().invalid_sequence;
+        *invalid_sequence = Some(invalid_sequence.map_or(sequence, |first| first.min(sequence)));
+    }
+
+    /// Adds `batch` unless it is known. Returns its key, unless it can cover nothing.
+    fn add_batch(&mut self, env: &Environment, batch: &LaneBatch) -> Option<u32> {
+        let (header, term, sequence) = (&batch.header, batch.header.term, batch.header.sequence);
+        let progress = self.terms.entry(term).or_default();
         if progress.has_equivocated {
-            return;
+            return None;
         }
-        if let Some((load, time)) = self.loads.get_mut(header.term.lane as usize) {
-            let period = LOAD_DELAY_COUNT * env.limits.delay;
-            let age = env.get_time() - std::mem::replace(time, env.get_time());
-            *load = *load * period.div_duration_f64(period + age)
-                + env
-                    .limits
-                    .compute_lane_time(header.get_weight() as usize)
-                    .div_duration_f64(period);
+        if progress.batches.back().is_some_and(|&(last_sequence, _)| sequence <= last_sequence) {
+            let index = progress.batches.binary_search_by_key(&sequence, |batch| batch.0).ok()?;
+            return Some(progress.batches[index].1);
         }
-        progress.has_backlog = header.has_backlog();
-        progress.last_batch_bytes = header.get_weight() as usize;
-        progress.end_offset += u64::from(header.get_weight());
-        progress.batches.push_back((header.sequence, progress.end_offset));
-        let (term, end_offset, height) = (header.term, progress.end_offset, env.tip.height);
         self.last_batch_key = self.last_batch_key.wrapping_add(1);
-        self.locations.insert(self.last_batch_key, Location { term, end_offset, height });
-        let mut duplicate_count = 0;
+        let (key, weight) = (self.last_batch_key, header.get_weight() as usize);
+        (progress.has_backlog, progress.last_batch_bytes) = (header.has_backlog(), weight);
+        progress.check_height = progress.check_height.max(header.check_height);
+        progress.end_offset += weight as u64;
+        progress.batches.push_back((sequence, key));
+        let (check_height, end_offset) = (progress.check_height, progress.end_offset);
+        let (ids, mut duplicate_count) = (list_current_ids(env, batch), 0);
         for prefix in ids.iter().map(get_prefix) {
-            if let Some(earlier_key) = self.batch_keys.insert(prefix, self.last_batch_key)
-                && self.is_reliable(env, earlier_key)
+            if let Some(first_key) = self.batch_keys.insert(prefix, key)
+                && (first_key == key || self.is_reliable(env, first_key))
             {
-                self.batch_keys.insert(prefix, earlier_key);
+                self.batch_keys.insert(prefix, first_key);
                 duplicate_count += 1;
             }
         }
-        let duplicate_bytes = header.get_weight() as usize * duplicate_count / ids.len().max(1);
-        let cost = DUPLICATE_RATE_DIVISOR * env.limits.compute_lane_time(duplicate_bytes);
-        let bucket = &mut self.terms.entry(term).or_default().duplicate_bucket;
-        if bucket.has_tokens(4 * env.limits.delay, env.get_time()) {
-            bucket.charge_cost(cost.min(env.limits.delay), env.get_time());
-        }
-    }
-
-    /// Records the arrival of a batch. A lagging node verifies only old ones, perhaps of ended terms.
-    pub fn record_activity(&mut self, env: &Environment, term: TermId) {
-        self.terms.entry(term).or_default().last_batch_time = env.get_time();
-        self.extend_active_period(env, term.lane as usize);
+        let covered_count = ids.len() - duplicate_count;
+        let arrival = Some(Arrival { time: env.get_time(), check_height, covered_count });
+        let height = env.tip.height;
+        self.locations.insert(key, Location { term, sequence, end_offset, height, arrival });
+        self.activity.record_batch(env, header, weight * duplicate_count / ids.len().max(1));
+        Some(key)
     }
 
     /// Counts a lane as publishing while its producer waits for its window or for its rate.
@@ -139,39 +195,8 @@ impl Coverage {
         };
         for term in env.tip.schedule.get_scheduled_terms() {
             if term.is_active(env.tip.height) && self.terms.get(&term.id).is_some_and(is_waiting) {
-                self.active_periods[term.id.lane as usize].end = env.get_time();
+                self.activity.extend_active_period(env, term.id.lane as usize);
             }
-        }
-    }
-
-    /// Returns whether a scheduled lane has stopped publishing.
-    pub fn has_silent_lane(&self, env: &Environment) -> bool {
-        (self.active_periods.iter())
-            .any(|period| period.end + env.limits.silence_timeout <= env.get_time())
-    }
-
-    /// Returns whether the scheduled lane of `term` has run for longer than an attacker needs to
-    /// disable its producer.
-    pub fn is_lane_stable(&self, env: &Environment, term: TermId) -> bool {
-        (self.active_periods.get(term.lane as usize)).is_some_and(|period| {
-            period.end - period.start >= STABLE_DELAY_COUNT * env.limits.delay
-        })
-    }
-
-    /// Returns the part of its rate that the scheduled lane of `term` has lately used.
-    pub fn get_lane_load(&self, term: TermId) -> f64 {
-        self.loads[term.lane as usize].0
-    }
-
-    /// Starts the silence timeout of every lane, because its producer may only now get its fence.
-    pub fn restart_silence_timeouts(&mut self, env: &Environment) {
-        (0..LANE_COUNT).for_each(|lane| self.extend_active_period(env, lane));
-    }
-
-    fn extend_active_period(&mut self, env: &Environment, lane: usize) {
-        if let Some(period) = self.active_periods.get_mut(lane) {
-            let was_silent = period.end + env.limits.silence_timeout <= env.get_time();
-            *period = if was_silent { env.get_time() } else { period.start }..env.get_time();
         }
     }
 
@@ -188,7 +213,13 @@ impl Coverage {
 
     /// Returns whether a coming block must hold `id`, so that nobody needs to send it again.
     pub fn covers_entry(&self, env: &Environment, id: &TransactionId) -> bool {
-        self.batch_keys.get(&get_prefix(id)).is_some_and(|&key| self.is_reliable(env, key))
+        self.find_covering_term(env, id).is_some()
+    }
+
+    /// Returns the term of the first batch that covers `id`.
+    pub fn find_covering_term(&self, env: &Environment, id: &TransactionId) -> Option<TermId> {
+        let key = self.batch_keys.get(&get_prefix(id))?;
+        self.is_reliable(env, *key).then(|| self.locations[key].term)
     }
 
     /// Returns the terms that take entries, ascending by lane.
@@ -215,24 +246,42 @@ impl Coverage {
     /// rarely have that many. While no block replaces the silent lanes, they count as full too.
     pub fn is_saturated(&self, env: &Environment) -> bool {
         let (full_terms, other_terms): (Vec<_>, Vec<_>) =
-            self.iter_active_terms(env).partition(|(term, progress)| {
-                self.is_term_full(env, term.id)
-                    || !progress.duplicate_bucket.has_tokens(2 * env.limits.delay, env.get_time())
+            self.iter_active_terms(env).partition(|(term, _)| {
+                let duplicate_load = self.activity.get_duplicate_load(env, term.id.lane as usize);
+                self.is_term_full(env, term.id) || duplicate_load > FULL_DUPLICATE_LOAD
             });
         let mut full_count = full_terms.len();
         if full_count > 0 && !env.get_pause_duration().is_zero() {
             full_count +=
                 other_terms.iter().filter(|(_, progress)| progress.is_silent(env)).count();
+        } else if env.capacity.is_limited() && self.has_full_standby_term(env) {
+            full_count +=
+                (0..LANE_COUNT).filter(|&lane| self.activity.is_silent(env, lane)).count();
         }
         full_count > LANE_COUNT / 2 || env.get_time() < env.verification_overload_end
     }
 
+    fn has_full_standby_term(&self, env: &Environment) -> bool {
+        (self.terms.iter()).any(|(id, progress)| {
+            id.is_standby() && progress.has_backlog && !progress.is_silent(env)
+        })
+    }
+
+    /// Returns whether retries to several lanes at once have used up their share of the lanes. Every
+    /// node sees the same duplicates, so that bounds their cost for the whole set.
+    pub fn has_many_duplicates(&self, env: &Environment) -> bool {
+        let loads = (0..LANE_COUNT).map(|lane| self.activity.get_duplicate_load(env, lane));
+        loads.filter(|&load| load > MAX_WIDE_DUPLICATE_LOAD).count() >= LANE_COUNT / 2
+    }
+
     pub fn follow_tip(&mut self, env: &Environment) {
+        self.activity.follow_tip(env);
         self.terms.retain(|&id, progress| {
             let Some(term) = env.tip.schedule.get_term(id) else { return false };
-            let is_final = |(sequence, _): &mut (u32, u64)| *sequence < term.final_batch_count;
-            while let Some((_, end_offset)) = progress.batches.pop_front_if(is_final) {
-                progress.final_offset = end_offset;
+            let is_final = |(sequence, _): &mut (u32, u32)| *sequence < term.final_batch_count;
+            while let Some((_, key)) = progress.batches.pop_front_if(is_final) {
+                progress.final_offset = self.locations[&key].end_offset;
+                progress.named_height = env.tip.height;
             }
             true
         });
@@ -246,14 +295,21 @@ impl Coverage {
     }
 
     /// A faulty producer could otherwise hide an entry behind padding or an equivocation, or in a
-    /// term that the next block may not name.
+    /// term that the next block may not name, or in a batch that nobody can verify.
     fn is_reliable(&self, env: &Environment, batch_key: u32) -> bool {
         let location = &self.locations[&batch_key];
         let progress = &self.terms[&location.term];
+        let awaits_verification = |arrival: Arrival| {
+            progress.invalid_sequence.is_none_or(|sequence| location.sequence < sequence)
+                && (arrival.check_height <= env.tip.height.max(self.activity.check_height)
+                    || env.get_time() < arrival.time + EARLY_BATCH_DELAY_COUNT * env.limits.delay)
+        };
         !progress.has_equivocated
+            && location.arrival.is_none_or(awaits_verification)
             && location.term.start_height <= env.tip.height
             && location.end_offset - progress.final_offset <= env.get_max_pending_bytes() as u64
-            && env.tip.height.0 < location.height.0 + COVERED_HEIGHT_COUNT
+            && env.tip.height.0
+                < location.height.max(progress.named_height).0 + COVERED_HEIGHT_COUNT
     }
 
     fn iter_active_terms<'a>(

@@ -230,6 +230,7 @@ mod tests {
             first_weighted_height: Height(0),
             height: Height(1),
             timestamp_ms: 0,
+            segments: Vec::new(),
             parameters: Parameters::default(),
             local_id: ValidatorId(0),
             schedule: LaneSchedule::default(),

@@ -3,6 +3,7 @@
 //! The `router` of an entry node chooses the producers, `forwarding` carries an entry there, the
 //! producer queues it among its `candidates`, and `coverage` tells all of them when to stop.
 
+mod activity;
 mod attempts;
 mod backlog;
 mod candidates;
@@ -14,7 +15,6 @@ mod producer_fences;
 mod retry_budget;
 mod router;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ use self::producer::Producer;
 use self::producer_fences::{ProducerFences, lacks_lanes};
 use self::router::Router;
 use crate::environment::Environment;
+use crate::standby::LaneFailure;
 use crate::{Action, EntryVerdict, LaneEvent};
 
 /// Upper bound on the encoded length of a batch's entry count.
@@ -86,13 +87,25 @@ impl Mempool {
         self.execution_height = height;
     }
 
+    /// Returns whether the host is executing a block.
+    pub fn is_executing(&self, env: &Environment) -> bool {
+        self.execution_height > env.tip.height
+    }
+
     pub fn set_fence_height(&mut self, env: &Environment, height: Height) {
-        self.coverage.restart_silence_timeouts(env);
+        self.coverage.activity.restart_timeouts(env);
         self.producer.fence_height = Some(height);
     }
 
+    /// Returns the evidence on which the node would open a standby term now, if it may open one.
+    pub fn find_standby_cause(&self, env: &Environment) -> Option<LaneFailure> {
+        self.router
+            .find_lane_failure(env, &self.coverage)
+            .filter(|_| self.may_open_standby_term(env))
+    }
+
     /// Returns whether the restart fence is final, and the node has no active scheduled term.
-    pub fn may_open_standby_term(&self, env: &Environment) -> bool {
+    fn may_open_standby_term(&self, env: &Environment) -> bool {
         let mut terms = env.tip.schedule.get_scheduled_terms().iter();
         self.producer.fence_height.is_some_and(|height| height <= env.tip.height)
             && !terms
@@ -118,26 +131,20 @@ impl Mempool {
         }
     }
 
+    /// Records a signed `batch`, whose verification can be much later.
+    pub fn record_announcement(&mut self, env: &Environment, batch: &LaneBatch) {
+        self.coverage.record_announcement(env, batch);
+    }
+
+    /// Records a verified `batch`.
     pub fn record_batch(&mut self, env: &mut Environment, batch: &LaneBatch) {
-        let (keys, check_height) = (&env.tip.keys, batch.header.check_height);
-        let mut ids = Cow::Borrowed(batch.payload.get_entry_ids(&env.chain_id));
-        // A stale entry is a no-op, so it must not stop a copy that has current signatures.
-        if keys.get_max_key_change_height() > check_height {
-            let entries = ids.iter().zip(batch.payload.iter_entries());
-            let entries = entries.filter(|(_, entry)| !keys.has_stale_signer(entry, check_height));
-            ids = entries.map(|(&id, _)| id).collect();
-        }
-        self.coverage.record_batch(env, &batch.header, &ids);
+        let ids = self.coverage.record_verification(env, batch);
         self.router.record_batch(env, &self.coverage, batch.header.term, &ids);
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
-    pub fn record_activity(&mut self, env: &mut Environment, term: TermId) {
-        self.coverage.record_activity(env, term);
-        // Entry nodes use a standby term only if the scheduled lanes fail them.
-        if term.is_standby() {
-            env.request_standby_terms();
-        }
+    pub fn record_invalid_batch(&mut self, term: TermId, sequence: u32) {
+        self.coverage.record_invalid_batch(term, sequence);
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {
@@ -226,9 +233,6 @@ impl Mempool {
     pub fn move_entries(&mut self, env: &mut Environment, may_route: bool) {
         self.router.backlog.update_limit(env, &self.coverage);
         self.coverage.extend_active_periods(env);
-        if self.may_open_standby_term(env) && self.coverage.has_silent_lane(env) {
-            env.request_standby_terms();
-        }
         let local_id = env.tip.local_id;
         let (height, proposers) = &self.proposers;
         let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };
@@ -261,7 +265,8 @@ impl Mempool {
     fn pass_to_successor(&mut self, env: &Environment) {
         let Some(target) = self.producer.find_successor(env) else { return };
         let route = Route { target, relay_count: MAX_RELAY_COUNT, path_count: 1 };
-        while let Some((_, _, entry)) = self.candidates.take_entry(env, &self.coverage, usize::MAX)
+        while let Some((_, _, entry)) =
+            self.candidates.take_entry(env, &self.coverage, usize::MAX, true)
         {
             self.outbox.add_entry(route, entry);
         }

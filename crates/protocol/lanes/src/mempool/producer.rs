@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    Batch, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch, LaneBatchHeader,
-    LaneBatchId, Term, TermId, ValidatorId,
+    Batch, Entry, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch,
+    LaneBatchHeader, LaneBatchId, Term, TermId, ValidatorId,
 };
 
 use super::LIST_PREFIX_BYTES;
@@ -30,11 +30,19 @@ struct Lane {
     last_batch_time: Option<Duration>,
     /// The time that the copies of the last batch take on the uplink.
     upload_time: Duration,
+    /// The weight that the capacity still allows the term at `credit_time`. One entry can exceed it.
+    credit_bytes: f64,
+    credit_time: Duration,
 }
 
 impl Lane {
-    fn new() -> Self {
+    /// A standby term gets what the scheduled lanes leave unused between two tickets, and no more.
+    fn new(env: &Environment, id: TermId, coverage: &Coverage) -> Self {
+        let ticket_bytes = env.limits.compute_lane_bytes(env.limits.ticket_interval) as f64;
+        let standby_bytes = coverage.activity.sum_unused_capacity(env) * ticket_bytes;
         Self {
+            credit_bytes: if id.is_standby() { standby_bytes } else { f64::INFINITY },
+            credit_time: env.get_time(),
             batch_count: 0,
             tip_id: LaneBatchId::ZERO,
             pending_sizes: VecDeque::new(),
@@ -42,6 +50,25 @@ impl Lane {
             last_batch_time: None,
             upload_time: Duration::ZERO,
         }
+    }
+
+    /// Adds the credit of a scheduled term since the last call. It saves up for two idle intervals.
+    fn update_credit(&mut self, env: &Environment) {
+        let (limits, now, pending_bytes) =
+            (&env.limits, env.get_time(), self.pending_sizes.iter().sum());
+        let fraction = env.capacity.get_producer_fraction(
+            limits,
+            now,
+            pending_bytes,
+            env.is_verification_late,
+        );
+        let elapsed = now - std::mem::replace(&mut self.credit_time, now);
+        let compute_credit = |duration| fraction * limits.compute_lane_bytes(duration) as f64;
+        self.credit_bytes = match fraction < 1.0 {
+            true => (self.credit_bytes + compute_credit(elapsed))
+                .min(compute_credit(2 * limits.idle_interval)),
+            false => f64::INFINITY,
+        };
     }
 
     /// Returns whether the time for the next batch has come.
@@ -90,7 +117,11 @@ impl Lane {
         let payload_bytes =
             env.get_max_pending_bytes().checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
         let mut free_bytes = payload_bytes.checked_sub(LIST_PREFIX_BYTES)?;
-        if !self.poll_interval(env, term.id, candidates.sum_ready_bytes(env)) {
+        if !term.id.is_standby() {
+            self.update_credit(env);
+        }
+        let ready_bytes = candidates.sum_ready_bytes(env, self.credit_bytes > 0.0);
+        if !self.poll_interval(env, term.id, ready_bytes) {
             return None;
         }
         let max_size_bytes = max_bytes_per_second * env.limits.batch_interval.as_secs_f64();
@@ -100,9 +131,13 @@ impl Lane {
             free_bytes.saturating_sub(env.limits.compute_lane_bytes(2 * env.limits.batch_interval));
         while size_bytes < max_size_bytes
             && free_bytes >= min_free_bytes
-            && let Some((weight, _, entry)) = candidates.take_entry(env, coverage, free_bytes)
+            && let Some((weight, _, entry)) =
+                candidates.take_entry(env, coverage, free_bytes, self.credit_bytes > 0.0)
         {
             free_bytes -= weight;
+            if matches!(entry, Entry::Account(_)) {
+                self.credit_bytes -= weight as f64;
+            }
             size_bytes += get_encoded_size(&entry) as f64;
             entries.push(entry);
         }
@@ -114,7 +149,7 @@ impl Lane {
             check_height: env.tip.height,
             payload: payload.compute_reference(),
         };
-        if candidates.sum_ready_bytes(env) > header.get_weight() as usize / 2
+        if candidates.sum_ready_bytes(env, true) > header.get_weight() as usize / 2
             && term.id.start_height >= env.tip.first_weighted_height
         {
             header.set_backlog_flag();
@@ -168,13 +203,9 @@ impl Producer {
         let max_bytes_per_second =
             PUSH_FRACTION * env.get_upload_bytes_per_second() / copy_count.max(1) as f64;
         let poll_term = |term: &Term| {
-            self.lanes.entry(term.id).or_insert_with(Lane::new).poll_batch(
-                env,
-                term,
-                max_bytes_per_second,
-                candidates,
-                coverage,
-            )
+            let lane =
+                self.lanes.entry(term.id).or_insert_with(|| Lane::new(env, term.id, coverage));
+            lane.poll_batch(env, term, max_bytes_per_second, candidates, coverage)
         };
         terms.iter().filter_map(poll_term).collect()
     }

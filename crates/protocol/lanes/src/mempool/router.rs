@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_overlay::TokenBucket;
-use dervanta_types::{Entry, PreconditionKey, TermId, TransactionId, ValidatorId};
+use dervanta_types::{Entry, LANE_COUNT, PreconditionKey, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index, has_channel};
@@ -14,12 +14,15 @@ use super::fair_queue::FairQueue;
 use super::forwarding::Route;
 use super::retry_budget::RetryBudget;
 use crate::environment::Environment;
+use crate::standby::LaneFailure;
 use crate::{Action, HoldPeriod};
 
 /// The node sends at up to the rate of this many lanes, which is the budget that peers give it.
 const RATE_FACTOR: u32 = 2;
 /// Upper bound on the usual time from sending an entry to seeing it, in network delays.
 const MAX_LATENCY_DELAY_COUNT: u32 = 8;
+/// A lane goes last for this many network delays after a retry in another lane has overtaken it.
+const AVOIDANCE_DELAY_COUNT: u32 = 30;
 
 /// The node's own heartbeats and key setup go before its clients' transactions.
 fn queue_entry(queue: &mut FairQueue<u64, TransactionId>, id: TransactionId, entry: &Entry) {
@@ -64,6 +67,8 @@ pub(super) struct Router {
     retry_ids: FairQueue<u64, TransactionId>,
     budget: RetryBudget,
     avoided_terms: AvoidedTerms,
+    /// Until when it is recent that every lane missed an entry. Zero once a scheduled lane takes one.
+    failure_end_time: Duration,
     is_retry_turn: bool,
     /// Whether an entry has had its first attempt since a lane was last live.
     awaits_live_lane: bool,
@@ -143,9 +148,19 @@ impl Router {
         let (mut latency, mut batch_delays) = (None, Vec::new());
         for id in ids {
             let Some(held) = self.entries.get_mut(id) else { continue };
-            if coverage.covers_entry(env, id) {
+            if let Some(first_term) = coverage.find_covering_term(env, id) {
                 if !held.attempts.has_timed_out(term) {
                     self.avoided_terms.remove(&term);
+                }
+                // A timeout alone may show that this node is slow, but then its retry is slow too.
+                if let Some(earlier_terms) = held.attempts.list_earlier_terms(first_term)
+                    && first_term == term
+                {
+                    let end_time = env.get_time() + AVOIDANCE_DELAY_COUNT * env.limits.delay;
+                    self.avoided_terms.extend(earlier_terms.iter().map(|&id| (id, end_time)));
+                }
+                if !term.is_standby() {
+                    self.failure_end_time = Duration::ZERO;
                 }
                 self.backlog.remove_entry(env.get_time(), id);
             }
@@ -163,6 +178,29 @@ impl Router {
             let sample = latency.min(2 * self.get_latency(env));
             self.latency = (7 * self.get_latency(env) + sample) / 8;
         }
+    }
+
+    /// Returns the evidence that fewer than half of the scheduled lanes take entries, if there is any.
+    /// Entry nodes would not use a standby term otherwise.
+    pub fn find_lane_failure(&self, env: &Environment, coverage: &Coverage) -> Option<LaneFailure> {
+        let (activity, now) = (&coverage.activity, env.get_time());
+        let has_failed = |&lane: &usize| {
+            let mut terms = env.tip.schedule.get_scheduled_terms().iter();
+            activity.is_silent(env, lane)
+                || terms.any(|term| {
+                    term.id.lane as usize == lane
+                        && term.is_active(env.tip.height)
+                        && self.avoided_terms.get(&term.id).is_some_and(|&end_time| now < end_time)
+                })
+        };
+        let is_unstable = |lane: &usize| has_failed(lane) || !activity.is_stable(env, *lane);
+        if activity.have_blocks_omitted_lanes(env)
+            && (0..LANE_COUNT).filter(is_unstable).count() > LANE_COUNT / 2
+        {
+            return Some(LaneFailure::Final);
+        }
+        ((0..LANE_COUNT).filter(has_failed).count() > LANE_COUNT / 2 || now < self.failure_end_time)
+            .then_some(LaneFailure::Observed)
     }
 
     /// Makes every validator transaction due, because new proposers can take it.
@@ -188,7 +226,7 @@ impl Router {
         let mut sends = Vec::new();
         let due_times = [
             (self.new_ids.get_weight() > 0).then_some(Duration::ZERO),
-            (self.retry_ids.get_weight() > 0).then(|| self.budget.get_ready_time()),
+            (self.retry_ids.get_weight() > 0).then(|| self.budget.get_ready_time(env)),
             self.timers.first().map(|&(deadline, ..)| deadline),
         ];
         let due_time = due_times.into_iter().flatten().min();
@@ -207,10 +245,11 @@ impl Router {
             && !self.backlog.is_limited()
             && self.latency <= env.limits.delay;
         let destinations = Destinations::new(env, coverage, proposers, is_fast);
+        self.avoided_terms.retain(|_, end_time| now < *end_time && !destinations.is_saturated);
         let (mut sent_bytes, max_bytes) =
             (0, env.limits.compute_lane_bytes(RATE_FACTOR * interval));
         while sent_bytes <= max_bytes
-            && let Some((weight, id)) = self.pop_due_entry(now)
+            && let Some((weight, id)) = self.pop_due_entry(env)
         {
             if self.defer_channel_entry(env, coverage, &destinations, id).is_some() {
                 continue;
@@ -228,10 +267,13 @@ impl Router {
                 let may_widen = is_cheap
                     && self.budget.has_reserve(env)
                     && !held.attempts.has_met_full_lane(env, coverage);
+                if held.attempts.have_lanes_failed(&destinations) {
+                    self.failure_end_time = now + env.limits.get_evidence_duration();
+                }
                 let routes = held.attempts.start_attempt(
                     env,
                     &destinations,
-                    &mut self.avoided_terms,
+                    &self.avoided_terms,
                     &held.entry,
                     may_widen,
                 );
@@ -247,7 +289,9 @@ impl Router {
                 if held.attempts.has_started_in_standby() {
                     timeout = timeout.max(2 * env.limits.delay);
                 }
-                timeout *= held.attempts.get_backoff_factor();
+                // The estimate may stem from a shortage that has ended, so no backoff multiplies it freely.
+                let max_timeout = 2 * MAX_LATENCY_DELAY_COUNT * env.limits.delay;
+                timeout = (timeout * held.attempts.get_backoff_factor()).min(max_timeout);
                 timeout = if is_cheap { timeout } else { timeout.max(env.limits.queue_timeout) };
             }
             held.deadline = Some(now + timeout);
@@ -306,9 +350,9 @@ impl Router {
     }
 
     /// Alternates between new entries and the retries that the budget allows.
-    fn pop_due_entry(&mut self, now: Duration) -> Option<(usize, TransactionId)> {
+    fn pop_due_entry(&mut self, env: &Environment) -> Option<(usize, TransactionId)> {
         self.is_retry_turn = !self.is_retry_turn || self.new_ids.get_weight() == 0;
-        let may_retry = self.is_retry_turn && self.budget.get_ready_time() <= now;
+        let may_retry = self.is_retry_turn && self.budget.get_ready_time(env) <= env.get_time();
         may_retry.then(|| self.retry_ids.pop_value()).flatten().or_else(|| self.new_ids.pop_value())
     }
 

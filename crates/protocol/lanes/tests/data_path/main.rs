@@ -2,6 +2,8 @@
 
 mod admission_fairness;
 mod budgets;
+mod capacity;
+mod clients;
 mod dissemination;
 mod faulty_producers;
 mod incidents;
@@ -12,6 +14,7 @@ mod node;
 mod overload;
 mod recovery;
 mod routing;
+mod slow_observers;
 mod standby;
 mod verification;
 mod weights;

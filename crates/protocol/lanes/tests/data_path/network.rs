@@ -12,7 +12,7 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use crate::key_changes::ChangingKeys;
-use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry};
+use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, Starvation, check_entry, create_entry};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
@@ -54,6 +54,8 @@ pub struct Network {
     pub hedge_count: usize,
     /// Whether nodes refuse the entries beyond their admission limit.
     pub has_admission_control: bool,
+    /// Whether a check also refuses an account's entry that is final, as on a node.
+    pub has_replay_check: bool,
     /// Whether a block holds at most `max_block_bytes`.
     pub has_block_limit: bool,
     first_weighted_height: Height,
@@ -77,6 +79,10 @@ pub struct Network {
     partitioned_ids: HashSet<ValidatorId>,
     links: BTreeSet<(ValidatorId, ValidatorId)>,
     seal_time: Duration,
+    /// The segments of the newest block.
+    segments: Vec<LaneSegment>,
+    /// When each block became final.
+    pub block_times: Vec<Duration>,
     /// Added to the delay of each pushed batch.
     pub push_delay: Duration,
     /// Added to the delay of every message but those that forward entries.
@@ -95,6 +101,7 @@ pub struct Network {
     /// A node, and the delay that is added to the entries that are forwarded to it.
     pub slow_node: Option<(ValidatorId, Duration)>,
     submit_times: HashMap<TransactionId, Duration>,
+    final_heights: HashMap<TransactionId, Height>,
     pub parameters: Parameters,
     sampler: Sampler,
     events: BTreeMap<(Duration, u64), Event>,
@@ -115,6 +122,7 @@ impl Network {
             forwarded_bytes: 0,
             hedge_count: 0,
             has_admission_control: false,
+            has_replay_check: false,
             has_block_limit: false,
             first_weighted_height: Height(0),
             refused_ids: HashSet::new(),
@@ -128,6 +136,8 @@ impl Network {
             partitioned_ids: HashSet::new(),
             links: BTreeSet::new(),
             seal_time: Duration::ZERO,
+            segments: Vec::new(),
+            block_times: Vec::new(),
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
             final_bytes: 0,
@@ -138,6 +148,7 @@ impl Network {
             batch_delays: Vec::new(),
             slow_node: None,
             submit_times: HashMap::new(),
+            final_heights: HashMap::new(),
             parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
             sampler: Sampler::new(Hash([3; 32])),
             events: BTreeMap::new(),
@@ -202,6 +213,13 @@ impl Network {
         }
     }
 
+    /// Pauses the nodes `ids` for a little longer than `duration`, so that the next call can extend it.
+    pub fn pause_nodes(&mut self, ids: Vec<ValidatorId>, duration: Duration) {
+        for id in ids {
+            self.nodes.get_mut(&id).unwrap().resume_time = self.time + duration + SECOND / 100;
+        }
+    }
+
     /// Silences 30% of the nodes, and returns them.
     pub fn silence_faulty_nodes(&mut self) -> Vec<ValidatorId> {
         let indices =
@@ -216,7 +234,7 @@ impl Network {
             let id = ValidatorId(
                 self.sampler.sample_below(self.topology.get_members().len() as u64) as u32,
             );
-            if !self.nodes[&id].is_silent {
+            if !self.nodes[&id].is_silent && self.nodes[&id].resume_time <= self.time {
                 return id;
             }
         }
@@ -315,8 +333,15 @@ impl Network {
         let end_time = self.time + duration;
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end_time)
         {
-            self.time = entry.key().0;
+            let event_index;
+            (self.time, event_index) = *entry.key();
             match entry.remove() {
+                event @ (Event::Input(id, _) | Event::Timer(id))
+                    if self.nodes[&id].resume_time > self.time =>
+                {
+                    self.nodes.get_mut(&id).unwrap().deadline = None;
+                    self.events.insert((self.nodes[&id].resume_time, event_index), event);
+                }
                 Event::Input(id, input) => self.poll_node(id, Some(input)),
                 Event::Timer(id) if self.nodes[&id].deadline == Some(self.time) => {
                     self.poll_node(id, None)
@@ -324,6 +349,9 @@ impl Network {
                 Event::Timer(_) => {}
                 Event::Hedge(node, id, entry) => _ = self.admit_entry(node, id, entry),
                 Event::Seal if self.is_paused => {}
+                Event::Seal if 2 * self.iter_ready_nodes().count() < self.nodes.len() => {
+                    self.schedule_event(self.time + SECOND / 50, Event::Seal)
+                }
                 Event::Seal => self.seal_block(),
                 Event::Vote(segments) => self.collect_votes(segments),
                 Event::Execute(segments) => self.execute_block(segments),
@@ -347,6 +375,7 @@ impl Network {
                 false => (self.height.0 - 1) * self.parameters.round_interval_ms,
                 true => self.seal_time.as_millis() as u64,
             },
+            segments: self.segments.clone(),
             parameters: self.parameters.clone(),
             first_weighted_height: self.first_weighted_height,
             local_id,
@@ -356,8 +385,21 @@ impl Network {
         }
     }
 
+    /// Returns whether `node` is not still charged CPU time for an earlier block.
+    fn is_ready(&self, node: &Node) -> bool {
+        node.entry_cpu_time.is_zero() || node.data_path.get_tip().height == self.height
+    }
+
+    fn iter_ready_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values().filter(|node| self.is_ready(node))
+    }
+
     fn seal_block(&mut self) {
-        let proposer = self.sample_correct_node();
+        let mut proposer = self.sample_correct_node();
+        // The inclusion rule rejects the proposal of a node that lacks old batches.
+        while self.nodes[&proposer].starvation.is_some() || !self.is_ready(&self.nodes[&proposer]) {
+            proposer = self.sample_correct_node();
+        }
         let mut schedule = self.schedule.clone();
         for term in self.nodes[&proposer].data_path.get_tip().schedule.get_terms() {
             schedule.add_standby_term(&self.parameters, self.height, term.id);
@@ -403,7 +445,7 @@ impl Network {
         let tip_ids =
             segments.iter().filter_map(|batches| Some(batches.last()?.header.compute_id()));
         let tip_ids = Vec::from_iter(tip_ids);
-        let voters = (self.nodes.values())
+        let voters = (self.iter_ready_nodes())
             .filter(|node| tip_ids.iter().all(|id| node.batches.contains_key(id)));
         let mut vote_times = Vec::from_iter(voters.map(|node| node.uplink_free_time));
         vote_times.sort_unstable();
@@ -434,23 +476,33 @@ impl Network {
             included_ids.iter().filter_map(|id| self.submit_times.get_key_value(id))
         {
             self.latencies.entry(*id).or_insert(self.seal_time - *submit_time);
+            self.final_heights.entry(*id).or_insert(self.height.get_next());
         }
         self.height = self.height.get_next();
         let node_count = self.topology.get_members().len() as u64;
-        let mut producers =
-            self.sampler.sample_distinct(node_count, LANE_COUNT).into_iter().cycle();
+        let producers = self.sampler.sample_distinct(node_count, LANE_COUNT).into_iter();
+        let is_capable = |&index: &u64| {
+            self.nodes.get(&ValidatorId(index as u32)).is_none_or(|node| node.starvation.is_none())
+        };
+        let mut producers = producers.filter(is_capable).cycle();
         self.schedule.schedule_terms(&self.parameters, self.height, None, |_| {
             ValidatorId(producers.next().unwrap() as u32)
         });
         self.schedule.record_segments(&self.parameters, self.height, &segments);
         let heartbeat_height = self.heartbeat_height.filter(|&height| height <= self.height);
         self.schedule.renew_terms(self.height, |_| heartbeat_height);
+        self.segments = segments;
+        self.block_times.push(self.time);
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             let input = Input::Executed {
                 tip: Box::new(self.create_tip(id)),
                 included_ids: included_ids.clone(),
             };
-            let time = self.time + self.nodes[&id].execution_delay;
+            let node = self.nodes.get_mut(&id).unwrap();
+            let time = node.charge_cpu(self.time, included_ids.len()) + node.execution_delay;
+            if !node.entry_cpu_time.is_zero() {
+                self.send_input(id, Input::ExecutionStarted(self.height));
+            }
             self.schedule_event(time, Event::Input(id, input));
         }
     }
@@ -464,8 +516,8 @@ impl Network {
         node.data_path
             .set_uplink_rate(u64::from(self.uplink_mbit_per_second.min(100)) * BYTES_PER_MBIT);
         input.into_iter().for_each(|input| node.data_path.handle_input(now, input));
-        let (actions, deadline) =
-            (node.data_path.poll_actions(now), node.data_path.get_next_deadline());
+        let actions = node.data_path.poll_actions(now);
+        let deadline = node.data_path.get_next_deadline().map(|time| node.find_run_time(time));
         if std::mem::replace(&mut node.deadline, deadline) != deadline {
             self.schedule_event(deadline.expect("the status timer always runs"), Event::Timer(id));
         }
@@ -495,13 +547,18 @@ impl Network {
                 node.verification_count += 1;
                 let entry_count: usize =
                     batches.iter().map(|batch| batch.payload.count_entries()).sum();
-                let answer_time = answer_time + self.entry_verification_time * entry_count as u32;
+                let answer_time = node.charge_cpu(self.time, entry_count).max(answer_time)
+                    + self.entry_verification_time * entry_count as u32;
                 self.schedule_event(answer_time, Event::Input(id, input));
             }
             Action::CheckEntries(entries) => {
                 node.checked_entry_count += entries.len();
                 // As on a node, a validator transaction that is final cannot use an allowance again.
+                let height = node.data_path.get_tip().height;
+                let is_final =
+                    |id| self.final_heights.get(&id).is_some_and(|&other| other <= height);
                 let check_candidate = |(id, entry): &(_, Entry)| match entry {
+                    _ if self.has_replay_check && is_final(*id) => EntryVerdict::Unusable,
                     Entry::Validator(_) if self.latencies.contains_key(id) => {
                         EntryVerdict::Unusable
                     }
@@ -533,12 +590,17 @@ impl Network {
 
     fn send_message(&mut self, sender: ValidatorId, recipient: ValidatorId, message: &Message) {
         let (size_bytes, is_cut) = (get_encoded_size(message), self.is_cut(sender, recipient));
-        let uplink = &mut self.nodes.get_mut(&sender).unwrap().uplink_free_time;
+        let node = self.nodes.get_mut(&sender).unwrap();
+        let bit_time = Duration::from_micros(8 * size_bytes as u64);
+        let upload_time = match node.starvation {
+            Some(Starvation::Uplink(kbit_per_second)) => bit_time * 1000 / kbit_per_second,
+            _ => bit_time / self.uplink_mbit_per_second,
+        };
+        let uplink = &mut node.uplink_free_time;
         if is_cut || *uplink > self.time + MAX_QUEUE_TIME {
             return;
         }
-        *uplink = self.time.max(*uplink)
-            + Duration::from_micros(8 * size_bytes as u64) / self.uplink_mbit_per_second;
+        *uplink = self.time.max(*uplink) + upload_time;
         let send_time = *uplink;
         self.nodes.get_mut(&sender).unwrap().sent_bytes += size_bytes;
         // The regions lie on a circle: 10 ms within one, and up to 138 ms between two.
@@ -556,6 +618,15 @@ impl Network {
             self.nodes.get_mut(&recipient).unwrap().received_bytes += size_bytes;
             arrival_time += self.batch_delay;
         }
+        let node = self.nodes.get_mut(&recipient).unwrap();
+        if let Some(Starvation::Downlink(kbit_per_second)) = node.starvation {
+            if node.downlink_free_time > arrival_time + MAX_QUEUE_TIME {
+                return;
+            }
+            arrival_time =
+                arrival_time.max(node.downlink_free_time) + bit_time * 1000 / kbit_per_second;
+            node.downlink_free_time = arrival_time;
+        }
         self.schedule_event(
             arrival_time,
             Event::Input(recipient, Input::Message(sender, message.clone())),
@@ -566,7 +637,10 @@ impl Network {
         self.partitioned_ids.contains(&first) != self.partitioned_ids.contains(&second)
     }
 
-    fn schedule_event(&mut self, time: Duration, event: Event) {
+    fn schedule_event(&mut self, mut time: Duration, event: Event) {
+        if let Event::Input(id, _) = event {
+            time = self.nodes.get(&id).map_or(time, |node| node.find_run_time(time));
+        }
         self.event_count += 1;
         self.events.insert((time, self.event_count), event);
     }

@@ -130,13 +130,30 @@ pub fn sign_chain(
     (0..batch_count).map(sign_next).collect()
 }
 
+/// A shortage that affects one node, and that the node is not told of.
+#[derive(Debug, Clone, Copy)]
+pub enum Starvation {
+    /// The process runs only at the multiples of this period.
+    Cpu(Duration),
+    /// The rate in kbit/s.
+    Uplink(u32),
+    Downlink(u32),
+}
+
 pub struct Node {
     pub data_path: DataPath,
     /// Whether the node keeps its connections and sends nothing.
     pub is_silent: bool,
     /// Time by which the node learns late of each final block.
     pub execution_delay: Duration,
+    /// CPU time for verifying an entry, and again for executing it. Both use one core.
+    pub entry_cpu_time: Duration,
+    pub cpu_free_time: Duration,
+    pub starvation: Option<Starvation>,
+    /// Until when the process is paused.
+    pub resume_time: Duration,
     pub deadline: Option<Duration>,
+    pub downlink_free_time: Duration,
     pub uplink_free_time: Duration,
     pub received_bytes: usize,
     pub sent_bytes: usize,
@@ -158,7 +175,12 @@ impl Node {
             data_path: DataPath::new(CHAIN_ID, tip, seed),
             is_silent: false,
             execution_delay: Duration::ZERO,
+            entry_cpu_time: Duration::ZERO,
+            cpu_free_time: Duration::ZERO,
+            starvation: None,
+            resume_time: Duration::ZERO,
             deadline: None,
+            downlink_free_time: Duration::ZERO,
             uplink_free_time: Duration::ZERO,
             received_bytes: 0,
             sent_bytes: 0,
@@ -171,6 +193,19 @@ impl Node {
             admission_limit: None,
             verification_count: 0,
         }
+    }
+
+    /// Queues the verification or execution of `entry_count` entries, and returns when it ends.
+    pub fn charge_cpu(&mut self, time: Duration, entry_count: usize) -> Duration {
+        self.cpu_free_time =
+            self.cpu_free_time.max(time) + self.entry_cpu_time * entry_count as u32;
+        self.cpu_free_time
+    }
+
+    /// Returns the first time from `time` at which the process runs.
+    pub fn find_run_time(&self, time: Duration) -> Duration {
+        let Some(Starvation::Cpu(period)) = self.starvation else { return time };
+        period * time.as_nanos().div_ceil(period.as_nanos()) as u32
     }
 
     /// Returns whether the admission limit permits `entry`, and subtracts it.

@@ -1,91 +1,13 @@
 //! Heights that slow down with the load: goodput holds, and latency recovers under the ordinary load.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use dervanta_lanes::Content;
 use dervanta_types::*;
 
-use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::clients::{Clients, ENTRY_BYTES, SHORT_ROUND};
+use crate::network::{ROUND_INTERVAL, SECOND};
 use crate::node::create_entry;
-
-const SHORT_ROUND: Duration = Duration::from_millis(500);
-/// An entry stands for ten transactions.
-const ENTRY_BYTES: usize = 850;
-
-/// Clients that never back off: each uses five nodes, and repeats a refused entry every second.
-struct Clients {
-    network: Network,
-    entry_count: usize,
-    refused_entries: VecDeque<(Duration, TransactionId, Entry)>,
-}
-
-impl Clients {
-    fn start(node_count: u32, round_interval: Duration, uplink_mbit_per_second: u32) -> Self {
-        let mut network = Network::start(node_count);
-        network.parameters = Parameters::create_defaults(round_interval.as_millis() as u64);
-        network.uplink_mbit_per_second = uplink_mbit_per_second;
-        (network.has_votes, network.has_admission_control, network.hedge_count) = (true, true, 4);
-        network.has_block_limit = true;
-        network.run_for(4 * ROUND_INTERVAL);
-        Self { network, entry_count: 0, refused_entries: VecDeque::new() }
-    }
-
-    fn offer_load(&mut self, rate: u32, duration_seconds: u32) -> Vec<TransactionId> {
-        (0..rate * duration_seconds).map(|_| self.submit_entry(SECOND / rate)).collect()
-    }
-
-    fn submit_entry(&mut self, interval: Duration) -> TransactionId {
-        let Self { network, entry_count, refused_entries } = self;
-        *entry_count += 1;
-        let entry = create_entry(*entry_count as u32, 0, ENTRY_BYTES);
-        let mut transaction = entry.into_transaction().unwrap();
-        transaction.body.expiry = Height(network.height.0 + MAX_EXPIRY_DISTANCE);
-        let (entry, node) = (Entry::Account(transaction), network.sample_correct_node());
-        let new_id = network.submit_created_entry(node, entry.clone());
-        if network.refused_ids.contains(&new_id) {
-            refused_entries.push_back((network.time + SECOND, new_id, entry));
-        }
-        while let Some((_, id, entry)) = refused_entries.pop_front_if(|held| held.0 <= network.time)
-        {
-            let node = network.sample_correct_node();
-            if !network.admit_entry(node, id, entry.clone()) {
-                refused_entries.push_back((network.time + SECOND, id, entry));
-            }
-        }
-        network.run_for(interval);
-        new_id
-    }
-
-    /// Returns the entries a second that become final while `rate` is offered for 20 s.
-    fn measure_goodput(&mut self, rate: u32) -> usize {
-        self.offer_load(rate, 10);
-        let start_count = self.network.latencies.len();
-        self.offer_load(rate, 20);
-        let goodput = (self.network.latencies.len() - start_count) / 20;
-        println!("goodput {goodput} of {rate}");
-        goodput
-    }
-
-    fn measure_p99_latency(&mut self, rate: u32) -> Duration {
-        let ids = self.offer_load(rate, 5);
-        self.offer_load(rate, 8);
-        self.network.compute_p99_latency(&ids)
-    }
-
-    /// Checks the p99 of the next entries, and the bytes received for each distinct final one.
-    fn check_recovery(&mut self, rate: u32, normal_latency: Duration) {
-        let (latency, network) = (self.measure_p99_latency(rate), &self.network);
-        let received_bytes: usize = network.nodes.values().map(|node| node.received_bytes).sum();
-        let ratio = (received_bytes + network.forwarded_bytes) as f64
-            / (network.nodes.len() * network.latencies.len() * ENTRY_BYTES) as f64;
-        let copy_percent = 100 * network.final_entry_count / network.latencies.len();
-        println!(
-            "p99 {latency:?} after {normal_latency:?}, ratio {ratio:.2}, copies {copy_percent}%"
-        );
-        assert!(latency < normal_latency + SECOND / 2 && ratio <= 2.0);
-    }
-}
 
 fn check_partition(round_interval: Duration) {
     let mut clients = Clients::start(24, round_interval, 30);
@@ -177,4 +99,23 @@ fn producer_keeps_queued_entries_for_more_than_three_short_rounds() {
     }
     network.run_for(10 * SECOND);
     assert_eq!(network.final_entry_count, 400);
+}
+
+/// A node verifies no batch before it has reached the batch's check height.
+#[test]
+fn entry_node_that_executes_late_does_not_resend_what_an_unverified_batch_holds() {
+    let mut network = Clients::start(16, SHORT_ROUND, 100).network;
+    let node = network.list_non_producers()[0];
+    (network.hedge_count, network.nodes.get_mut(&node).unwrap().execution_delay) = (0, SECOND);
+    (0..16).map(ValidatorId).for_each(|peer| network.connect_nodes(node, peer));
+    network.run_for(2 * SECOND);
+    for sender in 1..=200 {
+        let mut transaction = create_entry(sender, 0, 1000).into_transaction().unwrap();
+        transaction.body.expiry = Height(network.height.0 + 50);
+        network.submit_created_entry(node, Entry::Account(transaction));
+        network.run_for(SECOND / 100);
+    }
+    network.run_for(4 * SECOND);
+    assert_eq!(network.latencies.len(), 200);
+    assert!(network.forwarded_bytes < 220_000, "forwarded_bytes is {}", network.forwarded_bytes);
 }

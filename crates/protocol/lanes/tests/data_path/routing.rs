@@ -34,16 +34,21 @@ fn list_inclusions(
     batches.map(|(time, batch)| (*time, batch.header.term)).collect()
 }
 
-#[test]
-fn copies_at_the_entry_nodes_of_one_region_meet_in_its_lane() {
-    let (mut network, term, nodes) = prepare_region();
-    let entries = (0..100).map(|sender| create_entry(sender, 0, 80));
+/// Submits the same 100 entries at each of `nodes`, runs one round, and returns their IDs.
+fn submit_copies(network: &mut Network, nodes: &[ValidatorId], salt: usize) -> Vec<TransactionId> {
+    let entries = (0..100).map(|sender| create_entry(sender, salt, 80));
     let entries = Vec::from_iter(entries.map(|entry| (entry.compute_id(&CHAIN_ID), entry)));
-    for &node in &nodes {
+    for &node in nodes {
         network.send_request(node, LaneRequest::Submit(entries.clone()));
     }
     network.run_for(ROUND_INTERVAL);
-    for (id, _) in &entries {
+    entries.into_iter().map(|(id, _)| id).collect()
+}
+
+#[test]
+fn copies_at_the_entry_nodes_of_one_region_meet_in_its_lane() {
+    let (mut network, term, nodes) = prepare_region();
+    for id in &submit_copies(&mut network, &nodes, 0) {
         assert!(list_inclusions(&network, nodes[0], id).iter().map(|&(_, id)| id).eq([term.id]));
     }
 }
@@ -97,4 +102,17 @@ fn keeps_the_order_of_a_channel_whose_lane_fails() {
     let find_first_time = |id| list_inclusions(&network, nodes[0], id).into_iter().min().unwrap().0;
     let times = Vec::from_iter(ids.iter().map(find_first_time));
     assert!(times.is_sorted(), "times {times:?}");
+}
+
+/// A client's nodes can be in different regions.
+#[test]
+fn copies_from_all_regions_meet_in_one_lane_once_they_have_caused_duplicates() {
+    let (mut network, ..) = prepare_region();
+    let nodes = network.list_non_producers();
+    for (salt, is_first) in [(0, true), (1, false)] {
+        let ids = submit_copies(&mut network, &nodes, salt);
+        let has_duplicates =
+            ids.iter().any(|id| list_inclusions(&network, nodes[0], id).len() != 1);
+        assert_eq!(has_duplicates, is_first);
+    }
 }

@@ -1,0 +1,171 @@
+//! The part of a lane's rate that a quorum can receive, verify and execute.
+//!
+//! Heights end at the pace of a quorum, so every node measures it. A faulty proposer can make a height
+//! slow too, but cannot keep a node busy without sending it work. A slow height thus lowers the rate
+//! freely only at a node that was busy. `journal/lane-capacity.md` compares the alternatives.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use dervanta_types::{LANE_COUNT, LaneSegment};
+
+use crate::limits::Limits;
+
+/// The lanes' recent throughput is the highest of this many heights, so one failed view lowers nothing.
+const SAMPLE_COUNT: usize = 3;
+/// A node is *busy* in a height if one of its resources is in use for this part of it.
+const MIN_BUSY_FRACTION: f64 = 1.0 / 3.0;
+/// A slow height leaves this part of the recent throughput, so that the backlog shrinks.
+const DECREASE_FACTOR: f64 = 7.0 / 8.0;
+/// The growth after a timely height, at a node that was busy all the time and at an idle one.
+const MIN_INCREASE_FACTOR: f64 = 9.0 / 8.0;
+const MAX_INCREASE_FACTOR: f64 = 2.0;
+/// Faulty proposers can make two of three heights overdue, so that leaves room for the recent load.
+const OVERDUE_LOAD_FACTOR: f64 = 5.0 / 4.0;
+/// While a block is overdue, each lane may carry this much more, since half of them may be cut off.
+const PAUSE_LOAD_FACTOR: f64 = 2.0;
+/// The lowest rate, and the lowest that heights cause in which the node is not busy.
+const MIN_FRACTION: f64 = 1.0 / 256.0;
+const MIN_IDLE_FRACTION: f64 = 1.0 / 16.0;
+
+struct Sample {
+    /// The part of its rate that the block took from each lane in use.
+    throughput: f64,
+    is_overdue: bool,
+}
+
+/// The resources that are in use between two polls.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    /// Whether a verification of batches or the execution of a block is in progress.
+    pub is_computing: bool,
+    /// Whether the upload budget is used up.
+    pub is_uploading: bool,
+}
+
+/// The time for which each resource was in use during the current height.
+#[derive(Default)]
+struct BusyDurations {
+    computation: Duration,
+    upload: Duration,
+    /// The longest wait for batches that a proposal named, and that then arrived.
+    download: Duration,
+}
+
+pub(crate) struct Capacity {
+    fraction: f64,
+    /// Whether the rate is what a quorum was measured to process, so that it also limits the backlog.
+    is_measured: bool,
+    samples: VecDeque<Sample>,
+    /// When the previous block was executed, if the node has executed one.
+    start_time: Option<Duration>,
+    busy_durations: BusyDurations,
+    usage: (Usage, Duration),
+}
+
+impl Capacity {
+    pub fn new() -> Self {
+        let (samples, start_time, busy_durations, usage) = Default::default();
+        Self { fraction: 1.0, is_measured: false, samples, start_time, busy_durations, usage }
+    }
+
+    /// Records that `usage` applies from `now`.
+    pub fn record_usage(&mut self, now: Duration, usage: Usage) {
+        let (previous_usage, time) = std::mem::replace(&mut self.usage, (usage, now));
+        self.busy_durations.computation += (now - time) * u32::from(previous_usage.is_computing);
+        self.busy_durations.upload += (now - time) * u32::from(previous_usage.is_uploading);
+    }
+
+    /// Records that the batches of a proposal's segment have arrived `duration` after the proposal.
+    pub fn record_download(&mut self, duration: Duration) {
+        self.busy_durations.download = self.busy_durations.download.max(duration);
+    }
+
+    /// Adjusts the rate after the execution of a block with `segments`. `chain_duration` is the longer
+    /// of the block's age and the time between its timestamp and its parent's.
+    pub fn record_block(
+        &mut self,
+        limits: &Limits,
+        now: Duration,
+        segments: &[LaneSegment],
+        chain_duration: Duration,
+    ) {
+        self.record_usage(now, self.usage.0);
+        let BusyDurations { computation, upload, download } =
+            std::mem::take(&mut self.busy_durations);
+        let Some(elapsed) = self.start_time.replace(now).map(|time| now - time) else { return };
+        let busy_duration = computation.max(upload).max(download);
+        let busy_fraction = busy_duration.div_duration_f64(elapsed.max(limits.round_interval));
+        // A larger block delays its own execution even if it ends within the round, and a timestamp
+        // can be wrong. So neither duration suffices.
+        let (duration, is_busy) = (elapsed.min(chain_duration), busy_fraction > MIN_BUSY_FRACTION);
+        let is_overdue = duration > limits.overdue_height_duration;
+        let lane_time = limits.compute_lane_time(compute_lane_weight(segments));
+        let throughput = lane_time.div_duration_f64(duration.max(limits.round_interval));
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(Sample { throughput, is_overdue });
+
+        let is_slow = duration > limits.slow_height_duration;
+        let overdue_count = self.samples.iter().filter(|sample| sample.is_overdue).count();
+        let get_idle_limit = |factor: f64| (factor * self.get_throughput()).max(MIN_IDLE_FRACTION);
+        let (fraction, is_measured) = match (is_slow, is_busy, overdue_count) {
+            (true, true, _) => (DECREASE_FACTOR * self.fraction.min(self.get_throughput()), true),
+            (true, false, SAMPLE_COUNT) => {
+                (self.fraction.min(get_idle_limit(DECREASE_FACTOR)), true)
+            }
+            (true, false, 2) => {
+                (self.fraction.min(get_idle_limit(OVERDUE_LOAD_FACTOR)), self.is_measured)
+            }
+            (true, false, _) => (MIN_INCREASE_FACTOR * self.fraction, self.is_measured),
+            (false, ..) => {
+                let factor = busy_fraction.sqrt().recip();
+                let factor = factor.clamp(MIN_INCREASE_FACTOR, MAX_INCREASE_FACTOR);
+                (factor * self.fraction, self.is_measured)
+            }
+        };
+        self.fraction = fraction.clamp(MIN_FRACTION, 1.0);
+        self.is_measured = is_measured && self.is_limited();
+    }
+
+    /// Returns whether recent heights have lowered the rate.
+    pub fn is_limited(&self) -> bool {
+        self.fraction < 1.0
+    }
+
+    /// Returns the part of its rate that each lane may use at `now`. While a block is overdue, the
+    /// lanes go on with their recent load, and a burst waits.
+    pub fn get_fraction(&self, limits: &Limits, now: Duration) -> f64 {
+        if self.start_time.is_none_or(|time| now < time + limits.overdue_height_duration) {
+            return self.fraction;
+        }
+        self.fraction.min((PAUSE_LOAD_FACTOR * self.get_throughput()).max(MIN_IDLE_FRACTION))
+    }
+
+    /// Returns [`Self::get_fraction`] for a producer with `pending_bytes` outside final blocks, which
+    /// are meant for the block in progress and the next. It is lowest if the producer `is_behind`.
+    pub fn get_producer_fraction(
+        &self,
+        limits: &Limits,
+        now: Duration,
+        pending_bytes: usize,
+        is_behind: bool,
+    ) -> f64 {
+        let max_bytes = limits.compute_lane_bytes(2 * limits.slow_height_duration) as f64;
+        let is_full = self.is_measured && pending_bytes as f64 > self.fraction * max_bytes;
+        if is_behind || is_full { MIN_FRACTION } else { self.get_fraction(limits, now) }
+    }
+
+    fn get_throughput(&self) -> f64 {
+        self.samples.iter().map(|sample| sample.throughput).fold(0.0, f64::max)
+    }
+}
+
+/// Returns the weight of `segments` for each lane in use. Standby terms count as one lane in each tree.
+fn compute_lane_weight(segments: &[LaneSegment]) -> usize {
+    let mut weights = [0; LANE_COUNT];
+    for segment in segments {
+        weights[usize::from(segment.term.get_tree_index())] += segment.weight as usize;
+    }
+    let total_weight: usize = weights.iter().sum();
+    total_weight / weights.iter().filter(|&&weight| 4 * LANE_COUNT * weight >= total_weight).count()
+}

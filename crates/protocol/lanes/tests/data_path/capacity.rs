@@ -1,0 +1,144 @@
+//! The lanes take only what a quorum can process, and all that it can.
+
+use std::time::Duration;
+
+use dervanta_types::ValidatorId;
+
+use crate::clients::{Clients, SHORT_ROUND};
+use crate::network::{ROUND_INTERVAL, SECOND};
+
+/// The entries that the median node verifies and executes in a second. The lanes carry 12 times as many.
+const CAPACITY: u32 = 400;
+
+/// Starts nodes whose speeds differ by up to a quarter from the median.
+fn start_busy_nodes(node_count: u32, round_interval: Duration) -> Clients {
+    let mut clients = Clients::start(node_count, round_interval, 100);
+    clients.network.has_replay_check = true;
+    for (id, node) in &mut clients.network.nodes {
+        node.entry_cpu_time = SECOND / (2 * CAPACITY) * (6 + id.0 % 5) / 8;
+    }
+    clients
+}
+
+fn find_longest_height(clients: &Clients) -> Duration {
+    let times = Vec::from_iter(clients.network.block_times.iter().chain([&clients.network.time]));
+    times.windows(2).map(|pair| *pair[1] - *pair[0]).max().unwrap()
+}
+
+/// The clients of the burst give up when it ends. Returns the longest height.
+fn check_burst(mut clients: Clients, burst_rate: u32) -> Duration {
+    let rate = CAPACITY * 3 / 5;
+    let normal_latency = clients.measure_p99_latency(rate);
+    clients.offer_load(burst_rate, 10);
+    let goodput = clients.measure_goodput(burst_rate);
+    clients.refused_entries.clear();
+    clients.offer_load(rate, 30);
+    let latency = clients.measure_p99_latency(rate);
+    let (height_duration, network) = (find_longest_height(&clients), &clients.network);
+    let copy_percent = 100 * network.final_entry_count / network.latencies.len();
+    println!(
+        "p99 {latency:?} after {normal_latency:?}, longest height {height_duration:?}, \
+         copy_percent {copy_percent}, {} standby terms",
+        network.standby_terms.len()
+    );
+    // A quorum is an eighth slower than the median node.
+    assert!(goodput >= (CAPACITY * 8 / 9 * 4 / 5) as usize && copy_percent <= 110);
+    assert!(latency < normal_latency + SECOND && network.standby_terms.is_empty());
+    height_duration
+}
+
+#[test]
+fn blocks_keep_coming_at_4_times_the_cpu_capacity_with_short_rounds() {
+    assert!(check_burst(start_busy_nodes(24, SHORT_ROUND), 4 * CAPACITY) < 8 * SECOND);
+}
+
+#[test]
+fn blocks_keep_coming_at_4_times_the_cpu_capacity_with_long_rounds() {
+    assert!(check_burst(start_busy_nodes(24, ROUND_INTERVAL), 4 * CAPACITY) < 3 * ROUND_INTERVAL);
+}
+
+/// The first producers have no shortage of their own, so only the duration of a height shows it.
+#[test]
+fn producers_that_are_faster_than_a_quorum_slow_down() {
+    let mut clients = start_busy_nodes(24, ROUND_INTERVAL);
+    for term in clients.network.schedule.get_terms() {
+        clients.network.nodes.get_mut(&term.producer).unwrap().entry_cpu_time /= 20;
+    }
+    clients.offer_load(4 * CAPACITY, 100);
+    let times = &clients.network.block_times;
+    let duration = clients.network.time - times[times.len() - 3];
+    println!("the last heights took {duration:?}, the longest {:?}", find_longest_height(&clients));
+    assert!(duration < 8 * ROUND_INTERVAL);
+}
+
+/// Three of ten heights take 10 s longer, as after a failed view. The load is 20% of the lanes' rate.
+#[test]
+fn faulty_proposers_that_delay_their_heights_hold_no_capacity_down() {
+    let mut clients = Clients::start(12, ROUND_INTERVAL, 100);
+    clients.network.hedge_count = 0;
+    let start_height = clients.network.height.0;
+    let mut entry_count = 0;
+    while clients.network.height.0 < start_height + 10 {
+        let is_faulty = [1, 2, 6].contains(&(clients.network.height.0 - start_height));
+        clients.network.vote_time = if is_faulty { 10 * SECOND } else { SECOND / 2 };
+        entry_count += clients.offer_load(1000, 1).len();
+    }
+    clients.network.run_for(2 * ROUND_INTERVAL);
+    assert_eq!(
+        (clients.network.refused_ids.len(), clients.network.latencies.len()),
+        (0, entry_count)
+    );
+}
+
+#[test]
+fn network_with_room_refuses_no_burst_after_a_pause() {
+    for round_interval in [SHORT_ROUND, ROUND_INTERVAL] {
+        let mut clients = Clients::start(12, round_interval, 100);
+        clients.network.hedge_count = 0;
+        clients.network.set_partition([ValidatorId(0)].into());
+        clients.offer_load(10, 30);
+        clients.network.set_partition([].into());
+        clients.offer_load(10, 10);
+        let ids = clients.offer_load(2000, 5);
+        clients.network.run_for(2 * ROUND_INTERVAL);
+        assert_eq!(clients.network.refused_ids.len(), 0);
+        assert!(clients.network.compute_p99_latency(&ids) < round_interval + SECOND);
+    }
+}
+
+/// Every 2 s, an attacker pauses the current producers and releases the others.
+fn check_paused_producers(round_interval: Duration, max_latency: Duration) {
+    const RATE: u32 = CAPACITY * 7 / 10;
+    let mut clients = start_busy_nodes(48, round_interval);
+    let (normal_latency, mut ids) = (clients.measure_p99_latency(RATE), Vec::new());
+    for _ in 0..15 {
+        let network = &mut clients.network;
+        let terms = network.schedule.get_scheduled_terms().iter();
+        let terms = terms.filter(|term| term.is_active(network.height));
+        network.pause_nodes(terms.map(|term| term.producer).collect(), 2 * SECOND);
+        ids.extend(clients.offer_load(RATE, 2));
+    }
+    let end_time = clients.network.time;
+    clients.offer_load(RATE, 15);
+    let later_latency = clients.measure_p99_latency(RATE);
+    let network = &clients.network;
+    let latency = network.compute_p99_latency(&ids);
+    let copy_percent = 100 * network.final_entry_count / network.latencies.len();
+    let last_term_time = network.standby_terms.last().unwrap().0.saturating_sub(end_time);
+    println!(
+        "p99 {latency:?}, then {later_latency:?}, copy_percent {copy_percent}, last standby \
+             term after {last_term_time:?}"
+    );
+    assert!(latency < max_latency && later_latency < normal_latency + SECOND);
+    assert!(copy_percent <= 125 && last_term_time < 6 * SECOND);
+}
+
+#[test]
+fn paused_producers_cause_no_backlog_on_busy_nodes_with_short_rounds() {
+    check_paused_producers(SHORT_ROUND, 4 * SECOND);
+}
+
+#[test]
+fn paused_producers_cause_no_backlog_on_busy_nodes_with_long_rounds() {
+    check_paused_producers(ROUND_INTERVAL, 11 * SECOND);
+}
