@@ -31,6 +31,7 @@ const MIN_IDLE_FRACTION: f64 = 1.0 / 16.0;
 struct Sample {
     /// The part of its rate that the block took from each lane in use.
     throughput: f64,
+    busy_fraction: f64,
     is_overdue: bool,
 }
 
@@ -50,6 +51,12 @@ struct BusyDurations {
     upload: Duration,
     /// The longest wait for batches that a proposal named, and that then arrived.
     download: Duration,
+}
+
+impl BusyDurations {
+    fn get_longest(&self) -> Duration {
+        self.computation.max(self.upload).max(self.download)
+    }
 }
 
 pub(crate) struct Capacity {
@@ -82,20 +89,23 @@ impl Capacity {
     }
 
     /// Adjusts the rate after the execution of a block with `segments`. `chain_duration` is the longer
-    /// of the block's age and the time between its timestamp and its parent's.
+    /// of the block's age and the time between its timestamp and its parent's. If the block
+    /// `omits_old_batches`, its group was busy, whatever the node was.
     pub fn record_block(
         &mut self,
         limits: &Limits,
         now: Duration,
         segments: &[LaneSegment],
         chain_duration: Duration,
+        omits_old_batches: bool,
     ) {
         self.record_usage(now, self.usage.0);
-        let BusyDurations { computation, upload, download } =
-            std::mem::take(&mut self.busy_durations);
+        let busy_duration = std::mem::take(&mut self.busy_durations).get_longest();
         let Some(elapsed) = self.start_time.replace(now).map(|time| now - time) else { return };
-        let busy_duration = computation.max(upload).max(download);
-        let busy_fraction = busy_duration.div_duration_f64(elapsed.max(limits.round_interval));
+        let busy_fraction = match omits_old_batches {
+            true => 1.0,
+            false => busy_duration.div_duration_f64(elapsed.max(limits.round_interval)),
+        };
         // A larger block delays its own execution even if it ends within the round, and a timestamp
         // can be wrong. So neither duration suffices.
         let (duration, is_busy) = (elapsed.min(chain_duration), busy_fraction > MIN_BUSY_FRACTION);
@@ -103,7 +113,7 @@ impl Capacity {
         let lane_time = limits.compute_lane_time(compute_lane_weight(segments));
         let throughput = lane_time.div_duration_f64(duration.max(limits.round_interval));
         self.samples.truncate(SAMPLE_COUNT - 1);
-        self.samples.push_front(Sample { throughput, is_overdue });
+        self.samples.push_front(Sample { throughput, busy_fraction, is_overdue });
 
         let is_slow = duration > limits.slow_height_duration;
         let overdue_count = self.samples.iter().filter(|sample| sample.is_overdue).count();
@@ -118,7 +128,9 @@ impl Capacity {
             }
             (true, false, _) => (MIN_INCREASE_FACTOR * self.fraction, self.is_measured),
             (false, ..) => {
-                let factor = busy_fraction.sqrt().recip();
+                // A small block between large ones shows no room.
+                let fractions = self.samples.iter().map(|sample| sample.busy_fraction);
+                let factor = fractions.fold(0.0, f64::max).sqrt().recip();
                 let factor = factor.clamp(MIN_INCREASE_FACTOR, MAX_INCREASE_FACTOR);
                 (factor * self.fraction, self.is_measured)
             }
@@ -142,7 +154,8 @@ impl Capacity {
     }
 
     /// Returns [`Self::get_fraction`] for a producer with `pending_bytes` outside final blocks, which
-    /// are meant for the block in progress and the next. It is lowest if the producer `is_behind`.
+    /// are meant for the block in progress and the next. It is lowest if the producer `is_behind`,
+    /// and while the height in progress is already slow and busy.
     pub fn get_producer_fraction(
         &self,
         limits: &Limits,
@@ -152,7 +165,14 @@ impl Capacity {
     ) -> f64 {
         let max_bytes = limits.compute_lane_bytes(2 * limits.slow_height_duration) as f64;
         let is_full = self.is_measured && pending_bytes as f64 > self.fraction * max_bytes;
-        if is_behind || is_full { MIN_FRACTION } else { self.get_fraction(limits, now) }
+        let elapsed = self.start_time.map_or(Duration::ZERO, |time| now - time);
+        let is_overloaded = elapsed > limits.slow_height_duration
+            && self.busy_durations.get_longest() > elapsed.mul_f64(MIN_BUSY_FRACTION);
+        if is_behind || is_full || is_overloaded {
+            MIN_FRACTION
+        } else {
+            self.get_fraction(limits, now)
+        }
     }
 
     fn get_throughput(&self) -> f64 {

@@ -59,6 +59,8 @@ pub(crate) struct Environment {
     pub tip_time: Duration,
     /// Time between the reports of the previous tip and of `tip`.
     pub parent_duration: Duration,
+    /// Timestamp of the previous tip.
+    parent_timestamp_ms: u64,
     /// When the node got the ticket of each standby term.
     pub ticket_times: BTreeMap<TermId, Duration>,
     /// By epoch. It outlives the tip, since a ticket can arrive after its epoch has ended.
@@ -88,6 +90,7 @@ impl Environment {
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
             parent_duration: Duration::ZERO,
+            parent_timestamp_ms: 0,
             ticket_times: BTreeMap::new(),
             sampler: Sampler::new(seed),
             upload_bucket: TokenBucket::default(),
@@ -108,15 +111,7 @@ impl Environment {
         }
         self.limits = Limits::new(&tip.parameters);
         self.parent_duration = self.get_time() - self.tip_time;
-        let interval =
-            Duration::from_millis(tip.timestamp_ms.saturating_sub(self.tip.timestamp_ms));
-        let chain_duration = interval.max(self.clock.get_time_since(tip.timestamp_ms));
-        self.capacity.record_block(
-            &self.limits,
-            self.clock.get_time(),
-            &tip.segments,
-            chain_duration,
-        );
+        self.parent_timestamp_ms = self.tip.timestamp_ms;
         (self.tip, self.tip_time) = (tip, self.get_time());
     }
 
@@ -130,6 +125,21 @@ impl Environment {
             && self.clock.get_time_since(self.tip.timestamp_ms) >= max_age;
         !is_outdated
             && self.ticket_times.get(&id).is_some_and(|&time| self.get_time() < time + max_age)
+    }
+
+    /// Adjusts the capacity to the new tip, whose block `omits_old_batches` or not.
+    pub fn update_capacity(&mut self, omits_old_batches: bool) {
+        let Self { tip, limits, clock, .. } = self;
+        let interval_ms = tip.timestamp_ms.saturating_sub(self.parent_timestamp_ms);
+        let duration =
+            Duration::from_millis(interval_ms).max(clock.get_time_since(tip.timestamp_ms));
+        self.capacity.record_block(
+            limits,
+            clock.get_time(),
+            &tip.segments,
+            duration,
+            omits_old_batches,
+        );
     }
 
     /// Returns the part of its rate that each lane may use.

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 
 use super::activity::Activity;
 use crate::environment::Environment;
-use crate::limits::WINDOW_BATCH_COUNT;
+use crate::limits::{INCLUSION_DELAY_COUNT, WINDOW_BATCH_COUNT};
 
 /// The block in progress may be sealed already, but the one after it must name a verified batch's term.
 const COVERED_HEIGHT_COUNT: u64 = 2;
@@ -50,14 +50,14 @@ struct Location {
     end_offset: u64,
     /// Height of the tip when the batch was verified, or else when it arrived.
     height: Height,
+    arrival_time: Duration,
     /// `None` once it is verified.
-    arrival: Option<Arrival>,
+    unverified: Option<Unverified>,
 }
 
 /// What is known of a batch before its verification.
 #[derive(Clone, Copy)]
-struct Arrival {
-    time: Duration,
+struct Unverified {
     /// The height from which the batch and its predecessors can be verified.
     check_height: Height,
     /// The number of entries that the batch was the first to cover.
@@ -127,7 +127,7 @@ impl Coverage {
         progress.invalid_sequence.take_if(|sequence| *sequence <= batch.header.sequence);
         let location = self.locations.get_mut(&key).expect("each key has a location");
         location.height = env.tip.height;
-        let covered_count = location.arrival.take().map(|arrival| arrival.covered_count);
+        let covered_count = location.unverified.take().map(|unverified| unverified.covered_count);
         let all_ids = batch.payload.get_entry_ids(&env.chain_id);
         if covered_count != Some(all_ids.len()) || ids.len() != all_ids.len() {
             // A signer's key may have changed, and the first batch with an entry may be invalid.
@@ -179,9 +179,10 @@ impl Coverage {
             }
         }
         let covered_count = ids.len() - duplicate_count;
-        let arrival = Some(Arrival { time: env.get_time(), check_height, covered_count });
-        let height = env.tip.height;
-        self.locations.insert(key, Location { term, sequence, end_offset, height, arrival });
+        let unverified = Some(Unverified { check_height, covered_count });
+        let (height, arrival_time) = (env.tip.height, env.get_time());
+        self.locations
+            .insert(key, Location { term, sequence, end_offset, height, arrival_time, unverified });
         self.activity.record_batch(env, header, weight * duplicate_count / ids.len().max(1));
         Some(key)
     }
@@ -294,18 +295,31 @@ impl Coverage {
         self.batch_keys.shrink_to(entry_count);
     }
 
+    /// Returns whether most lanes have a batch that arrived well before the tip's block was proposed, and
+    /// is not final. The group has then not verified it in time, or it would have chosen another block.
+    pub fn does_tip_omit_old_batches(&self, env: &Environment) -> bool {
+        let min_age = env.clock.get_time_since(env.tip.timestamp_ms)
+            + (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
+        let is_old =
+            |&(_, key): &(u32, u32)| env.get_time() - self.locations[&key].arrival_time > min_age;
+        let terms = self.iter_active_terms(env);
+        terms.filter(|(_, progress)| progress.batches.front().is_some_and(is_old)).count()
+            > LANE_COUNT / 2
+    }
+
     /// A faulty producer could otherwise hide an entry behind padding or an equivocation, or in a
     /// term that the next block may not name, or in a batch that nobody can verify.
     fn is_reliable(&self, env: &Environment, batch_key: u32) -> bool {
         let location = &self.locations[&batch_key];
         let progress = &self.terms[&location.term];
-        let awaits_verification = |arrival: Arrival| {
+        let awaits_verification = |unverified: Unverified| {
             progress.invalid_sequence.is_none_or(|sequence| location.sequence < sequence)
-                && (arrival.check_height <= env.tip.height.max(self.activity.check_height)
-                    || env.get_time() < arrival.time + EARLY_BATCH_DELAY_COUNT * env.limits.delay)
+                && (unverified.check_height <= env.tip.height.max(self.activity.check_height)
+                    || env.get_time()
+                        < location.arrival_time + EARLY_BATCH_DELAY_COUNT * env.limits.delay)
         };
         !progress.has_equivocated
-            && location.arrival.is_none_or(awaits_verification)
+            && location.unverified.is_none_or(awaits_verification)
             && location.term.start_height <= env.tip.height
             && location.end_offset - progress.final_offset <= env.get_max_pending_bytes() as u64
             && env.tip.height.0

@@ -157,6 +157,7 @@ impl Mempool {
         self.candidates.follow_tip(env, included_ids);
         self.producer_fences.follow_tip(env, included_ids);
         self.coverage.follow_tip(env);
+        env.update_capacity(self.coverage.does_tip_omit_old_batches(env));
         self.router.backlog.remove_covered_entries(env, &self.coverage);
     }
 

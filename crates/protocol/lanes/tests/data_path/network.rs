@@ -34,6 +34,8 @@ pub fn get_epoch_randomness(epoch: u64) -> Option<Hash> {
 enum Event {
     Input(ValidatorId, Input),
     Timer(ValidatorId),
+    /// A time slice of the node's CPU has ended.
+    Compute(ValidatorId),
     Hedge(ValidatorId, TransactionId, Entry),
     Seal,
     Vote(Vec<Vec<Arc<LaneBatch>>>),
@@ -347,6 +349,7 @@ impl Network {
                     self.poll_node(id, None)
                 }
                 Event::Timer(_) => {}
+                Event::Compute(id) => self.run_time_slice(id),
                 Event::Hedge(node, id, entry) => _ = self.admit_entry(node, id, entry),
                 Event::Seal if self.is_paused => {}
                 Event::Seal if 2 * self.iter_ready_nodes().count() < self.nodes.len() => {
@@ -498,12 +501,40 @@ impl Network {
                 tip: Box::new(self.create_tip(id)),
                 included_ids: included_ids.clone(),
             };
-            let node = self.nodes.get_mut(&id).unwrap();
-            let time = node.charge_cpu(self.time, included_ids.len()) + node.execution_delay;
-            if !node.entry_cpu_time.is_zero() {
+            if self.nodes[&id].entry_cpu_time.is_zero() {
+                let time = self.time + self.nodes[&id].execution_delay;
+                self.schedule_event(time, Event::Input(id, input));
+            } else {
                 self.send_input(id, Input::ExecutionStarted(self.height));
+                self.queue_job(id, 1, included_ids.len(), input);
             }
-            self.schedule_event(time, Event::Input(id, input));
+        }
+    }
+
+    /// Gives `input` to the node `id` once its thread `thread_index` has processed `entry_count` entries.
+    fn queue_job(
+        &mut self,
+        id: ValidatorId,
+        thread_index: usize,
+        entry_count: usize,
+        input: Input,
+    ) {
+        let node = self.nodes.get_mut(&id).unwrap();
+        node.threads[thread_index].push_back((node.entry_cpu_time * entry_count as u32, input));
+        if !node.is_cpu_busy {
+            self.run_time_slice(id);
+        }
+    }
+
+    fn run_time_slice(&mut self, id: ValidatorId) {
+        let node = self.nodes.get_mut(&id).unwrap();
+        let slice = node.start_time_slice();
+        node.is_cpu_busy = slice.is_some();
+        if let Some((duration, input)) = slice {
+            if let Some(input) = input {
+                self.schedule_event(self.time + duration, Event::Input(id, input));
+            }
+            self.schedule_event(self.time + duration, Event::Compute(id));
         }
     }
 
@@ -547,8 +578,10 @@ impl Network {
                 node.verification_count += 1;
                 let entry_count: usize =
                     batches.iter().map(|batch| batch.payload.count_entries()).sum();
-                let answer_time = node.charge_cpu(self.time, entry_count).max(answer_time)
-                    + self.entry_verification_time * entry_count as u32;
+                if !node.entry_cpu_time.is_zero() {
+                    return self.queue_job(id, 0, entry_count, input);
+                }
+                let answer_time = answer_time + self.entry_verification_time * entry_count as u32;
                 self.schedule_event(answer_time, Event::Input(id, input));
             }
             Action::CheckEntries(entries) => {

@@ -1,17 +1,18 @@
 //! One data path, with cheap keys and a record of what it reports.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::Ed25519Signature;
 use dervanta_lanes::{
-    Admission, AdmissionLimit, ChainTip, DataPath, EntryVerdict, LaneKeys, Payer,
+    Admission, AdmissionLimit, ChainTip, DataPath, EntryVerdict, Input, LaneKeys, Payer,
 };
 use dervanta_test_keys::IdentityKeys;
 use dervanta_types::*;
 
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
+const TIME_SLICE: Duration = Duration::from_millis(20);
 const FORGED_SIGNATURE: Ed25519Signature = Ed25519Signature([1; 64]);
 
 /// Returns an entry of about `size_bytes`. The data path does not look at its operation.
@@ -148,7 +149,10 @@ pub struct Node {
     pub execution_delay: Duration,
     /// CPU time for verifying an entry, and again for executing it. Both use one core.
     pub entry_cpu_time: Duration,
-    pub cpu_free_time: Duration,
+    /// The jobs of verification and of execution, each with its remaining CPU time and its result.
+    pub threads: [VecDeque<(Duration, Input)>; 2],
+    thread_index: usize,
+    pub is_cpu_busy: bool,
     pub starvation: Option<Starvation>,
     /// Until when the process is paused.
     pub resume_time: Duration,
@@ -176,7 +180,9 @@ impl Node {
             is_silent: false,
             execution_delay: Duration::ZERO,
             entry_cpu_time: Duration::ZERO,
-            cpu_free_time: Duration::ZERO,
+            threads: Default::default(),
+            thread_index: 0,
+            is_cpu_busy: false,
             starvation: None,
             resume_time: Duration::ZERO,
             deadline: None,
@@ -195,11 +201,16 @@ impl Node {
         }
     }
 
-    /// Queues the verification or execution of `entry_count` entries, and returns when it ends.
-    pub fn charge_cpu(&mut self, time: Duration, entry_count: usize) -> Duration {
-        self.cpu_free_time =
-            self.cpu_free_time.max(time) + self.entry_cpu_time * entry_count as u32;
-        self.cpu_free_time
+    /// Starts the next time slice of the CPU, if it has a job. Returns its duration, and the result of
+    /// the job that it completes.
+    pub fn start_time_slice(&mut self) -> Option<(Duration, Option<Input>)> {
+        self.thread_index = [1 - self.thread_index, self.thread_index]
+            .into_iter()
+            .find(|&index| !self.threads[index].is_empty())?;
+        let jobs = &mut self.threads[self.thread_index];
+        let duration = jobs[0].0.min(TIME_SLICE);
+        jobs[0].0 -= duration;
+        Some((duration, jobs.pop_front_if(|job| job.0.is_zero()).map(|job| job.1)))
     }
 
     /// Returns the first time from `time` at which the process runs.
