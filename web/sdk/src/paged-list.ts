@@ -91,19 +91,23 @@ export function defineOpenPage<T>(record: Parser<T>): Parser<Page<T>> {
 /** An unverified list. Request single pages, or iterate over all entries with `for await`. */
 export class PagedList<T> implements AsyncIterable<T> {
   constructor(
-    /** Returns the page at `cursor`, or the first. */
-    readonly getPage: (cursor?: string | null) => Promise<Page<T>>,
+    /**
+     * Returns the page at `cursor`, or the first. Pass the `height` of the previous page as `minHeight`,
+     * since a node that lacks its block would omit entries.
+     */
+    readonly getPage: (cursor?: string | null, minHeight?: number) => Promise<Page<T>>,
   ) {}
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T, void> {
     let cursor: string | null = null;
+    let minHeight = 0;
     do {
-      const page: Page<T> = await this.getPage(cursor);
+      const page: Page<T> = await this.getPage(cursor, minHeight);
       if (cursor !== null && page.nextCursor === cursor) {
         throw new NodeError('invalid_response', 'next_cursor equals the cursor of its own page');
       }
       yield* page.entries;
-      cursor = page.nextCursor;
+      [cursor, minHeight] = [page.nextCursor, Math.max(minHeight, page.height)];
     } while (cursor !== null);
   }
 }

@@ -395,9 +395,14 @@ export class UnverifiedReader {
     defineParser = definePage,
   ): PagedList<T> {
     if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
-    return new PagedList((cursor) => {
+    return new PagedList((cursor, minHeight = 0) => {
       const request = { path, query: { ...query, limit, cursor: cursor ?? undefined } };
-      return this.#readCurrent(defineParser(entry), request, { signal, needsIndex });
+      return this.#readCurrent(
+        defineParser(entry),
+        request,
+        { signal, needsIndex },
+        checkArgument('minHeight', U53, minHeight),
+      );
     });
   }
 
@@ -412,14 +417,19 @@ export class UnverifiedReader {
     return this.#createList(entry, { path, query: { from_height: fromHeight } }, options);
   }
 
-  /** Reads current state, from at least the highest verified height. */
-  #readCurrent<T>(parser: Parser<T>, { path, query }: NodeRequest, options: ReadOptions) {
+  /** Reads current state, from at least the highest verified height and `minHeight`. */
+  #readCurrent<T>(
+    parser: Parser<T>,
+    { path, query }: NodeRequest,
+    options: ReadOptions,
+    minHeight = 0,
+  ) {
     // Each attempt has its own query, since `allowStale` can change between two attempts.
-    return this.endpoints.readWithFailover(
-      (node, signal) =>
-        node.fetchJson(parser, { path, query: { ...query, ...this.view.getReadQuery() } }, signal),
-      options,
-    );
+    return this.endpoints.readWithFailover((node, signal) => {
+      const readQuery = this.view.getReadQuery();
+      readQuery.min_height = Math.max(readQuery.min_height, minHeight);
+      return node.fetchJson(parser, { path, query: { ...query, ...readQuery } }, signal);
+    }, options);
   }
 
   #readResource<T>(parser: Parser<T>, request: NodeRequest, options: ReadOptions): Promise<T> {

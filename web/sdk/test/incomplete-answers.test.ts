@@ -299,3 +299,18 @@ test.each(['clock_behind', 'trust_expired'])(
     expect((await other.waitForDraw(drawId)).value.status.type).toBe('settled');
   },
 );
+
+test('each page of a traversal asks for at least the height of the previous one', async () => {
+  const [minHeights, pageHeights]: [number[], number[]] = [[], []];
+  const other = await connectProxy(/accounts\/5\/items/, async ({ url, forward }) => {
+    const response = await forward();
+    if (!response.ok) return response;
+    const page = (await response.json()) as { height: number };
+    minHeights.push(Number(new URL(url, nodeUrl).searchParams.get('min_height')));
+    pageHeights.push(page.height);
+    return Response.json(page);
+  });
+  expect(await collectElements(other.unverified.listAccountItems(5, { limit: 1 }))).toHaveLength(2);
+  expect(minHeights[1]).toBe(pageHeights[0]);
+  expect(minHeights[0]).toBeLessThan(pageHeights[0] ?? 0);
+});
