@@ -13,4 +13,4 @@ The tests are the last three of `item-versions`, and three of `ordered-sender`. 
 
 ## Cost and limits
 
-A listing or a numbered transaction costs an append, and an ordered window one fsync. An fsync for each listing would block the event loop for milliseconds, so a power loss can lose the newest. Appends need no lock between processes, but a compaction can drop a row that another process adds at that moment. Unwritable storage falls back to memory, because programs on read-only systems must keep working. Another device's signatures are unknown, as are those of the command line.
+A listing or a numbered transaction costs an append, and an ordered window one fsync. An fsync for each listing would block the event loop for milliseconds, so a power loss can lose the newest. The first version kept every row for two days, which would have made each signature of a repricing program slower than the last. An item now keeps its newest 3 listings and 64 other accepted versions. Appends need no lock between processes, but a compaction can drop a row that another process adds at that moment. Unwritable storage falls back to memory, because programs on read-only systems must keep working. Another device's signatures are unknown, as are those of the command line.

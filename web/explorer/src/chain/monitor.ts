@@ -70,8 +70,6 @@ export class ChainMonitor {
   readonly saleTimeMs = signal<number | undefined>(undefined);
   /** Time by which the newest block is ahead of the device's clock, if that exceeds the allowance. */
   readonly clockLagMs = signal<number | undefined>(undefined);
-  /** Whether an unconfirmed jump of the chain's time explains `clockLagMs`, so either may be wrong. */
-  readonly isTimeUncertain = signal(false);
   /** The error by which the root of trust or the device's clock prevents every verification. */
   readonly trustFailure = signal<unknown>(undefined);
   /** Whether `/config.json` named another chain when it was last read, as after a relaunch. */
@@ -92,6 +90,8 @@ export class ChainMonitor {
     private readonly endpoints: string[],
     readonly health: Signal<Health>,
     readonly lastFalseAnswer: Signal<FalseAnswer | undefined>,
+    /** Whether an unconfirmed jump of the chain's time explains `clockLagMs`, so either may be wrong. */
+    readonly isTimeUncertain: Signal<boolean>,
   ) {}
 
   /** Connects to the configured chain, and starts to follow it. */
@@ -103,18 +103,19 @@ export class ChainMonitor {
   }: Config): Promise<ChainMonitor> {
     const health = signal<Health>({ type: 'running' });
     const lastFalseAnswer = signal<FalseAnswer | undefined>(undefined);
+    const isTimeUncertain = signal(false);
     const options = { chainId, endpoints, checkpoint, checkpointUrl };
     const minHeight = loadVerifiedHeight(chainId);
     const client = await Client.connect({
       ...options,
       minHeight,
-      // An old state is acceptable only while a notice says that it is old.
-      allowStale: () => health.peek().type !== 'running',
+      // An old state is acceptable only while a notice says that it is old, or that its time is in doubt.
+      allowStale: () => health.peek().type !== 'running' || isTimeUncertain.peek(),
       onEndpointError: (endpoint, error) => {
         if (isFalseAnswer(error)) lastFalseAnswer.value = { endpoint, error };
       },
     });
-    const monitor = new ChainMonitor(client, endpoints, health, lastFalseAnswer);
+    const monitor = new ChainMonitor(client, endpoints, health, lastFalseAnswer, isTimeUncertain);
     monitor.#followWhileVisible();
     setInterval(() => monitor.#updateSaleTime(), CHECK_INTERVAL_MS);
     if (minHeight > 0) void monitor.#reloadAfterRestore(options, minHeight);

@@ -5,13 +5,13 @@ import { SigningLog } from '../signing-log.js';
 
 const ITEMS_PER_LOG = 64;
 /** A log is compacted once it has this many rows, of which it can drop at least half. */
-const MIN_COMPACTED_ROW_COUNT = 1024;
-/** A compaction keeps this many of an item's newest rows, and drops older ones after twice the longest validity. */
-const RETAINED_ROW_COUNT = 8;
-const RETENTION_MS = 48 * 3_600_000;
+const MIN_COMPACTED_ROW_COUNT = 256;
 
 /** The version is that of a listing that was `signed` or only `sent` here, or one that a signature has `accepted`. */
 export type VersionRole = 'signed' | 'sent' | 'accepted';
+
+/** Number of an item's newest rows that a compaction keeps. A transaction accepts only three listings. */
+const RETAINED_COUNT_BY_ROLE: Record<string, number> = { signed: 3, sent: 3, accepted: 64 };
 
 const log = new SigningLog('typescript-item');
 
@@ -31,6 +31,7 @@ export function loadVersions(chainId: Hex, item: number, ...roles: VersionRole[]
   return [...new Set(versions)];
 }
 
+/** Records `versions` with `role`, except those of listings that are recorded as signed. */
 export function storeVersions(
   chainId: Hex,
   item: number,
@@ -39,22 +40,25 @@ export function storeVersions(
 ): void {
   const key = formatKey(chainId, item);
   const rows = log.loadRows(key);
-  const isStored = (version: bigint) =>
-    rows.some((row) => Number(row[0]) === item && row[1] === role && row[2] === String(version));
+  const storedVersions = rows
+    .filter(
+      ([id, otherRole]) => Number(id) === item && (otherRole === role || otherRole === 'signed'),
+    )
+    .map(([, , version]) => version);
   const newRows = versions
-    .filter((version) => !isStored(version))
-    .map((version) => [item, role, version, Date.now()]);
+    .filter((version) => !storedVersions.includes(String(version)))
+    .map((version) => [item, role, version]);
   const retainedRows = rows.length < MIN_COMPACTED_ROW_COUNT ? rows : selectRetainedRows(rows);
   if (2 * retainedRows.length < rows.length) log.replaceRows(key, [...retainedRows, ...newRows]);
   else log.appendRows(key, newRows);
 }
 
 function selectRetainedRows(rows: string[][]): string[][] {
-  const rowCountByItem = new Map<string | undefined, number>();
-  const isRetained = ([item, , , timeMs]: string[]) => {
-    const rowCount = (rowCountByItem.get(item) ?? 0) + 1;
-    rowCountByItem.set(item, rowCount);
-    return rowCount <= RETAINED_ROW_COUNT || Date.now() - Number(timeMs) < RETENTION_MS;
+  const rowCounts = new Map<string, number>();
+  const isRetained = ([item, role = '']: string[]) => {
+    const rowCount = (rowCounts.get(`${item} ${role}`) ?? 0) + 1;
+    rowCounts.set(`${item} ${role}`, rowCount);
+    return rowCount <= (RETAINED_COUNT_BY_ROLE[role] ?? 0);
   };
   return rows.toReversed().filter(isRetained).reverse();
 }
