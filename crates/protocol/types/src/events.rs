@@ -9,7 +9,7 @@ use utoipa::{PartialSchema, ToSchema};
 
 use crate::api::{BeaconResponse, BlockResponse};
 use crate::market_api::PlayEntry;
-use crate::marketplace::{DrawStage, TransactionEntry};
+use crate::marketplace::{DrawStage, OtherEntry, TransactionEntry};
 use crate::{DrawChange, DrawId, DrawStatus, Height, StatementRow, Winner};
 
 /// The kind of an event, and its name in the stream.
@@ -108,6 +108,8 @@ pub enum EventData {
     Holding(Box<StatementRow>),
     /// A settled play whose recipient is one of them.
     Play(PlayEntry),
+    /// A client reads data with a name that a later release has added as this.
+    Other(OtherEntry),
 }
 
 /// Position of an event, written `HEIGHT-INDEX`. It depends on neither the node nor the topics.

@@ -329,6 +329,15 @@ pub struct PrizeEntry {
     pub prize: Prize,
 }
 
+/// What a client can read of an entry or an event with a name that a later release has added.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherEntry {
+    /// ID of the transaction, if it describes one.
+    pub id: Option<TransactionId>,
+    /// Height of its block, if it states one.
+    pub height: Option<Height>,
+}
+
 /// One event of an account's history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -337,4 +346,7 @@ pub enum AccountHistoryEntry {
     Transaction(TransactionEntry),
     /// The account won the prize.
     Prize(PrizeEntry),
+    /// A client reads an entry with a name that a later release has added as this.
+    #[serde(skip_deserializing)]
+    Other(OtherEntry),
 }

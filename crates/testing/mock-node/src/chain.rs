@@ -36,6 +36,8 @@ pub struct MockChain {
     /// Nodes serve no key path from below it.
     pub pruned_height: Height,
     pub pending: HashMap<TransactionId, Transaction>,
+    /// Nodes answer 429 to every read of an account.
+    pub has_overloaded_accounts: bool,
     pub block_events: watch::Sender<()>,
     /// Subtracted from the clock for the timestamps of new blocks.
     pub clock_lag: Duration,
@@ -136,6 +138,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
         history_records: Vec::new(),
         pruned_height: Height(0),
         pending: HashMap::new(),
+        has_overloaded_accounts: false,
         block_events: watch::Sender::new(()),
         clock_lag: Duration::ZERO,
         fixed_timestamp_ms: None,

@@ -61,7 +61,7 @@ pub enum Fault {
     /// Answers `/v1/state` with the state at height 1.
     StaleReplay,
     FalseNotFound,
-    /// Lists the accounts that do not have the requested key.
+    /// Lists the accounts that do not have the requested key, and no prize tables.
     FalseIndex,
     /// Drops transactions and proves that height 1 did not retire them.
     FalseExpiry,
@@ -145,7 +145,9 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
         .route("/v1/beacons/{height}", get(get_beacon))
         .route("/v1/transactions", post(submit_transactions))
         .route("/v1/receipts", post(get_receipts))
-        .layer(from_fn_with_state(fault, inject_transport_fault))
+        .route("/v1/receipts/{id}", get(get_receipt))
+        .route("/v1/prize-tables", get(list_tables))
+        .layer(from_fn_with_state(node.clone(), inject_transport_fault))
         .route("/v1/genesis", get(get_genesis))
         .with_state(node);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -172,10 +174,13 @@ fn create_error(status: u16, code: ErrorCode) -> (StatusCode, Json<ApiError>) {
 }
 
 async fn inject_transport_fault(
-    State(fault): State<Fault>,
+    State(Node { chain, fault }): State<Node>,
     request: Request,
     next: Next,
 ) -> Response {
+    if request.uri().path().starts_with("/v1/accounts") && chain.lock().has_overloaded_accounts {
+        return ([("retry-after", "0")], create_error(429, ErrorCode::Overloaded)).into_response();
+    }
     match fault {
         Fault::Stall => std::future::pending().await,
         Fault::SlowResponse => {
@@ -453,6 +458,18 @@ async fn list_accounts(
     Json(ListPage { height: ledger.get_height(), first_height: None, entries, next_cursor: None })
 }
 
+/// It ignores the filter, and has one page.
+async fn list_tables(State(node): State<Node>) -> NodeResult<ListPage<RecordEntry<PrizeTable>>> {
+    if node.fault == Fault::FalseIndex {
+        return Err(create_error(501, ErrorCode::NotIndexed));
+    }
+    let ledger = &node.chain.lock().ledger;
+    let entries =
+        (0..).map_while(|id| Some(RecordEntry { id, record: ledger.get_table(TableId(id))? }));
+    let (height, entries) = (ledger.get_height(), entries.collect());
+    Ok(Json(ListPage { height, first_height: None, entries, next_cursor: None }))
+}
+
 async fn get_account(
     State(node): State<Node>,
     Path(index): Path<u32>,
@@ -565,6 +582,19 @@ async fn submit_transactions(
     let height =
         if node.fault == Fault::Lagging { Height(0) } else { node.chain.lock().get_height() };
     Ok(Json(SubmitResponse { height, results }))
+}
+
+#[derive(serde::Deserialize)]
+struct ExpiryQuery {
+    expiry: Option<Height>,
+}
+
+async fn get_receipt(
+    State(node): State<Node>,
+    Path(id): Path<TransactionId>,
+    Query(ExpiryQuery { expiry }): Query<ExpiryQuery>,
+) -> Json<ReceiptsResponse> {
+    Json(node.read_receipts(&[ReceiptQuery { id, expiry }]))
 }
 
 async fn get_receipts(

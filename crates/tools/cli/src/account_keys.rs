@@ -9,6 +9,7 @@ use dervanta_types::{AccountId, Cosigner, Operation};
 
 use crate::address::AccountArgument;
 use crate::options::GlobalOptions;
+use crate::output::print_warning;
 use crate::signing::TransactionOptions;
 
 #[derive(clap::Subcommand)]
@@ -56,6 +57,15 @@ impl KeyCommand {
         let (transaction, operation, cosigning_key) = match self {
             Self::ChangeKey { new_wallet, mut transaction } => {
                 let public_key = prepare_new_key(&new_wallet, sender, &mut transaction)?;
+                if !options.json
+                    && let Ok(account) = client.get_account(sender).await
+                    && let Some(key) = account.value.key_change.and_then(|keys| keys.recovery_key)
+                {
+                    print_warning(format!(
+                        "an unexpired recovery that key {key} has signed on another machine would \
+                         replace the new key; `dervanta account set-recovery-key` revokes it"
+                    ));
+                }
                 (transaction, Operation::ChangeKey { public_key }, None)
             }
             Self::SetRecoveryKey { recovery_key, transaction, .. } => {

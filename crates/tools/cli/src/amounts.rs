@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::options::GlobalOptions;
-use crate::output::merge_objects;
+use crate::output::{merge_objects, print_note, print_warning};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 /// Where an object names the asset of its amounts.
@@ -48,16 +48,23 @@ impl DecimalAmount {
         self.convert_amount(&client.get_asset_unit(asset).await?)
     }
 
+    /// Performs [`Self::resolve_amount`], and shows the user how the argument was read.
+    pub async fn print_amount(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        (label, asset): (&str, AssetId),
+    ) -> Result<Amount> {
+        let unit = client.get_asset_unit(asset).await?;
+        let amount = self.convert_amount(&unit)?;
+        if !options.json {
+            print_note(format!("{label}: {}", unit.describe_amount(amount)));
+        }
+        Ok(amount)
+    }
+
     pub fn convert_amount(&self, unit: &AssetUnit) -> Result<Amount> {
         Ok(unit.parse_amount(&self.0)?)
-    }
-}
-
-/// Returns `amount` with its unit.
-pub fn describe_amount(unit: &AssetUnit, amount: Amount) -> String {
-    match (unit.id, amount) {
-        (AssetId::COIN, Amount(1)) => "1 coin".into(),
-        _ => format!("{} {unit}", unit.format_amount(amount)),
     }
 }
 
@@ -73,17 +80,33 @@ impl GlobalOptions {
             merge_objects(json!({ kind: index, "height": record.height }), json!(record.value));
         self.print_result(&add_display_amounts(client, fields).await?)
     }
+
+    /// Prints a `result` that needs no node, with [`add_display_amounts`] if one is available.
+    pub async fn print_with_units(&self, mut result: Value) -> Result<()> {
+        if self.has_endpoints() && !list_assets(&mut result).is_empty() {
+            let add_units = async {
+                add_display_amounts(&self.connect_current_chain().await?, result.clone()).await
+            };
+            match add_units.await {
+                Ok(fields) => result = fields,
+                Err(error) => {
+                    print_warning(error.context("cannot read the decimals of the assets"))
+                }
+            }
+        }
+        add_display_supplies(&mut result);
+        self.print_result(&result)
+    }
 }
 
 /// Adds the field `display_NAME` beside each amount `NAME` of an existing asset other than the coin.
 pub async fn add_display_amounts(client: &Client, mut result: Value) -> Result<Value> {
-    let mut ids = BTreeSet::new();
-    visit_asset_objects(&mut result, &mut |id, _| _ = ids.insert(id));
-    let reads = stream::iter(ids).map(async |id| match client.get_asset(id).await {
-        // A failed transaction can name any ID.
-        Err(ClientError::NotFound { .. }) => Ok((id, None)),
-        record => record.map(|record| (id, Some(AssetUnit::new(id, record.value)))),
-    });
+    let reads =
+        stream::iter(list_assets(&mut result)).map(async |id| match client.get_asset(id).await {
+            // A failed transaction can name any ID.
+            Err(ClientError::NotFound { .. }) => Ok((id, None)),
+            record => record.map(|record| (id, Some(AssetUnit::new(id, record.value)))),
+        });
     let units: BTreeMap<_, _> = reads.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
     visit_asset_objects(&mut result, &mut |id, object| {
         for name in AMOUNT_FIELDS {
@@ -93,11 +116,46 @@ pub async fn add_display_amounts(client: &Client, mut result: Value) -> Result<V
             {
                 let sign = if value < 0 { "-" } else { "" };
                 object[format!("display_{name}")] =
-                    format!("{sign}{}", describe_amount(unit, Amount(amount))).into();
+                    format!("{sign}{}", unit.describe_amount(Amount(amount))).into();
             }
         }
     });
+    add_display_supplies(&mut result);
     Ok(result)
+}
+
+fn list_assets(result: &mut Value) -> BTreeSet<AssetId> {
+    let mut ids = BTreeSet::new();
+    visit_asset_objects(result, &mut |id, _| _ = ids.insert(id));
+    ids
+}
+
+/// Converts the supply and the cap of each asset's record or terms, which state their own decimals.
+fn add_display_supplies(value: &mut Value) {
+    for (name, pointer) in [("supply", "/terms/decimals"), ("supply_cap", "/decimals")] {
+        let decimals = value.pointer(pointer).and_then(|field| field.as_u64()?.try_into().ok());
+        let amount = value[name].as_str().and_then(|text| text.parse().ok());
+        if let Some((decimals, amount)) = decimals.zip(amount) {
+            let field = &mut value[format!("display_{name}")];
+            if field.is_null() {
+                *field =
+                    AssetUnit { decimals, ..AssetUnit::for_coin() }.format_amount(amount).into();
+            }
+        }
+    }
+    iter_children(value).for_each(add_display_supplies);
+}
+
+fn iter_children(value: &mut Value) -> Box<dyn Iterator<Item = &mut Value> + '_> {
+    match value {
+        Value::Object(fields) => Box::new(fields.values_mut()),
+        Value::Array(elements) => Box::new(elements.iter_mut()),
+        _ => Box::new(std::iter::empty()),
+    }
+}
+
+fn parse_asset(value: &Value) -> Option<AssetId> {
+    Some(AssetId(value.as_u64()?.try_into().ok()?)).filter(|&id| id != AssetId::COIN)
 }
 
 fn visit_asset_objects(value: &mut Value, visit: &mut impl FnMut(AssetId, &mut Value)) {
@@ -105,18 +163,17 @@ fn visit_asset_objects(value: &mut Value, visit: &mut impl FnMut(AssetId, &mut V
     if value["reference_mask"].as_u64() > Some(0) {
         return;
     }
-    let id =
-        ASSET_POINTERS.iter().find_map(|pointer| value.pointer(pointer)?.as_u64()?.try_into().ok());
-    if let Some(id @ 1..) = id {
-        visit(AssetId(id), value);
+    if let Some(id) = ASSET_POINTERS.iter().find_map(|pointer| parse_asset(value.pointer(pointer)?))
+    {
+        visit(id, value);
     }
-    match value {
-        Value::Object(fields) => {
-            fields.values_mut().for_each(|field| visit_asset_objects(field, visit))
-        }
-        Value::Array(elements) => {
-            elements.iter_mut().for_each(|element| visit_asset_objects(element, visit))
-        }
-        _ => {}
+    // One rule of a draw names the asset of its ticket price and of its tiers.
+    let rules = value["rules"].as_array().into_iter().flatten();
+    if let Some(id) = rules.map(|rule| &rule["asset"]).find_map(parse_asset) {
+        value.get_mut("terms").into_iter().for_each(|terms| visit(id, terms));
+        let tiers =
+            iter_children(&mut value["rules"]).filter_map(|rule| rule.get_mut("prize_tier"));
+        tiers.for_each(|tier| visit(id, tier));
     }
+    iter_children(value).for_each(|child| visit_asset_objects(child, visit));
 }

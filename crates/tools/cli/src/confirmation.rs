@@ -7,7 +7,6 @@ use dervanta_client::{AssetUnit, Client};
 use dervanta_types::{Amount, AssetId};
 
 use crate::address::AccountArgument;
-use crate::amounts::describe_amount;
 use crate::options::GlobalOptions;
 use crate::output::escape_text;
 
@@ -61,5 +60,5 @@ pub fn confirm_payment(
         return Ok(());
     }
     ensure!(is_interactive(options), "the price is {offer}; {advice}. Nothing was sent");
-    prompt_confirmation(&format!("Pay {}?", describe_amount(unit, cost)))
+    prompt_confirmation(&format!("Pay {}?", unit.describe_amount(cost)))
 }

@@ -124,8 +124,8 @@ impl DrawCommand {
                 let client = options.connect_client().await?;
                 let account = select_account(options, &client, account).await?;
                 let tickets = client.get_tickets(draw, account).await;
-                return options
-                    .print_result(&tickets.map_err(|error| add_state_height(&client, error))?);
+                let tickets = tickets.map_err(|error| add_state_height(&client, error))?;
+                return options.print_with_units(json!(tickets)).await;
             }
             Self::Verify { file: Some(path), .. } => {
                 return verify_proof_file(options, &path).await;

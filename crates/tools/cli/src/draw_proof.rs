@@ -33,16 +33,13 @@ struct ProofSubject {
 pub async fn verify_draw(options: &GlobalOptions, draw_id: DrawId) -> Result<()> {
     if let Some(previous) = options.connect_previous_chain(None).await? {
         let result = previous.verify_draw(draw_id, &create_progress_printer()).await?;
-        return options.print_result(&describe_draw(
-            previous.get_chain().chain_id,
-            draw_id,
-            &result,
-        ));
+        let chain_id = previous.get_chain().chain_id;
+        return options.print_with_units(describe_draw(chain_id, draw_id, &result)).await;
     }
     let client = options.connect_client().await?;
     let result = (client.verify_draw_with_progress(draw_id, &create_progress_printer()).await)
         .map_err(|error| add_state_height(&client, error))?;
-    options.print_result(&describe_draw(client.get_chain_id(), draw_id, &result))
+    options.print_with_units(describe_draw(client.get_chain_id(), draw_id, &result)).await
 }
 
 /// Names the height of the proven state in an `error` that a later final block can make obsolete.
@@ -69,7 +66,9 @@ pub async fn verify_proof_file(options: &GlobalOptions, path: &Path) -> Result<(
     let (result, root_of_trust) = (verify_proof(options, &proof).await)
         .with_context(|| format!("the proof in {path:?} is not verified"))?;
     let description = describe_draw(proof.chain_id, proof.draw_id, &result);
-    options.print_result(&merge_objects(description, json!({ "root_of_trust": root_of_trust })))
+    options
+        .print_with_units(merge_objects(description, json!({ "root_of_trust": root_of_trust })))
+        .await
 }
 
 async fn verify_proof(
@@ -116,7 +115,8 @@ pub async fn verify_player_proof(options: &GlobalOptions, path: &Path) -> Result
         }
         result => result.map_err(Into::into),
     };
-    options.print_result(&result.with_context(|| format!("the proof in {path:?} is not verified"))?)
+    let tickets = result.with_context(|| format!("the proof in {path:?} is not verified"))?;
+    options.print_with_units(json!(tickets)).await
 }
 
 /// Anybody can create a chain, so a file's own genesis header is no root of trust.

@@ -1,16 +1,19 @@
 //! The `draw odds` and `draw buy` commands.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use dervanta_client::{
-    AssetUnit, Client, ClientError, TransactionBuilder, compute_lowest_odds, compute_odds_at_cap,
+    AssetUnit, Client, ClientError, LowestOdds, TransactionBuilder, compute_lowest_mean,
+    compute_lowest_odds, compute_odds_at_cap,
 };
 use dervanta_types::{Amount, AssetId, Draw, DrawId, MarketOperation, Operation};
 use serde_json::json;
 
-use crate::amounts::{DecimalAmount, add_display_amounts, describe_amount};
+use crate::amounts::{DecimalAmount, add_display_amounts};
 use crate::confirmation::confirm_payment;
 use crate::options::GlobalOptions;
-use crate::output::{escape_text, merge_objects};
+use crate::output::{merge_objects, print_note};
 use crate::send::report_precheck;
 use crate::signing::TransactionOptions;
 
@@ -59,6 +62,10 @@ impl TicketArguments {
         })?;
         let mut fields = merge_objects(offer, json!(odds));
         fields["at_cap"] = json!(compute_odds_at_cap(&draw, self.ticket_count));
+        let means = describe_asset_means(&client, &draw, self.ticket_count).await?;
+        if !means.is_empty() {
+            fields["expected_assets"] = json!(means);
+        }
         options.print_result(&add_display_amounts(&client, fields).await?)
     }
 
@@ -82,9 +89,13 @@ impl PurchaseArguments {
             self.tickets.read_offer(&client),
             self.transaction.select_sender(options, &client)
         )?;
-        report_precheck(options, client.check_draw_on_sale(id, &draw).await)?;
+        if let Err(error) = client.check_draw_on_sale(id, &draw).await {
+            // An earlier run of this command may have bought the last tickets.
+            self.transaction.check_number(options, &client, sender).await?;
+            return report_precheck(options, Err(error));
+        }
         let unit = client.get_asset_unit(draw.get_asset()).await?;
-        self.confirm_offer(options, &client, &draw, (&unit, cost))?;
+        self.confirm_offer(options, &client, &draw, (&unit, cost)).await?;
 
         let (asset, total) = match &self.total {
             Some(total) => (self.asset, total.resolve_amount(&client, self.asset).await?),
@@ -104,7 +115,7 @@ impl PurchaseArguments {
     }
 
     /// Prints the price and the odds, and fails if a high price has no confirmation.
-    fn confirm_offer(
+    async fn confirm_offer(
         &self,
         options: &GlobalOptions,
         client: &Client,
@@ -113,16 +124,20 @@ impl PurchaseArguments {
     ) -> Result<()> {
         let TicketArguments { draw: id, ticket_count } = self.tickets;
         let noun = if ticket_count == 1 { "ticket" } else { "tickets" };
-        let price = describe_amount(unit, cost);
+        let price = unit.describe_amount(cost);
         let offer = format!("{price} for {ticket_count} {noun} of draw {id} ({})", draw.terms.name);
         if !options.json {
-            eprintln!("Total: {}", escape_text(&offer));
-            if let Some(lowest) = compute_lowest_odds(draw, ticket_count) {
-                eprintln!(
-                    "Lowest odds, however many tickets sell: 1 in {:.1} to win, and {:.2} coins on average",
-                    lowest.odds.win_probability.recip(),
-                    lowest.odds.expected_coins
-                );
+            print_note(format!("Total: {offer}"));
+            if let Some(LowestOdds { odds, .. }) = compute_lowest_odds(draw, ticket_count) {
+                let mut means = describe_asset_means(client, draw, ticket_count).await?;
+                if means.is_empty() || odds.expected_coins > 0.0 {
+                    means.insert(0, format!("{:.2} coins", odds.expected_coins));
+                }
+                print_note(format!(
+                    "Lowest odds, however many tickets sell: 1 in {:.1} to win, and {} on average",
+                    odds.win_probability.recip(),
+                    means.join(" and ")
+                ));
             }
         }
         if self.total.is_some() {
@@ -131,4 +146,21 @@ impl PurchaseArguments {
             confirm_payment(options, client, (unit, cost), &offer)
         }
     }
+}
+
+/// Returns the lowest mean win of `ticket_count` tickets in each asset of the prizes but the coin.
+async fn describe_asset_means(
+    client: &Client,
+    draw: &Draw,
+    ticket_count: u32,
+) -> Result<Vec<String>> {
+    let assets = draw.terms.iter_escrowed_amounts(&draw.rules, 0).map(|(asset, _)| asset);
+    let mut means = Vec::new();
+    for asset in BTreeSet::from_iter(assets.filter(|&asset| asset != AssetId::COIN)) {
+        let unit = client.get_asset_unit(asset).await?;
+        let mean = compute_lowest_mean(draw, ticket_count, asset).unwrap_or(0.0);
+        let precision = usize::from(unit.decimals).max(2);
+        means.push(format!("{:.precision$} {unit}", mean / 10_f64.powi(unit.decimals.into())));
+    }
+    Ok(means)
 }

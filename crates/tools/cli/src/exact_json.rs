@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use dervanta_node::json_file::read_json_file;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -16,18 +16,24 @@ pub struct Exact<T>(pub T);
 impl<'de, T: Serialize + DeserializeOwned> Deserialize<'de> for Exact<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = Box::<RawValue>::deserialize(deserializer)?;
-        let parse_text = || {
-            let value: T = serde_json::from_str(text.get())?;
-            compare_fields("", &serde_json::from_str(text.get())?, &serde_json::to_value(&value)?)?;
-            serde_json::Result::Ok(Self(value))
-        };
-        parse_text().map_err(Error::custom)
+        parse_exact(text.get()).map(Self).map_err(|error| {
+            // This position counts from the start of `text`. Without it, the caller adds its own.
+            let position = format!(" at line {} column {}", error.line(), error.column());
+            Error::custom(error.to_string().trim_end_matches(&position))
+        })
     }
 }
 
 /// Reads the file at `path` as an [`Exact`] value.
 pub fn read_exact_file<T: Serialize + DeserializeOwned>(path: &Path) -> Result<T> {
-    Ok(read_json_file::<Exact<T>>(path)?.0)
+    let text: Box<RawValue> = read_json_file(path)?;
+    parse_exact(text.get()).with_context(|| format!("cannot read {path:?}"))
+}
+
+fn parse_exact<T: Serialize + DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    let value: T = serde_json::from_str(text)?;
+    compare_fields("", &serde_json::from_str(text)?, &serde_json::to_value(&value)?)?;
+    Ok(value)
 }
 
 /// Fails unless each object in `actual` has the fields of that in `expected`.

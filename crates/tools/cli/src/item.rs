@@ -147,7 +147,7 @@ impl SaleArguments {
     async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let Self { item, price, asset, duration, commission, transaction } = self;
         let client = options.connect_client().await?;
-        let price = price.resolve_amount(&client, asset).await?;
+        let price = price.print_amount(options, &client, ("Price", asset)).await?;
         let expiry_time_ms = match duration {
             Some(duration) => Some(compute_future_time_ms(&client, duration).await?),
             None => None,
@@ -177,14 +177,16 @@ impl PurchaseArguments {
             client.get_item(item)
         );
         // The plain operation is smaller, but buys no listing with terms.
-        let has_terms = record.is_ok_and(|record| record.value.listing.is_some());
-        let operation = if asset == AssetId::COIN && !has_terms {
-            Operation::BuyItem { item, price: price? }
+        // A lagging node may lack such a listing, so only this very price selects it.
+        let (buyer, price) = (buyer?, price?);
+        let is_plain = record.is_ok_and(|record| record.value.price == Some(price));
+        let operation = if asset == AssetId::COIN && is_plain {
+            Operation::BuyItem { item, price }
         } else {
-            MarketOperation::BuyItem { item, asset, price: price? }.into()
+            MarketOperation::BuyItem { item, asset, price }.into()
         };
         transaction
-            .execute_builder(options, &client, TransactionBuilder::new(buyer?, operation))
+            .execute_builder(options, &client, TransactionBuilder::new(buyer, operation))
             .await
     }
 }

@@ -1,7 +1,8 @@
 //! The key changes that a wallet has signed, which are stored beside it before anybody else has them.
 //!
 //! One that is unresolved can execute at any time until its expiry. It then decides which wallet is
-//! current, and a recovery also overrides a later `ChangeKey`.
+//! current, and a recovery also overrides a later `ChangeKey`. The account's wallet need not sign a
+//! recovery, so that is also stored where the commands of all wallets find it.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -9,14 +10,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use dervanta_client::{
-    Client, ClientError, WalletFile, iter_steps, load_transaction, save_transaction,
+    Client, ClientError, WalletFile, create_state_directory, get_state_directory, iter_steps,
+    load_transaction, save_transaction,
 };
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::Operation::{ChangeKey, RecoverAccount, SetRecoveryKey};
 use dervanta_types::*;
 
+use crate::output::print_warning;
 use crate::send::is_unresolved;
-use crate::wallet_state::{create_state_directory, get_state_directory};
 
 const FILE_NAME_PREFIX: &str = "key-change-";
 /// Followed by a transaction ID, the name of an empty file that marks a stored change as applied.
@@ -46,7 +48,7 @@ pub fn store_key_change(
     if iter_key_steps(&transaction.body).next().is_none() {
         return Ok(());
     }
-    let name = format!("{FILE_NAME_PREFIX}{}.json", transaction.body.compute_id(chain_id));
+    let name = format_file_name(chain_id, &transaction.body);
     let save_change = || {
         let path = create_state_directory(wallet_path, chain_id)?.join(name);
         anyhow::Ok(save_transaction(&path, chain_id, transaction)?)
@@ -57,8 +59,28 @@ pub fn store_key_change(
 /// Performs [`store_key_change`] for a wallet that may be on a read-only medium.
 pub fn store_key_change_or_warn(wallet_path: &Path, chain_id: &ChainId, transaction: &Transaction) {
     if let Err(error) = store_key_change(wallet_path, chain_id, transaction) {
-        eprintln!("warning: {error:#}");
+        print_warning(error);
     }
+}
+
+/// Performs [`store_key_change_or_warn`] at `shared_path`, if `transaction` recovers an account.
+pub fn store_recovery_or_warn(shared_path: &Path, chain_id: &ChainId, transaction: &Transaction) {
+    if iter_key_steps(&transaction.body).any(|step| matches!(step.1, RecoverAccount { .. })) {
+        store_key_change_or_warn(shared_path, chain_id, transaction);
+    }
+}
+
+/// Removes the stored copies of a `body` that nobody else has, which would block later changes.
+pub fn remove_key_change(wallet_paths: &[&Path], chain_id: &ChainId, body: &TransactionBody) {
+    for path in wallet_paths {
+        _ = fs::remove_file(
+            get_state_directory(path, chain_id).join(format_file_name(chain_id, body)),
+        );
+    }
+}
+
+fn format_file_name(chain_id: &ChainId, body: &TransactionBody) -> String {
+    format!("{FILE_NAME_PREFIX}{}.json", body.compute_id(chain_id))
 }
 
 /// Records beside each of `wallet_paths` that `body` is applied, if it changes a key. Nodes may
@@ -73,7 +95,7 @@ pub fn mark_key_change_applied(wallet_paths: &[&Path], chain_id: &ChainId, body:
         if let Err(error) = fs::write(&path, "")
             && error.kind() != ErrorKind::NotFound
         {
-            eprintln!("warning: cannot create {path:?}: {error}");
+            print_warning(format!("cannot create {path:?}: {error}"));
         }
     }
 }

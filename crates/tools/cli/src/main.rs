@@ -35,7 +35,7 @@ mod options;
 mod ordered_send;
 mod output;
 mod output_file;
-mod own_listings;
+mod pending_sends;
 mod play_results;
 mod preconditions;
 mod recover;
@@ -53,7 +53,6 @@ mod transaction_effects;
 mod transaction_review;
 mod upgrade;
 mod wallet;
-mod wallet_state;
 
 use std::process::ExitCode;
 

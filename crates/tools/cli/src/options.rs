@@ -23,7 +23,8 @@ pub struct GlobalOptions {
     // It has no parser, because clap would quote a refused value with its password.
     #[arg(value_delimiter = ',', hide_env_values = true)]
     endpoint: Vec<String>,
-    /// An archive of the chain before a relaunch, for `receipt`, `resend`, `draw verify` and `draw export`
+    /// An archive of the chain before a relaunch, for `receipt`, `resend`, `draw verify`, `draw export`
+    /// and `prize-table verify`
     #[arg(long, global = true, value_name = "URL", value_delimiter = ',')]
     previous_endpoint: Vec<String>,
     /// The replaced chain for `history verify`, or of --previous-endpoint after a second relaunch
@@ -104,7 +105,8 @@ impl GlobalOptions {
     pub async fn connect_client(&self) -> Result<Client> {
         ensure!(
             self.previous_endpoint.is_empty(),
-            "only `receipt`, `resend`, `draw verify` and `draw export` take --previous-endpoint"
+            "only `receipt`, `resend`, `draw verify`, `draw export` and `prize-table verify` take \
+             --previous-endpoint"
         );
         self.connect_current_chain().await
     }
@@ -131,7 +133,8 @@ impl GlobalOptions {
         ))
     }
 
-    async fn connect_current_chain(&self) -> Result<Client> {
+    /// Performs [`Self::connect_client`] for a command that takes --previous-endpoint.
+    pub async fn connect_current_chain(&self) -> Result<Client> {
         let endpoints = self.resolve_endpoints()?;
         let chain_id = self.require_chain_id()?;
         let manifest = self.read_manifest()?;
@@ -144,8 +147,7 @@ impl GlobalOptions {
         let config = ClientConfig {
             checkpoint_urls,
             checkpoint_directory: self.resolve_checkpoint_directory(),
-            height_directory: (self.resolve_checkpoint_directory())
-                .or_else(|| Some(self.devnet.as_ref()?.with_added_extension("state"))),
+            height_directory: self.resolve_state_directory(),
             allow_stale: self.allow_stale,
             checkpoint: self.read_checkpoint_of_chain(self.chain_id.or(devnet_chain_id))?,
             ..ClientConfig::new(endpoints, chain_id)
@@ -194,6 +196,19 @@ impl GlobalOptions {
             Some(CheckpointOption::Block(_)) => Err(ParseCheckpointError).context("--checkpoint"),
             None => read_file(),
         }
+    }
+
+    /// Returns the directory of what commands remember whatever their wallet is.
+    fn resolve_state_directory(&self) -> Option<PathBuf> {
+        (self.resolve_checkpoint_directory())
+            .or_else(|| Some(self.devnet.as_ref()?.with_added_extension("state")))
+    }
+
+    /// Returns the path whose [state directory](dervanta_client::get_state_directory) the commands of
+    /// all wallets share. No file has it, unless it is --wallet for want of a home directory.
+    pub fn resolve_shared_path(&self) -> PathBuf {
+        self.resolve_state_directory()
+            .map_or_else(|| self.wallet.clone(), |directory| directory.join("wallets"))
     }
 
     /// A devnet serves its own checkpoint, and a testnet that is started anew reuses its chain ID.

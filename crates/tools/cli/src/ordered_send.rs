@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use dervanta_client::{ChannelPosition, ClientError, TransactionBuilder};
+use dervanta_client::{ChannelPosition, ClientError, SigningLog, TransactionBuilder};
 use dervanta_node::json_file::read_json_file_within;
 use dervanta_types::{ChannelId, Operation, Precondition};
 use serde_json::json;
@@ -42,7 +42,8 @@ impl OrderedSendArguments {
         let entries: Vec<ListEntry> = read_json_file_within(&file, MAX_FILE_BYTES)?;
         let client = options.connect_client().await?;
         let sender = select_account(options, &client, None).await?;
-        let signer = unlock_wallet(options, &options.wallet)?.create_signer()?;
+        let signer = (unlock_wallet(options, &options.wallet)?.create_signer()?)
+            .with_log(SigningLog::for_wallet(&options.wallet));
         let builders = Vec::from_iter(entries.into_iter().map(|entry| {
             let builder = TransactionBuilder::new(sender, entry.operation.0);
             let builder = entry.memo.into_iter().fold(builder, TransactionBuilder::with_memo);
@@ -59,10 +60,17 @@ impl OrderedSendArguments {
         let mut fields = json!({
             "applied_count": applied_count,
             "previously_applied_count": previously_applied_count,
-            "remaining_count": builders.len() - applied_count - previously_applied_count,
         });
-        if let Err(ClientError::ChannelStopped { number, failure, .. }) = &result {
-            (fields["number"], fields["failure"]) = (json!(number), json!(failure));
+        // After any other error, further entries may have applied, also through an earlier command.
+        let is_proven = matches!(result, Ok(()) | Err(ClientError::ChannelStopped { .. }));
+        fields[if is_proven { "remaining_count" } else { "unconfirmed_count" }] =
+            json!(builders.len() - applied_count - previously_applied_count);
+        match result {
+            Err(ClientError::ChannelStopped { number, failure, .. }) => {
+                (fields["number"], fields["failure"]) = (json!(number), json!(failure));
+            }
+            Err(ClientError::ListMismatch { number, .. }) => fields["number"] = json!(number),
+            _ => {}
         }
         options.print_result(&fields)?;
         Ok(result?)

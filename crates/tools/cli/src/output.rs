@@ -55,6 +55,16 @@ pub fn print_line(text: impl Display) -> Result<()> {
     writeln!(io::stdout(), "{text}").map_err(convert_write_error)
 }
 
+/// Writes one line of escaped `text` to stderr.
+pub fn print_note(text: impl Display) {
+    eprintln!("{}", escape_text(&text.to_string()));
+}
+
+/// Performs [`print_note`] for a warning.
+pub fn print_warning(text: impl Display) {
+    print_note(format!("warning: {text:#}"));
+}
+
 /// Writes `bytes` to stdout.
 pub fn print_bytes(bytes: &[u8]) -> Result<()> {
     io::stdout().write_all(bytes).map_err(convert_write_error)
@@ -142,7 +152,7 @@ fn collect_rows(path: String, value: &Value, rows: &mut Vec<(String, String)>) {
         Value::Object(fields) => {
             let separator = if path.is_empty() { "" } else { "." };
             for (name, field) in fields {
-                collect_rows(format!("{path}{separator}{name}"), field, rows);
+                collect_rows(format!("{path}{separator}{}", escape_text(name)), field, rows);
             }
         }
         Value::Array(elements) if !elements.is_empty() => {

@@ -4,10 +4,8 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientError, TransactionBuilder};
+use dervanta_client::{Client, ClientError, SigningLog, TransactionBuilder};
 use dervanta_types::*;
-
-use crate::own_listings::load_listing_versions;
 
 #[derive(clap::Args)]
 pub struct PreconditionOptions {
@@ -40,6 +38,10 @@ impl FromStr for ExpectedVersion {
 }
 
 impl PreconditionOptions {
+    pub fn get_channel_number(&self) -> Option<(ChannelId, u64)> {
+        self.channel.zip(self.number)
+    }
+
     /// Adds the preconditions to `builder`. A version that is read orders the command at that read, and
     /// after the listings that `wallet_paths` have signed before it.
     pub async fn add_preconditions(
@@ -48,7 +50,7 @@ impl PreconditionOptions {
         wallet_paths: &[&Path],
         mut builder: TransactionBuilder,
     ) -> Result<TransactionBuilder> {
-        if let Some((channel, number)) = self.channel.zip(self.number) {
+        if let Some((channel, number)) = self.get_channel_number() {
             builder = builder.with_channel_number(channel, number);
         }
         let keys = builder.list_versioned_records();
@@ -114,9 +116,9 @@ async fn add_item_versions(
     builder: TransactionBuilder,
 ) -> Result<TransactionBuilder> {
     let (chain_id, height) = (client.get_chain_id(), client.get_quote().await?.height);
-    let own_versions = Vec::from_iter(
-        wallet_paths.iter().flat_map(|path| load_listing_versions(path, &chain_id, item, height)),
-    );
+    let listings = (wallet_paths.iter())
+        .flat_map(|path| SigningLog::for_wallet(path).load_listings(&chain_id, item, height));
+    let own_versions = Vec::from_iter(listings.map(|(version, _)| version));
     let mut record = find_record(client.get_item(item).await)?;
     let owner = record.as_ref().and_then(|record| record.owner.get_account());
     // The node may lack the block in which a signer received the item.

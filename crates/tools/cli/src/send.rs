@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
 use crate::output::{ClosedStdout, merge_objects};
+use crate::pending_sends::{find_unreported_send, remove_pending_send};
 use crate::play_results::wait_for_results;
 use crate::timestamps::describe_close_times;
 
@@ -35,7 +36,20 @@ impl WaitOptions {
     ) -> Result<()> {
         let signed = (Some(client.get_chain_id()), transaction);
         let (outcome, cause) = self.wait_for_outcome(options, client, signed).await;
-        self.report_with_results(options, client, signed, outcome, cause).await
+        self.report_send(options, client, signed, outcome, cause).await
+    }
+
+    /// Performs [`Self::report_with_results`], and [`finish_report`].
+    async fn report_send(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        signed: (Option<ChainId>, &Transaction),
+        outcome: SendOutcome,
+        cause: Option<Cause>,
+    ) -> Result<()> {
+        let result = self.report_with_results(options, client, signed, outcome, cause).await;
+        finish_report(options, client, signed.1.body.compute_id(&client.get_chain_id()), result)
     }
 
     /// Prints `outcome` together with the results of the plays that it has bought.
@@ -56,6 +70,8 @@ impl WaitOptions {
             results = wait_for_results(client, &plays, self.timeout) => results,
         };
         let (key, (mut fields, _)) = describe_outcome(client, signed, outcome);
+        // Another chain can have a play with the same height and index.
+        fields["chain_id"] = json!(client.get_chain_id());
         match results {
             Ok(results) => {
                 fields["results"] = results;
@@ -89,6 +105,52 @@ impl WaitOptions {
         });
         (outcome, cause)
     }
+}
+
+/// Passes on the `result` of a report about the transaction `id`. Once that has stated an outcome, an
+/// equal command is a new payment.
+fn finish_report(
+    options: &GlobalOptions,
+    client: &Client,
+    id: TransactionId,
+    result: Result<()>,
+) -> Result<()> {
+    use Failure::{Expired, LostResult, Receipt, Refused};
+
+    if result.as_ref().err().is_none_or(|error| {
+        matches!(error.downcast_ref(), Some(Receipt(_) | Refused(_) | Expired | LostResult))
+    }) {
+        remove_pending_send(options, &client.get_chain_id(), id);
+    }
+    result
+}
+
+/// Fails if an earlier command with the request of `body` has ended without an outcome, and its
+/// transaction has applied or still can.
+pub async fn check_repetition(
+    options: &GlobalOptions,
+    client: &Client,
+    body: &TransactionBody,
+) -> Result<()> {
+    let Some(earlier) = find_unreported_send(options, client, body).await? else { return Ok(()) };
+    let (transaction, chain_id) = (&earlier.transaction, client.get_chain_id());
+    let id = transaction.body.compute_id(&chain_id);
+    let message = format!("nothing was sent, because an equal command has sent transaction {id}");
+    if let Some(height) = earlier.height {
+        bail!(
+            "{message}, which has applied at height {height}. If you want a second one, first \
+             acknowledge it with: dervanta receipt {id} --expiry {}",
+            transaction.body.expiry
+        );
+    }
+    let fields = json!({ "code": "repeated_command", "message": message });
+    report_outcome(
+        options,
+        client,
+        transaction,
+        SendOutcome::Unknown,
+        Some(Cause { message, fields }),
+    )
 }
 
 /// The probable reason that a transaction has no receipt.
@@ -204,7 +266,7 @@ impl ResendOptions {
                  chain for which it was signed"
             );
         }
-        self.wait.report_with_results(options, &client, signed, outcome, cause).await
+        self.wait.report_send(options, &client, signed, outcome, cause).await
     }
 }
 
@@ -221,20 +283,30 @@ impl ReceiptOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         if let Some(previous) = options.connect_previous_chain(None).await? {
             let expiry = self.expiry.context("--previous-endpoint needs --expiry")?;
-            let outcome = match previous.get_receipt(self.id, expiry).await? {
-                Some(receipt) => describe_receipt(receipt.height, receipt.value),
-                None => (json!({ "status": "absent" }), Some(Failure::Absent)),
+            let (chain_id, outcome) = match previous.find_receipt(self.id, expiry).await {
+                Ok(Some((id, receipt))) => (id, describe_receipt(receipt.height, receipt.value)),
+                Ok(None) => {
+                    let outcome = (json!({ "status": "absent" }), Some(Failure::Absent));
+                    (previous.get_chain().chain_id, outcome)
+                }
+                Err(error @ ClientError::AbsenceNotProven(_)) => {
+                    let outcome = (json!({ "status": "unknown" }), Some(Failure::Unproven));
+                    return print_outcome(options, json!({ "id": self.id }), outcome)
+                        .context(error.to_string());
+                }
+                Err(error) => return Err(error.into()),
             };
-            let key = json!({ "id": self.id, "chain_id": previous.get_chain().chain_id });
-            return print_outcome(options, key, outcome);
+            return print_outcome(options, json!({ "id": self.id, "chain_id": chain_id }), outcome);
         }
         let (client, key) = (options.connect_client().await?, json!({ "id": self.id }));
         let error = match client.get_receipt_with_fee(self.id, self.expiry).await {
             Ok(receipt) => {
-                return print_outcome(
+                let outcome = describe_receipt(receipt.height, receipt.value);
+                return finish_report(
                     options,
-                    key,
-                    describe_receipt(receipt.height, receipt.value),
+                    &client,
+                    self.id,
+                    print_outcome(options, key, outcome),
                 );
             }
             Err(error) => error,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use dervanta_client::{
-    Client, ClientError, TransactionBuilder, WalletFile, list_missing_signers, save_transaction,
+    Client, ClientError, SigningLog, TransactionBuilder, WalletFile, list_missing_signers,
+    load_transaction, save_transaction,
 };
 use dervanta_types::{
     AccountId, Amount, ChainId, Cosigner, Failure, GrantId, Operation, ScopedKey, Transaction,
@@ -14,12 +15,13 @@ use tokio::sync::OnceCell;
 
 use crate::address::AccountArgument;
 use crate::key_changes::{
-    check_key_change_order, mark_key_change_applied, store_key_change, store_key_change_or_warn,
+    check_key_change_order, mark_key_change_applied, remove_key_change, store_key_change,
+    store_key_change_or_warn, store_recovery_or_warn,
 };
 use crate::options::GlobalOptions;
-use crate::own_listings::store_versions_or_warn;
+use crate::pending_sends::store_pending_send;
 use crate::preconditions::PreconditionOptions;
-use crate::send::{WaitOptions, report_precheck};
+use crate::send::{WaitOptions, check_repetition, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
 
@@ -90,16 +92,32 @@ impl TransactionOptions {
         self.execute_builder(options, client, builder).await
     }
 
-    /// Returns the account of --from, or of --grant, or else the wallet's.
+    /// Returns the account of --from, or of --grant, or else the wallet's. It fails if that has applied
+    /// --number, since the effect of that transaction can fail any later check of the command.
     pub async fn select_sender(
         &self,
         options: &GlobalOptions,
         client: &Client,
     ) -> Result<AccountId> {
-        match self.read_grant_signer(client).await? {
-            Some((account, _)) if self.from.is_none() => Ok(account),
-            _ => select_account(options, client, self.from.clone()).await,
+        let sender = match self.read_grant_signer(client).await? {
+            Some((account, _)) if self.from.is_none() => account,
+            _ => select_account(options, client, self.from.clone()).await?,
+        };
+        if !self.no_precheck {
+            self.check_number(options, client, sender).await?;
         }
+        Ok(sender)
+    }
+
+    /// Fails if `sender` has applied --number.
+    pub async fn check_number(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        sender: AccountId,
+    ) -> Result<()> {
+        let Some(number) = self.preconditions.get_channel_number() else { return Ok(()) };
+        report_precheck(options, client.check_channel_number(sender, number).await)
     }
 
     async fn read_grant_signer(&self, client: &Client) -> Result<Option<(AccountId, ScopedKey)>> {
@@ -130,6 +148,9 @@ impl TransactionOptions {
 
         let chain_id = client.get_chain_id();
         let mut transaction = build_transaction(options, client, builder).await?;
+        if self.output.is_none() {
+            check_repetition(options, client, &transaction.body).await?;
+        }
         if let Some(mut wallet) = wallet {
             if self.grant.is_some() {
                 wallet.set_account(transaction.body.sender);
@@ -153,6 +174,9 @@ impl TransactionOptions {
 
         let missing_signers = list_missing_signers(&transaction);
         let mut paths = self.list_signer_paths(options);
+        // A file that no wallet signs here is checked by `transaction sign`.
+        let shared_path = options.resolve_shared_path();
+        paths.extend((!paths.is_empty()).then_some(shared_path.as_path()));
         paths.extend(self.new_wallet_path.as_deref());
         if !self.no_precheck {
             let result = if self.output.is_none() && missing_signers.is_empty() {
@@ -172,14 +196,22 @@ impl TransactionOptions {
             check_key_change_order(&paths, &chain_id, Some(client), &transaction.body).await?;
         }
         for path in self.list_signer_paths(options) {
-            store_versions_or_warn(path, &chain_id, &transaction.body);
+            SigningLog::for_wallet(path).store_body(&chain_id, &transaction.body);
         }
         if let Some(path) = &self.output {
             self.link_new_wallet()?;
-            // The file may exist, and a stored change that nobody can send would block later ones.
-            save_transaction(path, &chain_id, &transaction)?;
             self.store_key_changes(options, &chain_id, &transaction)?;
-            return options.print_result(&describe_transaction(&chain_id, &transaction));
+            if let Err(error) = save_transaction(path, &chain_id, &transaction) {
+                // A failure after the file's creation leaves a change that can be sent.
+                if !load_transaction(path, &chain_id)
+                    .is_ok_and(|file| file.body == transaction.body)
+                {
+                    paths.push(&shared_path);
+                    remove_key_change(&paths, &chain_id, &transaction.body);
+                }
+                return Err(error.into());
+            }
+            return options.print_with_units(describe_transaction(&chain_id, &transaction)).await;
         }
         if let Some(signer) = missing_signers.first() {
             bail!(
@@ -189,6 +221,7 @@ impl TransactionOptions {
         }
         self.link_new_wallet()?;
         self.store_key_changes(options, &chain_id, &transaction)?;
+        let _lock = store_pending_send(options, &chain_id, &transaction);
         self.wait.send_transaction(options, client, &transaction).await?;
         mark_key_change_applied(&paths, &chain_id, &transaction.body);
         Ok(())
@@ -219,6 +252,7 @@ impl TransactionOptions {
         for path in self.list_signer_paths(options) {
             store_key_change_or_warn(path, chain_id, transaction);
         }
+        store_recovery_or_warn(&options.resolve_shared_path(), chain_id, transaction);
         Ok(())
     }
 

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    Client, ClientError, SendOutcome, TransactionBuilder, TransactionFileError, load_transaction,
-    replace_signatures, save_transaction,
+    Client, ClientError, SendOutcome, SigningError, SigningLog, TransactionBuilder,
+    TransactionFileError, load_transaction, replace_signatures, save_transaction,
 };
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::json_file::read_json_file;
@@ -20,10 +20,10 @@ use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::exact_json::Exact;
 use crate::key_changes::{
     check_key_change_order, mark_key_change_applied, store_key_change_or_warn,
+    store_recovery_or_warn,
 };
 use crate::options::GlobalOptions;
 use crate::ordered_send::OrderedSendArguments;
-use crate::own_listings::{check_listing_order, store_versions_or_warn};
 use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
 use crate::transaction_review::{check_effects, print_review};
@@ -134,10 +134,15 @@ impl SignArguments {
         let effects = print_review(options, &chain_id, &transaction, !self.no_precheck).await?;
         let account = wallet.get_account().filter(|_| !self.as_key);
         let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
+        let log = SigningLog::for_wallet(&options.wallet);
         if !self.no_precheck {
             check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
-            check_listing_order(&options.wallet, &chain_id, &transaction.body)
-                .context("nothing was signed")?;
+            if let Some((item, version)) =
+                log.find_replaceable_listing(&chain_id, &transaction.body)
+            {
+                return Err(SigningError::ReplaceableListing(item, version))
+                    .context("nothing was signed");
+            }
             check_wallet_key_changes(options, &chain_id, &transaction.body)
                 .await
                 .context("nothing was signed")?;
@@ -145,7 +150,8 @@ impl SignArguments {
         if is_interactive(options) {
             prompt_confirmation("Sign this transaction?")?;
         }
-        store_versions_or_warn(&options.wallet, &chain_id, &transaction.body);
+        log.store_body(&chain_id, &transaction.body);
+        store_recovery_or_warn(&options.resolve_shared_path(), &chain_id, &transaction);
         store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.
@@ -173,7 +179,8 @@ async fn check_wallet_key_changes(
     chain_id: &ChainId,
     body: &TransactionBody,
 ) -> Result<()> {
-    let paths = [options.wallet.as_path()];
+    let shared_path = options.resolve_shared_path();
+    let paths = [options.wallet.as_path(), &shared_path];
     match check_key_change_order(&paths, chain_id, None, body).await {
         Err(_) if options.has_endpoints() => {
             let client = options.connect_client().await?;
@@ -234,7 +241,8 @@ async fn send_file(
         return report_outcome(options, &client, &transaction, SendOutcome::Unknown, cause);
     }
     wait.send_transaction(options, &client, &transaction).await?;
-    mark_key_change_applied(&[&options.wallet], &client.get_chain_id(), &transaction.body);
+    let paths = [options.wallet.as_path(), &options.resolve_shared_path()];
+    mark_key_change_applied(&paths, &client.get_chain_id(), &transaction.body);
     Ok(())
 }
 

@@ -1,11 +1,12 @@
 //! The readable form of a transaction's effects on its signers.
 
 use dervanta_client::{AccountEffect, EffectRecord};
+use dervanta_types::{Precondition, TransactionBody};
 use serde_json::{Value, json};
 
 use crate::timestamps::format_time;
 
-pub fn describe_effect(effect: &AccountEffect) -> Value {
+pub fn describe_effect(effect: &AccountEffect, body: &TransactionBody) -> Value {
     let account = describe_record(&effect.account);
     let change = match &effect.change {
         Ok(change) => change,
@@ -40,7 +41,16 @@ pub fn describe_effect(effect: &AccountEffect) -> Value {
             "expiry_time": listing.expiry_time_ms.map(format_time),
         })
     });
+    let numbers = body.get_preconditions().iter().filter_map(|precondition| match *precondition {
+        Precondition::Channel { account, channel, number }
+            if effect.account == EffectRecord::Existing(account.0.into()) =>
+        {
+            Some(json!({ "channel": channel, "number": number }))
+        }
+        _ => None,
+    });
     for (name, entries) in [
+        ("used_channel_numbers", numbers.collect()),
         ("tickets", Vec::from_iter(tickets)),
         ("assets", assets.collect()),
         ("plays", plays.collect()),

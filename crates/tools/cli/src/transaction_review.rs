@@ -5,9 +5,8 @@ use dervanta_client::{AccountEffect, Client, Records, compute_effects};
 use dervanta_types::{ChainId, Cosigner, Transaction, TransactionBody};
 use serde_json::json;
 
-use crate::amounts::add_display_amounts;
 use crate::options::GlobalOptions;
-use crate::output::merge_objects;
+use crate::output::{merge_objects, print_warning};
 use crate::transaction_description::describe_transaction;
 use crate::transaction_effects::describe_effect;
 
@@ -37,20 +36,14 @@ pub async fn print_review(
                 }
             }
             Err(error) if is_read_required && is_incomplete => return Err(error),
-            Err(error) => eprintln!("warning: cannot read the transaction's records: {error:#}"),
+            Err(error) => print_warning(error.context("cannot read the transaction's records")),
         }
     }
-    let fields = json!({ "effects": Vec::from_iter(effects.iter().map(describe_effect)) });
-    let mut review = merge_objects(describe_transaction(chain_id, transaction), fields);
-    if body.uses_market() && options.has_endpoints() {
-        match async { add_display_amounts(&options.connect_client().await?, review.clone()).await }
-            .await
-        {
-            Ok(fields) => review = fields,
-            Err(error) => eprintln!("warning: cannot read the transaction's assets: {error:#}"),
-        }
-    }
-    options.print_result(&review)?;
+    let descriptions = effects.iter().map(|effect| describe_effect(effect, body));
+    let fields = json!({ "effects": Vec::from_iter(descriptions) });
+    options
+        .print_with_units(merge_objects(describe_transaction(chain_id, transaction), fields))
+        .await?;
     Ok(effects)
 }
 

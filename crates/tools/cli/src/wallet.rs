@@ -82,10 +82,12 @@ pub async fn resolve_wallet_account(path: &Path, client: &Client) -> Result<Acco
     }
 }
 
+/// Its signers log nothing beside the file, since a command can still discard a signature.
 pub fn unlock_wallet(options: &GlobalOptions, path: &Path) -> Result<Wallet> {
     let (file, prompt) = (WalletFile::read(path)?, format!("Password of {path:?}: "));
     let password = file.is_encrypted().then(|| read_password(options, &prompt)).transpose()?;
     (file.unlock(password.as_ref().map(|password| password.as_str())))
+        .map(|wallet| wallet.with_log(dervanta_client::SigningLog::default()))
         .with_context(|| format!("cannot unlock {path:?}"))
 }
 

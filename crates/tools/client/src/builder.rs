@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dervanta_crypto::Ed25519PublicKey;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::*;
 
 use crate::signer::MISSING_SIGNATURE;
-use crate::{ClientError, Quote};
+use crate::{ClientError, Quote, compute_request_hash};
 
 /// Returns all operations of `body`, with their signers and references.
 pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation> {
@@ -35,7 +35,7 @@ pub struct TransactionBuilder {
     group: AtomicGroup,
     memo: Option<String>,
     preconditions: BTreeMap<PreconditionKey, Precondition>,
-    max_fee: Option<Amount>,
+    pub(crate) max_fee: Option<Amount>,
     pub(crate) validity: Option<Duration>,
     close_time_ms: Option<u64>,
     scoped_key: Option<ScopedKey>,
@@ -171,6 +171,13 @@ impl TransactionBuilder {
         let body =
             TransactionBody::new(self.sender, Height(0), 0, Amount(0), self.operation.clone());
         if self.has_group() { body.with_group(self.group.clone()) } else { body }
+    }
+
+    /// Returns the [`compute_request_hash`] of every transaction that the builder yields.
+    pub(crate) fn compute_request_hash(&self) -> Hash {
+        let mut body = self.create_outline();
+        body.extensions.extend(self.memo.clone().map(TransactionExtension::Memo));
+        compute_request_hash(&body)
     }
 
     fn has_group(&self) -> bool {

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::endpoints::Endpoints;
 use crate::height_cache::HeightCache;
-use crate::height_store::HeightStore;
+use crate::height_store::{HeightStore, StoredHeight};
 use crate::own_listings::OwnListings;
 use crate::pacing::Pacing;
 use crate::{
@@ -58,8 +58,8 @@ pub struct Client {
     height_store: Option<Arc<HeightStore>>,
     pub(crate) beacon_reads: Arc<HeightCache<VerifiedBeacon>>,
     pub(crate) beacon_waits: Arc<HeightCache<VerifiedBeacon>>,
-    /// The height that earlier clients had verified when this one connected.
-    stored_height: Height,
+    /// What earlier clients had verified when this one connected.
+    stored_height: StoredHeight,
 }
 
 impl Client {
@@ -91,7 +91,9 @@ impl Client {
             .height_directory
             .as_ref()
             .map(|directory| Arc::new(HeightStore::new(directory, &expected)));
-        let mut client = match verifier.get_genesis().version {
+        let stored_height =
+            height_store.as_ref().and_then(|store| store.load_height()).unwrap_or_default();
+        match verifier.get_genesis().version {
             1..=RELAUNCH_GENESIS_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
@@ -105,16 +107,10 @@ impl Client {
                 height_store,
                 beacon_reads: Arc::default(),
                 beacon_waits: Arc::default(),
-                stored_height: Height(0),
+                stored_height,
             }),
             version => Err(ClientError::UnsupportedVersion(version)),
-        }?;
-        let min_timestamp_ms =
-            get_unix_time_ms().saturating_sub(client.get_max_state_age().as_millis() as u64);
-        client.stored_height = (client.height_store.as_ref())
-            .and_then(|store| store.load_height(min_timestamp_ms))
-            .unwrap_or(Height(0));
-        Ok(client)
+        }
     }
 
     /// Returns a client that shares only what is verified about the chain. It has no connection,
@@ -171,8 +167,7 @@ impl Client {
         ));
         let max_age = self.get_max_tip_age().min(validity / MIN_VALIDITY_TO_AGE_RATIO);
         let known_state = self.highest_state.lock().filter(|state| !may_have_fallen(state));
-        let state = match known_state.filter(|state| compute_age(state.get_statement()) <= max_age)
-        {
+        let state = match known_state.filter(|state| compute_age(state) <= max_age) {
             Some(state) => state,
             None => self.get_state().await?.value,
         };
@@ -216,7 +211,11 @@ impl Client {
     }
 
     pub(crate) fn get_read_options(&self) -> ReadOptions {
-        let stored_height = if self.config.allow_stale { Height(0) } else { self.stored_height };
+        // An older entry may be of a test chain that has since started anew with the same ID.
+        let StoredHeight { height, timestamp_ms, .. } = self.stored_height;
+        let age = Duration::from_millis(get_unix_time_ms().saturating_sub(timestamp_ms));
+        let is_required = !self.config.allow_stale && age <= self.get_max_state_age();
+        let stored_height = if is_required { height } else { Height(0) };
         let min_height = self.get_highest_height().max(stored_height);
         ReadOptions { min_height, allow_stale: self.config.allow_stale, proof: true }
     }
@@ -247,12 +246,18 @@ impl Client {
         options: ReadOptions,
     ) -> Result<VerifiedState, NodeError> {
         let state = self.accept_state(node, state).await?;
-        let (height, min_height) = (state.get_height(), options.min_height);
+        let (height, mut min_height) = (state.get_height(), options.min_height);
+        // On one chain, the confirmed time rises with the height.
+        if !options.allow_stale
+            && state.get_confirmed_time_ms() <= self.stored_height.confirmed_time_ms
+        {
+            min_height = min_height.max(self.stored_height.height);
+        }
         if height < min_height {
             return Err(VerificationError::HeightBelowMinimum { height, min_height }.into());
         }
         let max_age = self.get_max_state_age();
-        let age = compute_age(state.get_statement());
+        let age = compute_age(&state);
         if age > max_age && !options.allow_stale {
             let (age_ms, max_age_ms) = (age.as_millis() as u64, max_age.as_millis() as u64);
             return Err(VerificationError::StaleState { height, age_ms, max_age_ms }.into());
@@ -267,6 +272,12 @@ fn may_have_fallen(state: &VerifiedState) -> bool {
     state.get_statement().timestamp_ms > max_time_ms.max(state.get_confirmed_time_ms())
 }
 
-fn compute_age(statement: &StateStatement) -> Duration {
-    Duration::from_millis(get_unix_time_ms().saturating_sub(statement.timestamp_ms))
+/// A timestamp in the future may have been corrected since, so the confirmed time replaces it.
+fn compute_age(state: &VerifiedState) -> Duration {
+    let time_ms = if may_have_fallen(state) {
+        state.get_confirmed_time_ms()
+    } else {
+        state.get_statement().timestamp_ms
+    };
+    Duration::from_millis(get_unix_time_ms().saturating_sub(time_ms))
 }

@@ -197,6 +197,14 @@ pub enum ClientError {
     NoPreviousChain(ChainId),
     #[error("the genesis lists {0} previous chains, so the ID of one is required")]
     AmbiguousPreviousChain(usize),
+    #[error(
+        "the replaced chain {0} may have included the transaction; add an archive of that chain"
+    )]
+    AbsenceNotProven(ChainId),
+    #[error(
+        "the play was pending at the relaunch, so it is play {index} of height 0 on chain {chain_id}"
+    )]
+    PlayOfLaterChain { chain_id: ChainId, index: u32 },
     #[error("genesis version {0} is not supported; expected at most {RELAUNCH_GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("no endpoint gave a usable answer in {attempt_count} attempts; {endpoint}: {error}")]
@@ -244,6 +252,11 @@ pub enum ClientError {
         "channel {channel} has the next number {next_number}, which is below first_number {first_number}"
     )]
     ChannelGap { channel: ChannelId, next_number: u64, first_number: u64 },
+    #[error(
+        "transaction {index} of the list is not the one that this wallet has signed as number {number} \
+         of channel {channel}, which has applied; an applied entry must keep its content and its index"
+    )]
+    ListMismatch { index: usize, channel: ChannelId, number: u64 },
     #[error("number {number} of channel {channel} failed, so no later one has applied: {failure}")]
     ChannelStopped { channel: ChannelId, number: u64, failure: Failure },
     #[error(

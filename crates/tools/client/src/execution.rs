@@ -5,7 +5,7 @@ use dervanta_types::*;
 use futures::future::OptionFuture;
 
 use crate::client::Client;
-use crate::own_listings::iter_listed_items;
+use crate::own_listings::{MAX_LISTING_COUNT, iter_listed_items};
 use crate::precheck::needs_simulation;
 use crate::{ClientError, Quote, SendOptions, SendOutcome, Signer, TransactionBuilder};
 
@@ -74,10 +74,26 @@ impl Client {
         signer: &Signer,
         builder: TransactionBuilder,
     ) -> Result<Transaction, ClientError> {
-        self.sign_versioned_builder(signer, self.read_item_versions(builder).await?).await
+        self.restore_listings(signer, &builder);
+        let builder = self.read_item_versions(builder).await?;
+        let transaction = self.sign_versioned_builder(signer, builder).await?;
+        signer.log.store_numbers(&self.config.chain_id, &transaction.body);
+        Ok(transaction)
     }
 
-    /// Performs [`Self::sign_builder`], but reads no version.
+    /// Performs [`Self::record_listings`] for the listings of the items of `builder` that are in the
+    /// log of `signer`, such as those of an earlier process. [`Self::sign_builder`] calls it.
+    pub fn restore_listings(&self, signer: &Signer, builder: &TransactionBuilder) {
+        let height = self.get_highest_height();
+        for item in builder.iter_versioned_items().chain(builder.list_unversioned_items()) {
+            let listings = signer.log.load_listings(&self.config.chain_id, item, height);
+            for listing in listings.into_iter().take(MAX_LISTING_COUNT).rev() {
+                self.own_listings.lock().add_listing(item, listing, height);
+            }
+        }
+    }
+
+    /// Performs [`Self::sign_builder`], but reads no version, and logs no channel number.
     pub(crate) async fn sign_versioned_builder(
         &self,
         signer: &Signer,
@@ -88,7 +104,8 @@ impl Client {
         let has_items = builder.iter_versioned_items().next().is_some();
         let _guard = OptionFuture::from(has_items.then(|| self.signing_mutex.lock())).await;
         let mut transaction = self.prepare_versioned_builder(builder).await?.0;
-        signer.sign_transaction(&self.config.chain_id, &mut transaction)?;
+        signer.add_account_signature(&self.config.chain_id, &mut transaction)?;
+        signer.log.store_listings(&self.config.chain_id, &transaction.body);
         self.record_listings(&transaction.body);
         Ok(transaction)
     }

@@ -12,8 +12,15 @@ use crate::files::lock_file;
 /// Exceeds the length of a height, a timestamp and a confirmed time in decimal.
 const FILE_BYTES: usize = 64;
 
-/// Stores a height only for as long as its state counts as current. After that the age limit excludes
-/// every lower one, so the file needs no `fsync`, and a test chain can start anew with the same ID.
+/// The height and the times of a verified state.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct StoredHeight {
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub confirmed_time_ms: u64,
+}
+
+/// Stores the state with the latest confirmed time, so a test chain can start anew with the same ID.
 pub(crate) struct HeightStore {
     directory: PathBuf,
     path: PathBuf,
@@ -24,11 +31,11 @@ impl HeightStore {
         Self { directory: directory.into(), path: directory.join(format!("{chain_id}.height")) }
     }
 
-    /// Returns the stored height, unless it is missing or damaged, or precedes `min_timestamp_ms`.
-    pub fn load_height(&self, min_timestamp_ms: u64) -> Option<Height> {
-        let [height, timestamp_ms, _] =
+    /// Returns the stored height, unless it is missing or damaged.
+    pub fn load_height(&self) -> Option<StoredHeight> {
+        let [height, timestamp_ms, confirmed_time_ms] =
             read_entry(&lock_file(&self.path, File::options().read(true)).ok()?)?;
-        (timestamp_ms >= min_timestamp_ms).then_some(Height(height))
+        Some(StoredHeight { height: Height(height), timestamp_ms, confirmed_time_ms })
     }
 
     /// Stores the height of the verified `statement`, unless the stored one is more recent. A failure
@@ -81,7 +88,7 @@ mod tests {
             let statement =
                 StateStatement { height: Height(height), block_id, timestamp_ms, state_root };
             store.store_height(&statement, 10 * height);
-            assert_eq!(store.load_height(0), Some(Height(expected_height)));
+            assert_eq!(store.load_height().unwrap().height, Height(expected_height));
         }
     }
 }

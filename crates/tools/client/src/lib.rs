@@ -39,6 +39,7 @@ mod history;
 mod item_versions;
 mod keys;
 mod known_tables;
+mod later_names;
 mod market;
 mod marketplace;
 mod node;
@@ -52,6 +53,7 @@ mod read;
 mod region_probe;
 mod send;
 mod signer;
+mod signing_log;
 mod statement;
 mod transaction_file;
 mod trusted_keys;
@@ -74,7 +76,7 @@ pub use dervanta_ledger::Records;
 pub use draw::{
     ClosedDrawAnchor, DrawAnchor, DrawProgress, DrawProof, DrawStage, LowestOdds, Odds,
     PlayerProof, ProgressObserver, RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw,
-    WonPrize, compute_lowest_odds, compute_odds_at_cap,
+    WonPrize, compute_lowest_mean, compute_lowest_odds, compute_odds_at_cap,
 };
 pub use effects::{AccountChange, AccountEffect, EffectRecord, ListingEffect, compute_effects};
 pub use endpoint_url::{EndpointError, EndpointUrl};
@@ -85,7 +87,7 @@ pub use files::{lock_file, write_public_file};
 pub use known_tables::KnownTables;
 pub use market::{
     AmountError, AssetUnit, PlayExecution, PlayProofFile, PlayStage, VerifiedPlay,
-    compute_table_odds, create_play_request, find_top_prize, list_plays,
+    compute_table_odds, create_play_request, find_top_prize, list_plays, list_tied_prizes,
 };
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};
@@ -94,6 +96,9 @@ pub use own_listings::iter_listed_items;
 pub use previous_chain::PreviousChainClient;
 pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer, SigningError, list_missing_signers};
+pub use signing_log::{
+    SigningLog, compute_request_hash, create_state_directory, get_state_directory,
+};
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
 pub use transaction_file::{
     TransactionFileError, format_transaction, load_transaction, parse_transaction,

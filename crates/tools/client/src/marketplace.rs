@@ -1,7 +1,5 @@
 //! The marketplace queries. Their answers have no proof, and a node can omit entries.
 
-use std::marker::PhantomData;
-
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::market_api::{OfferFilter, PlayEntry, PlayFilter, TableFilter};
@@ -9,8 +7,10 @@ use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use serde_json::value::RawValue;
 
-use crate::node::{format_filter, format_query};
+use crate::later_names::parse_entry;
+use crate::node::{format_filter, format_query, parse_json};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
 /// The largest entry, a group of draws with 2,000 prizes in all, takes about 30 KiB.
@@ -24,12 +24,12 @@ pub struct List<T> {
     /// The route and its filter, ready for a further query parameter.
     path_prefix: String,
     range: HistoryRange,
-    entry_type: PhantomData<fn() -> T>,
+    parse_entry: fn(&[u8]) -> Result<T, NodeError>,
 }
 
-impl<T> List<T> {
+impl<T: DeserializeOwned> List<T> {
     fn new(path_prefix: String) -> Self {
-        Self { path_prefix, range: HistoryRange::default(), entry_type: PhantomData }
+        Self { path_prefix, range: HistoryRange::default(), parse_entry: parse_json }
     }
 }
 
@@ -176,7 +176,12 @@ impl List<TicketEntry> {
 impl List<AccountHistoryEntry> {
     /// The transactions and prizes of `account`, newest first.
     pub fn for_history(account: AccountId) -> Self {
-        Self::new(format!("/v1/accounts/{account}/history?"))
+        Self {
+            parse_entry: |json| {
+                parse_entry(json, std::convert::identity, AccountHistoryEntry::Other)
+            },
+            ..Self::new(format!("/v1/accounts/{account}/history?"))
+        }
     }
 }
 
@@ -196,7 +201,15 @@ impl NodeClient {
         options: ReadOptions,
     ) -> Result<ListPage<T>, NodeError> {
         let path_prefix = format!("{}{}", list.path_prefix, format_filter(&list.range));
-        self.get_page(&path_prefix, list_options, options).await
+        let ListPage::<Box<RawValue>> { height, first_height, entries, next_cursor } =
+            self.get_page(&path_prefix, list_options, options).await?;
+        let entries = entries.iter().map(|entry| (list.parse_entry)(entry.get().as_bytes()));
+        Ok(ListPage {
+            height,
+            first_height,
+            entries: entries.collect::<Result<_, _>>()?,
+            next_cursor,
+        })
     }
 
     pub(crate) async fn get_page<P: DeserializeOwned>(

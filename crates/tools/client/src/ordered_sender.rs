@@ -1,19 +1,28 @@
 //! Sends a list of transactions so that each applies once, and after all before it.
 //!
-//! The channel's next number is the only record of progress, so the sender stores nothing. It signs
-//! a window of transactions from that number, waits for their outcomes, and reads the number again.
+//! The channel's next number is the only record of progress. The sender signs a window of
+//! transactions from that number, waits for their outcomes, and reads the number again. The signer's
+//! log tells whether the list is still the one whose entries have applied.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use dervanta_types::api::MAX_REQUEST_ENTRY_COUNT;
 use dervanta_types::*;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+use crate::read::is_transient;
 use crate::send::MAX_CHUNK_BYTES;
+use crate::signing_log::{NumberRecord, NumberStatus};
 use crate::{
     Client, ClientError, Execution, SendEvent, SendOptions, SendOutcome, Signer, TransactionBuilder,
 };
+
+/// Maximum number of channel numbers whose records are in memory at once.
+const MAX_LOADED_COUNT: usize = 16_384;
+/// Delay after a read that no endpoint has answered.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The numbers of a list of transactions: the one at index `i` has `first_number + i`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,10 +39,12 @@ impl Client {
     ///
     /// After an error or a crash, call it again with the same arguments. **A number must always stand
     /// for the same transaction,** so never remove one from the list: replace it, as with a transfer
-    /// of 0 coins.
+    /// of 0 coins to the sender. It fails with [`ClientError::ListMismatch`] if the signer's
+    /// [log](crate::SigningLog) has another transaction for a number that has applied.
     ///
     /// Calls `on_applied` once for each index in ascending order, up to any error. It gets `None` if
-    /// another call has applied that number.
+    /// another call has applied that number. Only [`ClientError::ChannelStopped`] proves that no
+    /// further one has applied.
     pub async fn send_in_order(
         &self,
         signer: &Signer,
@@ -41,47 +52,29 @@ impl Client {
         builders: &[TransactionBuilder],
         mut on_applied: impl FnMut(usize, Option<Execution>),
     ) -> Result<(), ClientError> {
-        let versioned_builders = BTreeMap::new();
-        let mut sender =
-            OrderedSender { client: self, signer, position, builders, versioned_builders };
+        let mut sender = OrderedSender {
+            client: self,
+            signer,
+            position,
+            builders,
+            versioned_builders: BTreeMap::new(),
+            start_index: 0,
+            executions: VecDeque::new(),
+            obstacle: None,
+            window_length: MAX_REQUEST_ENTRY_COUNT,
+            has_progress: false,
+            progress_time: Instant::now(),
+        };
         sender.check_forms().await?;
-        let (mut start_index, mut window_length) = (0, MAX_REQUEST_ENTRY_COUNT);
-        let (mut executions, mut progress_time) = (Vec::new(), Instant::now());
         loop {
-            let (next_index, account) = tokio::try_join!(
-                sender.read_next_index(),
-                self.retry_lagging_read(|| self.get_account(signer.get_account()))
-            )?;
-            let has_progress = next_index > start_index && !executions.is_empty();
-            window_length = adjust_window(window_length, &executions);
-            let mut results = executions.into_iter();
-            for index in start_index..next_index {
-                on_applied(index, results.next().filter(is_applied));
-                progress_time = Instant::now();
+            match sender.advance_list(&mut on_applied).await {
+                Ok(()) if sender.start_index == builders.len() => return Ok(()),
+                Ok(()) => {}
+                Err(error) if is_transient(&error) && !sender.has_timed_out() => {
+                    sleep(RETRY_INTERVAL).await;
+                }
+                Err(error) => return Err(error),
             }
-            start_index = next_index;
-            if start_index == builders.len() {
-                return Ok(());
-            }
-            let (channel, number) = (position.channel, sender.get_number(start_index));
-            let failure = results.next().as_ref().and_then(get_failure);
-            if let Some(failure) = failure.filter(|&failure| !is_transient(failure)) {
-                return Err(ClientError::ChannelStopped { channel, number, failure });
-            }
-            let timeout = self.config.send_timeout;
-            if progress_time.elapsed() >= timeout {
-                return Err(ClientError::ChannelTimeout { channel, number, timeout });
-            }
-            let mut transactions =
-                sender.sign_window(start_index, window_length, account.value.balance).await?;
-            // Otherwise a wrong key or an empty account would show only at the expiry.
-            if !has_progress || transactions.len() == 1 {
-                self.precheck_first_send(&transactions[0], false).await?;
-                // After a failure of the first transaction, all others would pay a fee too.
-                let prediction = self.predict_failure(&transactions[0].body).await?;
-                transactions.truncate(prediction.map_or(window_length, |_| 1));
-            }
-            executions = sender.send_window(transactions).await;
         }
     }
 }
@@ -93,9 +86,162 @@ struct OrderedSender<'a> {
     builders: &'a [TransactionBuilder],
     /// The unapplied builders whose item versions have been read, by index.
     versioned_builders: BTreeMap<usize, TransactionBuilder>,
+    /// The first index that is not reported as applied.
+    start_index: usize,
+    /// The results of the last window, from `start_index`.
+    executions: VecDeque<Execution>,
+    /// Why the transaction at `start_index` cannot apply. The cause may be its own effect through
+    /// another call, so only the next read of the channel makes it an error.
+    obstacle: Option<ClientError>,
+    window_length: usize,
+    /// Whether a number of the last window has applied.
+    has_progress: bool,
+    progress_time: Instant,
 }
 
 impl OrderedSender<'_> {
+    /// Reads the channel, and sends one window. It may be called again after a failed read.
+    async fn advance_list(
+        &mut self,
+        on_applied: &mut impl FnMut(usize, Option<Execution>),
+    ) -> Result<(), ClientError> {
+        let client = self.client;
+        let next_index = self.read_next_index().await?;
+        self.report_numbers(next_index, on_applied).await?;
+        if self.start_index == self.builders.len() {
+            return Ok(());
+        }
+        let failure = self.executions.front().and_then(get_failure);
+        if let Some(error) = self.obstacle.take().or_else(|| self.find_stop(failure?)) {
+            return Err(error);
+        }
+        if self.has_timed_out() {
+            let (channel, number) = (self.position.channel, self.get_number(self.start_index));
+            let timeout = client.config.send_timeout;
+            return Err(ClientError::ChannelTimeout { channel, number, timeout });
+        }
+        let account = client.retry_lagging_read(|| client.get_account(self.signer.get_account()));
+        let balance = account.await?.value.balance;
+        let mut transactions =
+            self.sign_window(self.start_index, self.window_length, balance).await?;
+        // Otherwise a wrong key or an empty account would show only at the expiry.
+        if !self.has_progress || transactions.len() == 1 {
+            self.obstacle = self.precheck_window(&mut transactions).await?;
+            if self.obstacle.is_some() {
+                return Ok(());
+            }
+        }
+        let executions = self.send_window(transactions).await;
+        self.window_length = adjust_window(self.window_length, &executions);
+        (self.executions, self.has_progress) = (executions.into(), false);
+        // The next read can fail, so the receipts are reported before it.
+        while self.executions.front().is_some_and(is_applied) {
+            self.report_next_index(on_applied);
+        }
+        Ok(())
+    }
+
+    /// Returns the obstacle of the first of `transactions`. If that will fail, it removes the others,
+    /// which would all pay a fee too.
+    async fn precheck_window(
+        &self,
+        transactions: &mut Vec<Transaction>,
+    ) -> Result<Option<ClientError>, ClientError> {
+        match self.client.precheck_first_send(&transactions[0], false).await {
+            Err(error @ (ClientError::WouldBeRefused(_) | ClientError::WouldFail(_))) => {
+                return Ok(Some(error));
+            }
+            result => result?,
+        }
+        let Some(prediction) = self.client.predict_failure(&transactions[0].body).await? else {
+            return Ok(None);
+        };
+        transactions.truncate(1);
+        let is_fee_too_low = prediction.failure == Failure::FeeBelowPrice;
+        Ok(self.find_stop(prediction.failure).filter(|_| is_fee_too_low))
+    }
+
+    /// Returns the error for a `failure` at `start_index`, unless the transaction can apply in a later
+    /// block without the caller's help.
+    fn find_stop(&self, failure: Failure) -> Option<ClientError> {
+        use Failure::*;
+
+        let can_apply_later = match failure {
+            ChannelNumberEarly | BlockLimitExceeded | VerificationLimitExceeded => true,
+            // Only the default maximum follows the prices.
+            FeeBelowPrice => self.builders[self.start_index].max_fee.is_none(),
+            _ => false,
+        };
+        let (channel, number) = (self.position.channel, self.get_number(self.start_index));
+        (!can_apply_later).then_some(ClientError::ChannelStopped { channel, number, failure })
+    }
+
+    fn has_timed_out(&self) -> bool {
+        self.progress_time.elapsed() >= self.client.config.send_timeout
+    }
+
+    fn report_next_index(&mut self, on_applied: &mut impl FnMut(usize, Option<Execution>)) {
+        let execution = self.executions.pop_front();
+        self.has_progress |= execution.is_some();
+        on_applied(self.start_index, execution.filter(is_applied));
+        self.start_index += 1;
+        (self.obstacle, self.progress_time) = (None, Instant::now());
+    }
+
+    /// Reports the indices below `end_index`, whose numbers have applied, as far as the log agrees.
+    async fn report_numbers(
+        &mut self,
+        end_index: usize,
+        on_applied: &mut impl FnMut(usize, Option<Execution>),
+    ) -> Result<(), ClientError> {
+        let channel = self.position.channel;
+        while self.start_index < end_index {
+            let indices = self.start_index..end_index.min(self.start_index + MAX_LOADED_COUNT);
+            let records = self.signer.log.load_numbers(
+                &self.client.config.chain_id,
+                (self.signer.get_account(), channel),
+                self.get_number(indices.start)..self.get_number(indices.end),
+            );
+            for index in indices {
+                let number = self.get_number(index);
+                if let Some(records) = records.get(&number)
+                    && !self.is_applied_entry(index, records).await?
+                {
+                    return Err(ClientError::ListMismatch { index, channel, number });
+                }
+                self.report_next_index(on_applied);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the entry at `index` is what has applied among the `records` of its number.
+    async fn is_applied_entry(
+        &self,
+        index: usize,
+        records: &[NumberRecord],
+    ) -> Result<bool, ClientError> {
+        let request_hash = self.builders[index].compute_request_hash();
+        if let Some(record) = records.iter().find(|record| record.status == NumberStatus::Applied) {
+            return Ok(record.request_hash == request_hash);
+        }
+        let (equal_records, other_records): (Vec<NumberRecord>, Vec<_>) = (records.iter())
+            .filter(|record| record.status == NumberStatus::Signed)
+            .partition(|record| record.request_hash == request_hash);
+        if other_records.is_empty() {
+            return Ok(true);
+        }
+        for record in equal_records.into_iter().rev() {
+            match self.client.get_receipt(record.id, Some(record.expiry)).await {
+                Ok(receipt) if matches!(receipt.value, Outcome::Applied(_)) => return Ok(true),
+                Ok(_) => {}
+                Err(ClientError::Exhausted { error, .. }) if error.is_missing_data() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+
     fn get_number(&self, index: usize) -> u64 {
         self.position.first_number.saturating_add(index as u64)
     }
@@ -134,6 +280,9 @@ impl OrderedSender<'_> {
     async fn read_versions(&mut self, indices: Range<usize>) -> Result<Range<usize>, ClientError> {
         let (client, start_index) = (self.client, indices.start);
         self.versioned_builders = self.versioned_builders.split_off(&start_index);
+        for builder in &self.builders[indices.clone()] {
+            client.restore_listings(self.signer, builder);
+        }
         if self.versioned_builders.is_empty() {
             let builder = client.read_item_versions(self.create_builder(start_index)).await?;
             self.versioned_builders.insert(start_index, builder);
@@ -192,7 +341,9 @@ impl OrderedSender<'_> {
 
     /// A window is one request, since a node keeps the order of a request's entries.
     async fn send_window(&self, transactions: Vec<Transaction>) -> Vec<Execution> {
-        let Client { config, .. } = self.client;
+        let (config, log) = (&self.client.config, &self.signer.log);
+        let bodies = transactions.iter().map(|transaction| &transaction.body);
+        log.store_window(&config.chain_id, bodies.map(|body| (body, NumberStatus::Signed)));
         let mut results = vec![(SendOutcome::Unknown, None); transactions.len()];
         let on_event = |event| {
             if let SendEvent::Resolved { index, outcome, last_refusal } = event {
@@ -208,7 +359,18 @@ impl OrderedSender<'_> {
                 outcome,
                 last_refusal,
             };
-        transactions.into_iter().zip(results).map(create_execution).collect()
+        let executions =
+            Vec::from_iter(transactions.into_iter().zip(results).map(create_execution));
+        let statuses = executions.iter().filter_map(|execution| {
+            let status = match execution.outcome {
+                SendOutcome::Unknown => return None,
+                _ if is_applied(execution) => NumberStatus::Applied,
+                _ => NumberStatus::Void,
+            };
+            Some((&execution.transaction.body, status))
+        });
+        log.store_window(&config.chain_id, statuses);
+        executions
     }
 }
 
@@ -249,14 +411,4 @@ fn get_failure(execution: &Execution) -> Option<Failure> {
         return None;
     };
     Some(failure)
-}
-
-/// Returns whether the same transaction can apply in a later block without the caller's help.
-fn is_transient(failure: Failure) -> bool {
-    use Failure::*;
-
-    matches!(
-        failure,
-        ChannelNumberEarly | FeeBelowPrice | BlockLimitExceeded | VerificationLimitExceeded
-    )
 }

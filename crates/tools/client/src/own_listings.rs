@@ -7,7 +7,7 @@ use dervanta_types::*;
 use crate::builder::iter_steps;
 
 /// A precondition accepts these listings, and the version that the caller read.
-const MAX_LISTING_COUNT: usize = MAX_ACCEPTED_VERSION_COUNT - 1;
+pub(crate) const MAX_LISTING_COUNT: usize = MAX_ACCEPTED_VERSION_COUNT - 1;
 
 /// Returns the existing items that `body` lists.
 pub fn iter_listed_items(body: &TransactionBody) -> impl Iterator<Item = ItemId> {

@@ -17,9 +17,10 @@ use crate::{
 
 /// Access to a replaced chain through its untrusted archives.
 pub struct PreviousChainClient {
-    client: Client,
-    chain: PreviousChain,
-    successor: GenesisHeader,
+    pub(crate) client: Client,
+    pub(crate) chain: PreviousChain,
+    /// The client of the current chain.
+    pub(crate) successor: Client,
 }
 
 impl Client {
@@ -30,8 +31,7 @@ impl Client {
         endpoints: Vec<String>,
         chain_id: Option<ChainId>,
     ) -> Result<PreviousChainClient, ClientError> {
-        let successor = self.get_genesis().clone();
-        let chains = &successor.previous_chains;
+        let chains = &self.get_genesis().previous_chains;
         if chain_id.is_none() && chains.len() > 1 {
             return Err(ClientError::AmbiguousPreviousChain(chains.len()));
         }
@@ -39,7 +39,7 @@ impl Client {
             .find(|chain| chain_id.is_none_or(|chain_id| chain_id == chain.chain_id))
             .ok_or(ClientError::NoPreviousChain(self.get_chain_id()))?;
         let config = ClientConfig {
-            checkpoint_directory: None,
+            checkpoint_directory: self.config.checkpoint_directory.clone(),
             observer: self.config.observer.clone(),
             request_timeout: self.config.request_timeout,
             read_timeout: self.config.read_timeout,
@@ -48,7 +48,7 @@ impl Client {
         Ok(PreviousChainClient {
             client: Self::connect_without_keys(config).await?,
             chain,
-            successor,
+            successor: self.clone(),
         })
     }
 
@@ -111,6 +111,37 @@ impl PreviousChainClient {
             return Ok(None);
         }
         self.client.endpoints.read_with_failover(|node| self.fetch_receipt(node, id, expiry)).await
+    }
+
+    /// Performs [`Self::get_receipt`] for an `id` whose chain is not certain, and also returns the
+    /// chain of the receipt. Every chain but a transaction's own proves its absence, so `None` needs
+    /// an archive of each replaced chain among the endpoints.
+    pub async fn find_receipt(
+        &self,
+        id: TransactionId,
+        expiry: Height,
+    ) -> Result<Option<(ChainId, Verified<Receipt>)>, ClientError> {
+        if let Some(receipt) = self.get_receipt(id, expiry).await? {
+            return Ok(Some((self.chain.chain_id, receipt)));
+        }
+        if let Ok(receipt) = self.successor.get_receipt_with_fee(id, Some(expiry)).await {
+            return Ok(Some((self.successor.get_chain_id(), receipt)));
+        }
+        let mut result = Ok(None);
+        let chains = self.successor.get_genesis().previous_chains.iter();
+        for chain_id in chains.map(|chain| chain.chain_id).filter(|&id| id != self.chain.chain_id) {
+            let read_receipt = async {
+                let endpoints = self.client.config.endpoints.clone();
+                let archive = self.successor.connect_previous_chain(endpoints, Some(chain_id));
+                archive.await?.get_receipt(id, expiry).await
+            };
+            match read_receipt.await {
+                Ok(Some(receipt)) => return Ok(Some((chain_id, receipt))),
+                Ok(None) => {}
+                Err(_) => result = Err(ClientError::AbsenceNotProven(chain_id)),
+            }
+        }
+        result
     }
 
     async fn fetch_receipt(
@@ -191,7 +222,7 @@ impl PreviousChainClient {
             draw: proof,
             beacon: beacon_proof,
             certification: None,
-            successor: Some(Box::new(self.successor.clone())),
+            successor: Some(Box::new(self.successor.get_genesis().clone())),
         };
         Ok((VerifiedDraw { height, draw, purchases, beacon, winners }, anchor))
     }

@@ -9,7 +9,7 @@ use dervanta_crypto::ed25519::{SigningKey, verify_signature};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_types::*;
 
-use crate::KnownTables;
+use crate::{KnownTables, SigningLog};
 
 /// The default maximum fee covers this multiple of the price of space. The price takes 28 s or more
 /// of full blocks to rise that far.
@@ -41,6 +41,11 @@ pub enum SigningError {
     OtherSigner(Cosigner),
     #[error("the transaction has max_fee {actual}; expected at most {maximum}")]
     FeeAboveMaximum { actual: Amount, maximum: Amount },
+    #[error(
+        "the wallet has signed a transaction that accepts the version {1} of this listing of item \
+         {0}, and could replace it; create the listing again"
+    )]
+    ReplaceableListing(ItemId, RecordVersion),
 }
 
 /// Returns the parties that have yet to sign `transaction`. It does not verify the other signatures.
@@ -195,12 +200,20 @@ pub struct Signer {
     account: AccountId,
     key: SigningKey,
     grant: Option<GrantId>,
+    pub(crate) log: SigningLog,
 }
 
 impl Signer {
     /// Returns a signer for `account`, whose key is `key`.
     pub fn new(account: AccountId, key: SigningKey) -> Self {
-        Self { account, key, grant: None }
+        Self { account, key, grant: None, log: SigningLog::default() }
+    }
+
+    /// Records what is signed in `log`. A signer from a wallet file has the log beside that file, and
+    /// any other one in memory.
+    #[must_use]
+    pub fn with_log(self, log: SigningLog) -> Self {
+        Self { log, ..self }
     }
 
     /// Declares that the key is the scoped key of `grant`, and not the account's own.
@@ -221,13 +234,32 @@ impl Signer {
 
     /// Signs `body`, whose sender is the signing account.
     pub fn sign_body(&self, chain_id: &ChainId, body: TransactionBody) -> Transaction {
+        self.log.store_body(chain_id, &body);
         body.sign(chain_id, &self.key)
     }
 
     /// Adds the account's signature, which authorizes each of its operations, and the fee if it is
     /// the payer. Check the body of another party's transaction first, also with
     /// [`Client::check_accepted_versions`](crate::Client::check_accepted_versions).
+    ///
+    /// It refuses a listing that a transaction in the signer's [`SigningLog`] could replace.
     pub fn sign_transaction(
+        &self,
+        chain_id: &ChainId,
+        transaction: &mut Transaction,
+    ) -> Result<(), SigningError> {
+        if let Some((item, version)) =
+            self.log.find_replaceable_listing(chain_id, &transaction.body)
+        {
+            return Err(SigningError::ReplaceableListing(item, version));
+        }
+        self.add_account_signature(chain_id, transaction)?;
+        self.log.store_body(chain_id, &transaction.body);
+        Ok(())
+    }
+
+    /// Performs [`Self::sign_transaction`] without the log.
+    pub(crate) fn add_account_signature(
         &self,
         chain_id: &ChainId,
         transaction: &mut Transaction,
@@ -263,7 +295,7 @@ impl Signer {
         if let Some(actual) = body.max_fee.filter(|&actual| actual > max_fee) {
             return Err(SigningError::FeeAboveMaximum { actual, maximum: max_fee });
         }
-        self.sign_transaction(chain_id, transaction)
+        self.add_account_signature(chain_id, transaction)
     }
 
     /// Signs `operation` without a [`Quote`]. Each call creates a distinct transaction, whose

@@ -13,6 +13,7 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+use crate::SigningLog;
 use crate::files::{BYTE_ORDER_MARK, decode_text, read_prefix, write_json};
 use crate::signer::{Signer, SigningError, add_signature};
 
@@ -52,12 +53,20 @@ pub enum WalletError {
 pub struct Wallet {
     seed: Zeroizing<[u8; 32]>,
     account: Option<AccountId>,
+    log: SigningLog,
 }
 
 impl Wallet {
     /// Returns the wallet of the Ed25519 `seed`.
     pub fn from_seed(seed: [u8; 32], account: Option<AccountId>) -> Self {
-        Self { seed: Zeroizing::new(seed), account }
+        Self { seed: Zeroizing::new(seed), account, log: SigningLog::default() }
+    }
+
+    /// Makes the wallet's signers record what they sign in `log`. A wallet from a file has the log
+    /// beside that file, and any other one in memory.
+    #[must_use]
+    pub fn with_log(self, log: SigningLog) -> Self {
+        Self { log, ..self }
     }
 
     /// Returns a wallet with a random key and no account.
@@ -109,7 +118,7 @@ impl Wallet {
     /// Returns a signer for the wallet's account.
     pub fn create_signer(&self) -> Result<Signer, WalletError> {
         let account = self.account.ok_or(WalletError::NoAccount)?;
-        Ok(Signer::new(account, SigningKey::from_seed(&self.seed)))
+        Ok(Signer::new(account, SigningKey::from_seed(&self.seed)).with_log(self.log.clone()))
     }
 
     /// Signs as a new key, a recovery key or an admission key, and not for the wallet's account. That
@@ -125,7 +134,8 @@ impl Wallet {
 
     fn build_file(&self, secret: Secret) -> WalletFile {
         let public_key = self.get_public_key();
-        WalletFile { version: WALLET_VERSION, public_key, account: self.account, secret }
+        let (account, log) = (self.account, self.log.clone());
+        WalletFile { version: WALLET_VERSION, public_key, account, secret, log }
     }
 }
 
@@ -150,6 +160,8 @@ pub struct WalletFile {
     /// The account's index, if it is known.
     pub account: Option<AccountId>,
     secret: Secret,
+    #[serde(skip)]
+    log: SigningLog,
 }
 
 impl WalletFile {
@@ -172,7 +184,10 @@ impl WalletFile {
             column: error.column(),
         };
         match serde_json::from_str::<Versioned>(&text).map_err(convert_error)?.version {
-            WALLET_VERSION => serde_json::from_str(&text).map_err(convert_error),
+            WALLET_VERSION => Ok(Self {
+                log: SigningLog::for_wallet(path),
+                ..serde_json::from_str(&text).map_err(convert_error)?
+            }),
             version => Err(WalletError::UnsupportedVersion { path: path.into(), version }),
         }
     }
@@ -212,7 +227,7 @@ impl WalletFile {
                     .ok_or(WalletError::IncorrectPassword)?
             }
         };
-        let wallet = Wallet::from_seed(seed, self.account);
+        let wallet = Wallet::from_seed(seed, self.account).with_log(self.log.clone());
         if wallet.get_public_key() != self.public_key {
             return Err(WalletError::KeyMismatch(self.public_key));
         }

@@ -29,7 +29,7 @@ pub struct Records {
 
 impl Records {
     /// Returns the most of `asset` that a transaction can take out of escrow.
-    fn sum_escrows(&self, asset: AssetId) -> u64 {
+    pub fn sum_escrows(&self, asset: AssetId) -> u64 {
         let prizes =
             self.draws.values().flat_map(|draw| draw.terms.iter_escrowed_amounts(&draw.rules, 0));
         let bids =
@@ -127,8 +127,8 @@ impl PartialLedger {
         Self(ledger)
     }
 
-    /// Charges the fee of the well-formed `body` and applies it, whatever its expiry, maximum fee and
-    /// signatures are. After a failure, the ledger keeps the writes that preceded it.
+    /// Charges the fee of the well-formed `body` and applies it, whatever its expiry and signatures
+    /// are. Its maximum fee limits only the metered fee, since nodes refuse one below the rest. After a failure, the ledger keeps the writes that preceded it.
     pub fn simulate_body(
         &mut self,
         parameters: &Parameters,
@@ -218,7 +218,8 @@ impl PartialLedger {
         let (payer, usage) =
             (body.get_payer(), ledger.measure_usage(context.version, context.parameters, body));
         let balance = ledger.accounts.get_row(payer.0).unwrap_or_default();
-        let offer = Offer { payer, usage, max_fee: Amount(u64::MAX), balance };
+        let max_fee = body.max_fee.filter(|&max_fee| max_fee >= ledger.prices.compute_fee(&usage));
+        let offer = Offer { payer, usage, max_fee: max_fee.unwrap_or(Amount(u64::MAX)), balance };
         let mut registry = AcceptingRegistry { bond: context.parameters.bond };
         let mut scope = ledger.start_block(context, &mut registry);
         ledger.apply_transaction(&mut scope, body, &offer, group).map(drop)

@@ -147,7 +147,7 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
     }
     validate_parameters(&parameters)?;
     if let Err(warning) = parameters.check_round_interval() {
-        eprintln!("warning: {warning}");
+        crate::output::print_warning(warning);
     }
     Ok(parameters)
 }

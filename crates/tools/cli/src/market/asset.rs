@@ -6,7 +6,7 @@ use dervanta_types::{Amount, AssetId, AssetTerms, MAX_DECIMALS, MarketOperation}
 use serde_json::json;
 
 use crate::address::AccountArgument;
-use crate::amounts::{DecimalAmount, describe_amount};
+use crate::amounts::DecimalAmount;
 use crate::confirmation::confirm_recipient;
 use crate::lists::PageArguments;
 use crate::options::GlobalOptions;
@@ -147,11 +147,6 @@ impl AssetCommand {
 impl UnitArguments {
     /// Returns the amount, and prints it with its asset.
     async fn read_amount(&self, options: &GlobalOptions, client: &Client) -> Result<Amount> {
-        let unit = client.get_asset_unit(self.asset).await?;
-        let amount = self.amount.convert_amount(&unit)?;
-        if !options.json {
-            eprintln!("Amount: {}", describe_amount(&unit, amount));
-        }
-        Ok(amount)
+        self.amount.print_amount(options, client, ("Amount", self.asset)).await
     }
 }

@@ -8,7 +8,7 @@ use dervanta_types::market_api::OfferFilter;
 use dervanta_types::*;
 
 use crate::address::AccountArgument;
-use crate::amounts::{DecimalAmount, describe_amount};
+use crate::amounts::DecimalAmount;
 use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::lists::PageArguments;
 use crate::market_arguments::CommissionOption;
@@ -107,7 +107,7 @@ impl OfferCommand {
                 let terms = OfferTerms {
                     target: target.get_target().expect("the parser requires a target"),
                     asset: target.asset,
-                    price: price.resolve_amount(&client, target.asset).await?,
+                    price: price.print_amount(options, &client, ("Price", target.asset)).await?,
                     quantity,
                     expiry_time_ms: compute_future_time_ms(&client, duration).await?,
                     commission: commission.resolve_commission(options)?,
@@ -166,7 +166,7 @@ async fn confirm_proceeds(
 ) -> Result<AssetAmount> {
     let (_, proceeds) =
         client.retry_lagging_read(|| client.prepare_acceptance(seller, offer, item)).await?;
-    let text = describe_amount(&client.get_asset_unit(proceeds.asset).await?, proceeds.amount);
+    let text = client.get_asset_unit(proceeds.asset).await?.describe_amount(proceeds.amount);
     ensure!(
         is_interactive(options),
         "the proceeds are {text}; pass them as --proceeds and --asset. Nothing was sent"

@@ -1,14 +1,16 @@
 //! The `prize-table play` command.
 
 use anyhow::{Result, ensure};
-use dervanta_client::{Client, TransactionBuilder, compute_table_odds, create_play_request};
-use dervanta_types::{AssetId, MarketOperation, MinStock, TableId, TablePrize};
+use dervanta_client::{
+    Client, TransactionBuilder, Verified, compute_table_odds, create_play_request, list_tied_prizes,
+};
+use dervanta_types::{AssetId, MarketOperation, MinStock, PrizeTable, TableId, TablePrize};
 
 use crate::address::AccountArgument;
-use crate::amounts::{DecimalAmount, describe_amount};
+use crate::amounts::DecimalAmount;
 use crate::confirmation::{confirm_payment, confirm_recipient};
 use crate::options::GlobalOptions;
-use crate::output::escape_text;
+use crate::output::print_note;
 use crate::signing::TransactionOptions;
 
 #[derive(clap::Args)]
@@ -41,7 +43,7 @@ impl PlayArguments {
         self.recipient.iter().try_for_each(|account| confirm_recipient(options, account))?;
         let client = options.connect_client().await?;
         let read_table =
-            async { Ok(client.retry_lagging_read(|| client.get_prize_table(id)).await?) };
+            async { Ok(client.retry_lagging_read(|| client.get_playable_table(id)).await?) };
         let (table, player) =
             tokio::try_join!(read_table, transaction.select_sender(options, &client))?;
         let recipient = options.resolve_optional_account(self.recipient)?.unwrap_or(player);
@@ -56,20 +58,12 @@ impl PlayArguments {
         }
         let unit = client.get_asset_unit(request.asset).await?;
         let (cost, noun) =
-            (describe_amount(&unit, request.total), if count == 1 { "play" } else { "plays" });
+            (unit.describe_amount(request.total), if count == 1 { "play" } else { "plays" });
         let offer = format!("{cost} for {count} {noun} of table {id} ({})", table.value.terms.name);
         if !options.json {
-            eprintln!("Total: {}", escape_text(&offer));
-            if let Some(MinStock { outcome_index, count }) = request.min_stock {
-                let index = usize::from(outcome_index);
-                let prize =
-                    describe_prize(&client, table.value.terms.outcomes[index].prize).await?;
-                eprintln!(
-                    "Top prize at height {}: {}, 1 in {:.1}; the purchase fails with fewer than {count} left",
-                    table.height,
-                    escape_text(&prize),
-                    compute_table_odds(&table.value)[index].recip()
-                );
+            print_note(format!("Total: {offer}"));
+            if let Some(stock) = request.min_stock {
+                print_protection(&client, &table, stock).await?;
             }
         }
         match self.total {
@@ -84,11 +78,33 @@ impl PlayArguments {
     }
 }
 
+/// Names the one prize whose stock the purchase requires, and those that are as rare.
+async fn print_protection(
+    client: &Client,
+    Verified { height, value: table }: &Verified<PrizeTable>,
+    MinStock { outcome_index, count }: MinStock,
+) -> Result<()> {
+    let describe_outcome =
+        |index| describe_prize(client, table.terms.outcomes[usize::from(index)].prize);
+    print_note(format!(
+        "Top prize at height {height}: {}, 1 in {:.1}; the purchase fails with fewer than {count} left",
+        describe_outcome(outcome_index).await?,
+        compute_table_odds(table)[usize::from(outcome_index)].recip()
+    ));
+    for index in list_tied_prizes(table) {
+        let prize = describe_outcome(index).await?;
+        print_note(format!(
+            "Not protected: you pay the total even if {prize} is won before your play"
+        ));
+    }
+    Ok(())
+}
+
 async fn describe_prize(client: &Client, prize: TablePrize) -> Result<String> {
     Ok(match prize {
         TablePrize::Nothing => "nothing".to_owned(),
         TablePrize::Amount { asset, amount } => {
-            describe_amount(&client.get_asset_unit(asset).await?, amount)
+            client.get_asset_unit(asset).await?.describe_amount(amount)
         }
         TablePrize::Item(item) => format!("item {item}"),
         TablePrize::Edition(collection) => format!("a new item of collection {collection}"),

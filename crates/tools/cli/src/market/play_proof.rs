@@ -16,7 +16,7 @@ use crate::draw_proof::{read_roots_of_trust, select_anchor_checkpoint, verify_wi
 use crate::options::GlobalOptions;
 use crate::output::{format_json, merge_objects, print_line};
 use crate::output_file::write_output_file;
-use crate::play_results::describe_settled_play;
+use crate::play_results::{describe_outcomes, describe_settled_play};
 
 /// A proof holds a genesis header and a key path.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -68,16 +68,24 @@ impl VerifyArguments {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         if let Some(path) = self.file {
             let result = verify_file(options, &path).await;
-            return options.print_result(
-                &result.with_context(|| format!("the proof in {path:?} is not verified"))?,
-            );
+            let result =
+                result.with_context(|| format!("the proof in {path:?} is not verified"))?;
+            return options.print_with_units(result).await;
         }
         let (height, index) = self.height.zip(self.play_index).context("pass a play or --file")?;
-        let client = options.connect_client().await?;
-        let play = client
-            .wait_for_play(PlayId { height, index }, PlayStage::Settled, self.timeout)
-            .await?;
-        options.print_result(&add_display_amounts(&client, describe_settled_play(&play)).await?)
+        let id = PlayId { height, index };
+        let Some(previous) = options.connect_previous_chain(None).await? else {
+            let client = options.connect_client().await?;
+            let play = client.wait_for_play(id, PlayStage::Settled, self.timeout).await?;
+            let result = describe_settled_play(client.get_chain_id(), &play);
+            return options.print_result(&add_display_amounts(&client, result).await?);
+        };
+        let (play, client) = (previous.get_play(id).await?, options.connect_current_chain().await?);
+        let mut result = describe_settled_play(previous.get_chain().chain_id, &play);
+        if play.prizes.is_none() {
+            result["results"] = describe_outcomes(&client, &play).await?.into();
+        }
+        options.print_result(&add_display_amounts(&client, result).await?)
     }
 }
 
@@ -93,7 +101,10 @@ async fn verify_file(options: &GlobalOptions, path: &Path) -> Result<Value> {
         }
         result => result?,
     };
-    Ok(merge_objects(describe_settled_play(&play), json!({ "root_of_trust": root_of_trust })))
+    Ok(merge_objects(
+        describe_settled_play(chain_id, &play),
+        json!({ "root_of_trust": root_of_trust }),
+    ))
 }
 
 impl ExportArguments {

@@ -105,7 +105,7 @@ impl PrizeTableCommand {
             }
             Self::Show { table } => {
                 let client = options.connect_client().await?;
-                let Verified { height, value } = client.get_prize_table(table).await?;
+                let Verified { height, value } = client.get_playable_table(table).await?;
                 let value = merge_objects(
                     json!(value),
                     json!({ "probabilities": compute_table_odds(&value) }),
@@ -128,7 +128,8 @@ impl CreationArguments {
         let outcomes = try_join_all(outcomes.into_iter().map(async |(weight, prize)| {
             prize.resolve_prize(&client).await.map(|prize| TableOutcome { weight, prize })
         }));
-        let (price, outcomes) = tokio::try_join!(price.resolve_amount(&client, asset), outcomes)?;
+        let (price, outcomes) =
+            tokio::try_join!(price.print_amount(options, &client, ("Price", asset)), outcomes)?;
         let operation =
             MarketOperation::CreateTable(TableTerms { name, kind, asset, price, outcomes });
         transaction.execute_with_client(options, &client, operation.into()).await

@@ -240,3 +240,41 @@ fn shows_an_unlinked_wallet_that_signed_a_key_change_of_a_nonexistent_account() 
     let shown = fixture.run_json("account show --wallet old.json", 0);
     assert_eq!(shown["account"], created["account"]);
 }
+
+const FOREIGN_RECOVERY: &str = "account recover 1 first.json --wallet 2.json --cosigner recovery.json \
+                                --valid-for 1h --output recovery.tx";
+
+#[test]
+fn signs_no_key_change_while_a_recovery_of_other_wallets_is_pending() {
+    let fixture = create_protected_fixture();
+    fixture.run_command(FOREIGN_RECOVERY, 0);
+    fixture.assert_error("account change-key second.json", 1, "would undo this change");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the recovery has replaced the later key")]
+fn known_issue_recovery_from_another_machine_replaces_a_later_key() {
+    let fixture = create_protected_fixture();
+    fixture.run_command(&format!("{FOREIGN_RECOVERY} --checkpoint-directory other-machine"), 0);
+    let key = create_wallet(&fixture, "later");
+    fixture.run_command("account change-key later.json", 0);
+    fixture.create_command("transaction send recovery.tx").output().unwrap();
+    let actual = fixture.run_json("account show 1", 0)["public_key"].take();
+    assert_eq!(actual, key, "known issue: the recovery has replaced the later key");
+}
+
+#[test]
+fn writes_no_key_change_before_it_is_stored_and_keeps_none_without_its_file() {
+    let fixture = Fixture::new();
+    create_wallet(&fixture, "new");
+    let command = "account change-key new.json --valid-for 1h --output change.tx";
+    let get_path = |name| fixture.directory.path().join(name);
+    std::os::unix::fs::symlink("missing/directory", get_path("new.json.state")).unwrap();
+    fixture.assert_error(command, 1, "cannot store the key change");
+    assert!(!get_path("change.tx").exists());
+
+    std::fs::remove_file(get_path("new.json.state")).unwrap();
+    fixture.write_file("change.tx", "another file");
+    fixture.run_command(command, 1);
+    fixture.run_command("account show", 0);
+}

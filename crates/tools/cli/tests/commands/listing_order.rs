@@ -183,3 +183,29 @@ fn start_blocking_proxy(fixture: &Fixture) -> (String, watch::Sender<Option<bool
     });
     (endpoint, is_blocking)
 }
+
+#[test]
+fn ordered_list_logs_its_listing_for_later_commands() {
+    let fixture = create_market();
+    let entry = json!({
+        "operation": { "list_item": { "item": 0, "price": "5" } },
+        "preconditions": [{ "item": { "item": 0, "versions": ["0"] } }],
+    });
+    fixture.write_file("list.json", &json!([entry]).to_string());
+    fixture.run_command("transaction send-in-order list.json --channel 0 --first-number 0", 0);
+    let version = fixture.run_json("item show 0", 0)["version"].take();
+    let (path, chain_id) =
+        (fixture.directory.path().join("wallet.json"), fixture.chain.lock().chain_id);
+    let log = dervanta_client::SigningLog::for_wallet(&path);
+    let listings =
+        log.load_listings(&chain_id, dervanta_types::ItemId(0), dervanta_types::Height(0));
+    assert_eq!(Vec::from_iter(listings.iter().map(|listing| json!(listing.0))), [version]);
+}
+
+#[test]
+fn purchase_of_an_item_without_its_plain_price_also_buys_a_later_listing_with_terms() {
+    let fixture = create_market();
+    write_transaction(&fixture, "item buy 0 --price 5 --wallet 2.json --no-precheck", "buy.json");
+    fixture.run_command("item list 0 --price 5 --commission 3:1000", 0);
+    fixture.run_command("transaction send buy.json", 0);
+}

@@ -1,5 +1,6 @@
 //! Tests of the client commands against the SDK's mock nodes.
 
+mod amounts;
 mod channels;
 mod closed_pipes;
 mod draw_proofs;
@@ -9,6 +10,8 @@ mod listing_order;
 mod output_files;
 mod proposals;
 mod refusals;
+mod relaunches;
+mod repetitions;
 
 use std::process::{Command, Output};
 

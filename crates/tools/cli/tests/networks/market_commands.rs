@@ -70,7 +70,7 @@ async fn trades_in_an_asset_with_commissions_and_offers() {
         "99.50 of asset 1 (issuer 0, \"Gem\")"
     );
     market.assert_failure(1, "asset transfer 1 0.001 --recipient 2", "2 decimals");
-    market.assert_failure(1, "asset transfer 1 60 --recipient 2", "has 5950 of the smallest units");
+    market.assert_failure(1, "asset transfer 1 60 --recipient 2", "has 59.50 of asset 1");
     market.assert_failure(1, "asset mint 1 1", "account 0 issues asset 1");
     market.assert_failure(1, "asset show 2", "asset 2 does not exist");
 

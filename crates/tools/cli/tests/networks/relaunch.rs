@@ -19,7 +19,7 @@ use dervanta_types::*;
 use serde_json::json;
 
 use crate::history::publish_stopped_node;
-use crate::support::Workspace;
+use crate::support::{Workspace, start_server};
 
 const NODE_COUNT: u32 = 8;
 const SURVIVOR_COUNT: usize = 4;
@@ -387,16 +387,24 @@ async fn write_uncertified_chain(
         (1, Operation::BuyTickets { draw: DrawId(0), ticket_count: 5 }),
         (3, Operation::BurnItem { item: ItemId(3) }),
     ];
+    let is_last_state = |state: &ChainState| {
+        state.ledger.get_draw(DrawId(0)).is_some_and(|draw| is_last_block(&draw))
+    };
+    let (devnet, state, transactions) =
+        write_chain_until(workspace, operations, is_last_state).await;
+    (devnet, state, transactions[1])
+}
+
+/// Performs [`write_uncertified_chain`] for any `operations`, and returns all their transactions.
+async fn write_chain_until(
+    workspace: &Workspace,
+    operations: Vec<(u32, Operation)>,
+    is_last_state: impl Fn(&ChainState) -> bool,
+) -> (Devnet, Arc<ChainState>, Vec<(TransactionId, Height)>) {
     for _ in 0..MAX_DEVNET_COUNT {
         let (devnet, transactions) = run_previous_chain(workspace, operations.clone()).await;
         let (chain, mut writer) = open_previous_chain(workspace, NODE_COUNT as usize);
-        while !chain
-            .head
-            .read_state()
-            .ledger
-            .get_draw(DrawId(0))
-            .is_some_and(|draw| is_last_block(&draw))
-        {
+        while !is_last_state(&chain.head.read_state()) {
             writer.apply_block(&read_next_block(&devnet, &chain)).unwrap();
         }
         // A proposer does not wait for its parent's state signature, so a busy devnet can omit it.
@@ -408,12 +416,13 @@ async fn write_uncertified_chain(
             eprintln!("the last header certifies no parent, so another devnet starts");
             continue;
         }
-        // A relaunch needs the beacon that decides a closed draw.
-        if chain.head.read_state().ledger.iter_closed_draws().next().is_some() {
+        // A relaunch needs the beacon that decides a closed draw or a pending play.
+        let ledger = &chain.head.read_state().ledger;
+        if ledger.iter_closed_draws().count() + ledger.iter_pending_plays().count() > 0 {
             let header = read_next_block(&devnet, &chain).block.header;
             chain.head.publish_beacon(header.height, header.beacon).unwrap();
         }
-        return (devnet, chain.head.read_state(), transactions[1]);
+        return (devnet, chain.head.read_state(), transactions);
     }
     panic!("the last header certified no parent in {MAX_DEVNET_COUNT} devnets");
 }
@@ -427,7 +436,7 @@ fn start_archive(
     let url = &devnet.get_manifest().list_api_urls()[SURVIVOR_COUNT];
     workspace.run_command("init --key-directory archive-keys");
     let node = workspace.spawn_command(&format!(
-        "node --genesis old/genesis --key-directory archive-keys --threads 1 --archive \
+        "node --genesis old/genesis --key-directory archive-keys --threads 1 --archive --index \
          --data-directory old/nodes/{NODE_COUNT}/data --listen {} --api-listen {}",
         devnet.get_peer_address(SURVIVOR_COUNT),
         url.trim_start_matches("http://")
@@ -479,14 +488,6 @@ async fn old_archive_reports_the_outcomes_of_a_last_block_without_a_state_certif
         let expected_text = format!("certified state of height {},", height.0 - 1);
         workspace.assert_failure(&format!("draw {command} {flags}"), &expected_text);
     }
-}
-
-/// Serves `router` on a free loopback port, and returns its URL.
-async fn start_server(router: axum::Router) -> String {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, router).into_future());
-    url
 }
 
 /// Starts a proxy of `archive_url` that answers polls for `id` of at least `min_wait_ms`, and reads
@@ -622,6 +623,36 @@ async fn new_chain_id_proves_the_receipts_and_the_absences_of_an_uncertified_blo
             &format!("receipt {id} --expiry {expiry} {flags} {url}"),
             r#""code":"verification_failed""#,
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn receipts_of_the_previous_chain_prove_its_settled_and_pending_plays() {
+    use dervanta_ledger_fixture::market::{build_amount_prize, build_play, build_table};
+
+    let workspace = Workspace::new();
+    let mut operations =
+        vec![(0, build_table(TableKind::Series, (0, 1), &[(9, build_amount_prize(0, 5))]))];
+    operations.extend((1..=3).map(|count| (count, build_play(0, count, (0, count.into()), count))));
+    operations.push((3, Operation::BurnItem { item: ItemId(3) }));
+    let is_last_state =
+        |state: &ChainState| state.ledger.iter_pending_plays().any(|play| play.count == 3);
+    let (devnet, previous, transactions) =
+        write_chain_until(&workspace, operations, is_last_state).await;
+    let (_nodes, _, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    for (count, (id, expiry)) in transactions.into_iter().enumerate().skip(1).take(3) {
+        let receipt = workspace.run_command(&format!("receipt {id} --expiry {expiry} {flags}"));
+        let command =
+            format!("prize-table verify {} {} {flags}", receipt["height"], receipt["play_index"]);
+        // The archive answers before its index is complete.
+        workspace.wait_for_result(&command, |result| {
+            assert_eq!(
+                (&result["chain_id"], &result["recipient"]),
+                (&json!(previous.chain_id), &json!(count))
+            );
+            assert_eq!(result["results"].as_array().unwrap().len(), count);
+            true
+        });
     }
 }
 

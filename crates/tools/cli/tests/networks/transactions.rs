@@ -166,7 +166,7 @@ fn check_draws(market: &Market) {
     );
 
     market.assert_refusal("7", "draw buy 1", "4999 coins for 1 ticket of draw 1 (Costly)");
-    market.assert_refusal("7", "draw buy 1 --total 2", "cost 4999; total is 2");
+    market.assert_refusal("7", "draw buy 1 --total 2", "cost 4999 coins; total is 2 coins");
     let odds = market.run_online("7", "draw odds 1");
     assert!((odds["win_probability"].as_f64().unwrap() - 2.0 / 3.0).abs() < 1e-9, "{odds}");
     assert_eq!((&odds["sold_count"], &odds["expected_coins"]), (&1.into(), &7.0.into()));

@@ -12,7 +12,9 @@ mod tickets;
 use dervanta_types::*;
 use serde::Serialize;
 
-pub use self::odds::{LowestOdds, Odds, compute_lowest_odds, compute_odds_at_cap};
+pub use self::odds::{
+    LowestOdds, Odds, compute_lowest_mean, compute_lowest_odds, compute_odds_at_cap,
+};
 pub use self::player_proof::PlayerProof;
 pub use self::proof::{ClosedDrawAnchor, DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
 pub(crate) use self::proof::{check_genesis, find_root_of_trust};

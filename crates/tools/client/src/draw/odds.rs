@@ -1,5 +1,7 @@
 //! The odds of a purchase. The creator of a draw can choose its sales by buying tickets too.
 
+use std::ops::RangeInclusive;
+
 use dervanta_types::{
     Amount, AssetId, Draw, DrawRule, DrawStatus, MAX_SHARE_PPM, MAX_WINNER_COUNT, PrizeTier,
 };
@@ -44,31 +46,13 @@ pub fn compute_odds_at_cap(draw: &Draw, ticket_count: u32) -> Odds {
 /// Returns the lowest odds of `ticket_count` further tickets, over all sales with which `draw` can
 /// still settle. Show them before a purchase. Returns `None` unless an open draw has that many left.
 pub fn compute_lowest_odds(draw: &Draw, ticket_count: u32) -> Option<LowestOdds> {
-    if draw.status != DrawStatus::Open
-        || !(1..=draw.count_remaining_tickets()).contains(&ticket_count)
-    {
+    if !has_tickets(draw, ticket_count) {
         return None;
     }
-    let min_count =
-        draw.rules.iter().fold(draw.ticket_count + ticket_count, |count, rule| match *rule {
-            DrawRule::MinTicketCount(minimum) => count.max(minimum),
-            DrawRule::FixedOdds => draw.terms.ticket_cap,
-            _ => count,
-        });
-    let possible_counts = min_count..=draw.terms.ticket_cap;
-    let bounds = [draw.terms.ticket_cap, min_count].into_iter();
+    let (total_prize_coins, sold_count) = find_lowest_payout(draw, ticket_count, AssetId::COIN)?;
+    let possible_counts = get_possible_counts(draw, ticket_count);
+    let bounds = [*possible_counts.end(), *possible_counts.start()].into_iter();
     let mut outcome = draw.clone();
-    // Beyond these counts, the mean of `compute_min_coins` is monotonic.
-    let (total_prize_coins, sold_count) = (bounds.clone().chain(1..=MAX_EXACT_COUNT + 1))
-        .filter(|count| possible_counts.contains(count))
-        .map(|count| {
-            outcome.ticket_count = count;
-            (compute_min_coins(&outcome), count)
-        })
-        .min_by(|&(left, left_count), &(right, right_count)| {
-            let scale_coins = |coins: Amount, count| u128::from(coins.0) * u128::from(count);
-            scale_coins(left, right_count).cmp(&scale_coins(right, left_count))
-        })?;
     let win_probability = (bounds.chain(list_counts_before_wins(draw)))
         .filter(|count| possible_counts.contains(count))
         .map(|count| {
@@ -81,6 +65,48 @@ pub fn compute_lowest_odds(draw: &Draw, ticket_count: u32) -> Option<LowestOdds>
         odds: Odds { win_probability, total_prize_coins, expected_coins },
         sold_count,
     })
+}
+
+/// Returns the lowest mean of what `ticket_count` further tickets win in `asset`, in its smallest
+/// units. It is the `expected_coins` of [`compute_lowest_odds`] for any asset.
+pub fn compute_lowest_mean(draw: &Draw, ticket_count: u32, asset: AssetId) -> Option<f64> {
+    if !has_tickets(draw, ticket_count) {
+        return None;
+    }
+    let (total, sold_count) = find_lowest_payout(draw, ticket_count, asset)?;
+    Some(compute_mean(total, ticket_count, sold_count))
+}
+
+fn has_tickets(draw: &Draw, ticket_count: u32) -> bool {
+    draw.status == DrawStatus::Open && (1..=draw.count_remaining_tickets()).contains(&ticket_count)
+}
+
+/// Returns the numbers of sold tickets with which `draw` can settle after `ticket_count` more.
+fn get_possible_counts(draw: &Draw, ticket_count: u32) -> RangeInclusive<u32> {
+    let min_count =
+        draw.rules.iter().fold(draw.ticket_count + ticket_count, |count, rule| match *rule {
+            DrawRule::MinTicketCount(minimum) => count.max(minimum),
+            DrawRule::FixedOdds => draw.terms.ticket_cap,
+            _ => count,
+        });
+    min_count..=draw.terms.ticket_cap
+}
+
+/// Returns the prizes in `asset` and the number of sold tickets that have the lowest ratio.
+fn find_lowest_payout(draw: &Draw, ticket_count: u32, asset: AssetId) -> Option<(Amount, u32)> {
+    let (possible_counts, mut outcome) = (get_possible_counts(draw, ticket_count), draw.clone());
+    let bounds = [*possible_counts.end(), *possible_counts.start()].into_iter();
+    // Beyond these counts, the mean of `compute_min_payout` is monotonic.
+    (bounds.chain(1..=MAX_EXACT_COUNT + 1))
+        .filter(|count| possible_counts.contains(count))
+        .map(|count| {
+            outcome.ticket_count = count;
+            (compute_min_payout(&outcome, asset), count)
+        })
+        .min_by(|&(left, left_count), &(right, right_count)| {
+            let scale_amount = |amount: Amount, count| u128::from(amount.0) * u128::from(count);
+            scale_amount(left, right_count).cmp(&scale_amount(right, left_count))
+        })
 }
 
 fn compute_mean(total_coins: Amount, ticket_count: u32, sold_count: u32) -> f64 {
@@ -97,14 +123,16 @@ fn iter_tiers(draw: &Draw) -> impl Iterator<Item = (PrizeTier, u128)> {
     })
 }
 
-/// Returns the coins that `draw` awards with its current tickets. Above [`MAX_EXACT_COUNT`] it is a
-/// lower bound, in which each winner of a share that needs rounding loses a whole coin.
-fn compute_min_coins(draw: &Draw) -> Amount {
-    if draw.ticket_count <= MAX_EXACT_COUNT || draw.get_asset() != AssetId::COIN {
-        return draw.sum_awarded_amounts(AssetId::COIN);
+/// Returns what `draw` awards in `asset` with its current tickets. Above [`MAX_EXACT_COUNT`] it is a
+/// lower bound, in which each winner of a share that needs rounding loses one of the smallest units.
+fn compute_min_payout(draw: &Draw, asset: AssetId) -> Amount {
+    if draw.ticket_count <= MAX_EXACT_COUNT || draw.get_asset() != asset {
+        return draw.sum_awarded_amounts(asset);
     }
     let scale = u128::from(MAX_SHARE_PPM);
-    let listed_coins = draw.terms.sum_coin_prizes(&[]);
+    let listed_amounts = draw.terms.iter_escrowed_amounts(&[], 0);
+    let listed_coins: u128 =
+        listed_amounts.filter(|entry| entry.0 == asset).map(|entry| entry.1).sum();
     let (mut scaled_coins, mut rounding_loss) = (0, 0);
     for (tier, ticket_share) in iter_tiers(draw) {
         let unit = scale * u128::from(tier.winner_count);

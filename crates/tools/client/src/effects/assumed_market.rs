@@ -22,6 +22,34 @@ pub(super) fn iter_market_ids(known: &Records) -> impl Iterator<Item = RecordId>
     tables.chain(offers).chain(draws)
 }
 
+/// Divides the supply that each asset in `records` can have besides its escrows and the mints of
+/// `body` among the accounts that can pay with it.
+pub(super) fn assume_holdings(body: &TransactionBody, records: &mut Records) {
+    use MarketOperation::{AcceptOffer, ListItem, MintAsset, Play};
+
+    for asset in Vec::from_iter(records.market.assets.keys().copied()) {
+        let (mut free_units, mut holders) =
+            (u64::MAX - records.sum_escrows(asset), BTreeSet::new());
+        for (step, requester) in iter_steps(body).zip(body.list_requesters()) {
+            if step.list_literal_ids().contains(&RecordId::Asset(asset)) {
+                match step.operation.get_market_operation() {
+                    Some(MintAsset { amount, .. }) => {
+                        free_units = free_units.saturating_sub(amount.0);
+                    }
+                    Some(AcceptOffer { .. } | ListItem { .. }) => {}
+                    _ => holders.extend(requester),
+                }
+            }
+        }
+        // A play of a new table reserves from the further share.
+        let has_play = (body.iter_operations())
+            .any(|operation| matches!(operation.get_market_operation(), Some(Play(_))));
+        let balance = Amount(free_units / (holders.len() as u64 + u64::from(has_play)).max(1));
+        let keys = holders.into_iter().map(|account| HoldingKey { account, asset });
+        records.market.holdings.extend(keys.map(|key| (key, balance)));
+    }
+}
+
 /// Adds to the `records` of an assumed state.
 pub(super) struct AssumedMarket<'a> {
     pub body: &'a TransactionBody,
@@ -62,25 +90,6 @@ impl AssumedMarket<'_> {
         operation: Option<&MarketOperation>,
         signer: AccountId,
     ) {
-        if !self.records.assets.contains_key(&id) {
-            let minted_amount =
-                self.iter_operations_on(RecordId::Asset(id)).fold(0, |sum, operation| {
-                    match operation {
-                        MarketOperation::MintAsset { amount, .. } => amount.0.saturating_add(sum),
-                        _ => sum,
-                    }
-                });
-            // The supply must fit an amount. A play of a new table reserves from the further share.
-            let holders = BTreeSet::from_iter(self.body.list_requesters().into_iter().flatten());
-            let has_play = (self.body.iter_operations()).any(|operation| {
-                matches!(operation.get_market_operation(), Some(MarketOperation::Play(_)))
-            });
-            let balance =
-                Amount((u64::MAX - minted_amount) / (holders.len() as u64 + u64::from(has_play)));
-            self.records.holdings.extend(
-                holders.into_iter().map(|account| (HoldingKey { account, asset: id }, balance)),
-            );
-        }
         let terms = AssetTerms { name: String::new(), decimals: 0, supply_cap: None };
         let asset = (self.records.assets.entry(id)).or_insert(Asset {
             issuer: self.unknown_account,

@@ -9,7 +9,7 @@ use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_ledger::{Records, Totals};
 use dervanta_types::*;
 
-use super::assumed_market::{AssumedMarket, iter_market_ids};
+use super::assumed_market::{AssumedMarket, assume_holdings, iter_market_ids};
 use crate::builder::iter_counterparties;
 use crate::iter_steps;
 
@@ -74,6 +74,7 @@ impl AssumedState {
         for (step, signer) in iter_steps(body).zip(body.list_requesters()) {
             state.assume_records(body, known, &step, signer.unwrap_or(state.unknown_account));
         }
+        assume_holdings(body, &mut state.records);
         // An offer requires only that its item exists.
         for id in body.list_named_ids() {
             if let RecordId::Item(id) = id {

@@ -6,6 +6,7 @@ use bytes::BytesMut;
 use dervanta_types::{EventData, EventId, EventTopic};
 
 use crate::NodeError;
+use crate::later_names::parse_entry;
 use crate::node::{convert_error, parse_json};
 
 /// The largest event, a draw with all of its winners, takes under half of this.
@@ -67,11 +68,11 @@ impl EventStream {
 fn parse_data(topic: EventTopic, json: &[u8]) -> Result<EventData, NodeError> {
     match topic {
         EventTopic::Beacon => parse_json(json).map(EventData::Beacon),
-        EventTopic::Block => parse_json(json).map(EventData::Block),
-        EventTopic::Draw => parse_json(json).map(EventData::Draw),
-        EventTopic::Transaction => parse_json(json).map(EventData::Transaction),
-        EventTopic::Balance => parse_json(json).map(EventData::Balance),
-        EventTopic::Holding => parse_json(json).map(EventData::Holding),
-        EventTopic::Play => parse_json(json).map(EventData::Play),
+        EventTopic::Block => parse_entry(json, EventData::Block, EventData::Other),
+        EventTopic::Draw => parse_entry(json, EventData::Draw, EventData::Other),
+        EventTopic::Transaction => parse_entry(json, EventData::Transaction, EventData::Other),
+        EventTopic::Balance => parse_entry(json, EventData::Balance, EventData::Other),
+        EventTopic::Holding => parse_entry(json, EventData::Holding, EventData::Other),
+        EventTopic::Play => parse_entry(json, EventData::Play, EventData::Other),
     }
 }

@@ -3,6 +3,7 @@
 mod play_file;
 mod play_proof;
 mod plays;
+mod previous_plays;
 mod records;
 mod requests;
 mod units;
@@ -10,5 +11,7 @@ mod units;
 pub use self::play_file::PlayProofFile;
 pub use self::play_proof::VerifiedPlay;
 pub use self::plays::{PlayExecution, PlayStage, list_plays};
-pub use self::requests::{compute_table_odds, create_play_request, find_top_prize};
+pub use self::requests::{
+    compute_table_odds, create_play_request, find_top_prize, list_tied_prizes,
+};
 pub use self::units::{AmountError, AssetUnit};

@@ -32,7 +32,9 @@ impl Verifier {
         proof: &PlayResultProof,
     ) -> Result<VerifiedPlay, Error> {
         match proof {
-            PlayResultProof::Pending(proof) => self.verify_pending_play(state, id, proof),
+            PlayResultProof::Pending(proof) => {
+                self.verify_pending_play(state.get_summary(), id, proof)
+            }
             PlayResultProof::Settled(proof) => {
                 let summary = match &proof.ancestor {
                     Some(ancestor) => verify_ancestor(state.get_history_root(), ancestor)?,
@@ -43,23 +45,22 @@ impl Verifier {
         }
     }
 
-    fn verify_pending_play(
+    pub(super) fn verify_pending_play(
         &self,
-        state: &VerifiedState,
+        summary: &StateSummary,
         id: PlayId,
         proof: &PendingPlayProof,
     ) -> Result<VerifiedPlay, Error> {
-        check_height(id.height, state.get_height())?;
+        check_height(id.height, summary.ledger.height)?;
         let (chain_id, height) = (self.get_chain_id(), id.height.get_next());
-        let block = verify_block_record(state.get_history_root(), id.height, &proof.history)?;
+        let block = verify_block_record(&summary.history, id.height, &proof.history)?;
         let message = compute_beacon_message(&chain_id, height, Some(&block.beacon));
         if !self.is_cached_signature_valid(height, &block.group, &message, &proof.beacon) {
             return Err(Error::InvalidBeacon { height, field: "signature" });
         }
         let randomness = compute_randomness(&chain_id, Some(&proof.beacon));
         let inputs = PlayProof { play: proof.play.clone(), table: proof.table.clone() };
-        let outcome_indices =
-            inputs.verify_outcomes(state.get_summary().get_roots(), id.index, &randomness)?;
+        let outcome_indices = inputs.verify_outcomes(summary.get_roots(), id.index, &randomness)?;
         let PendingPlay { table, recipient, .. } = inputs.play.leaf[0];
         Ok(VerifiedPlay { id, table, recipient, outcome_indices, prizes: None })
     }

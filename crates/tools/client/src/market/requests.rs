@@ -2,7 +2,7 @@
 
 use dervanta_types::*;
 
-use crate::{Client, ClientError, TransactionBuilder};
+use crate::{Client, ClientError, TransactionBuilder, Verified};
 
 /// Returns the probability of each outcome for the next play of `table`. Without stock, all are 0.
 pub fn compute_table_odds(table: &PrizeTable) -> Vec<f64> {
@@ -20,6 +20,16 @@ pub fn compute_table_odds(table: &PrizeTable) -> Vec<f64> {
 /// Returns the top prize of a series with its count: the remaining prize that had the lowest weight.
 /// Of the amounts of one asset only the largest counts, so a rare small one cannot displace it.
 pub fn find_top_prize(table: &PrizeTable) -> Option<MinStock> {
+    list_top_prizes(table).first().copied()
+}
+
+/// Returns the outcomes that are as rare as [`find_top_prize`]. A purchase can require the stock of
+/// only one outcome, so it applies although these have been won.
+pub fn list_tied_prizes(table: &PrizeTable) -> Vec<u8> {
+    list_top_prizes(table).into_iter().skip(1).map(|stock| stock.outcome_index).collect()
+}
+
+fn list_top_prizes(table: &PrizeTable) -> Vec<MinStock> {
     let is_candidate = |prize| match prize {
         TablePrize::Nothing => false,
         TablePrize::Amount { asset, amount } => !table.iter_stock().any(|(other, _)| {
@@ -28,10 +38,12 @@ pub fn find_top_prize(table: &PrizeTable) -> Option<MinStock> {
         }),
         TablePrize::Item(_) | TablePrize::Edition(_) => true,
     };
-    (table.terms.outcomes.iter().zip(&table.remaining_counts).zip(0..))
-        .filter(|&((outcome, &count), _)| count > 0 && is_candidate(outcome.prize))
-        .min_by_key(|((outcome, _), _)| outcome.weight)
+    let candidates = (table.terms.outcomes.iter().zip(&table.remaining_counts).zip(0..))
+        .filter(|&((outcome, &count), _)| count > 0 && is_candidate(outcome.prize));
+    let min_weight = candidates.clone().map(|((outcome, _), _)| outcome.weight).min();
+    (candidates.filter(|((outcome, _), _)| Some(outcome.weight) == min_weight))
         .map(|((_, &count), outcome_index)| MinStock { outcome_index, count })
+        .collect()
 }
 
 /// Returns a purchase of `count` plays of the displayed `table`. In a series it fails once anybody has
@@ -48,6 +60,35 @@ pub fn create_play_request(
 }
 
 impl Client {
+    /// Returns `table` with the stock that its next purchase finds. Show that before a play.
+    ///
+    /// The stock in the record of a series still includes the prizes of the last block's plays. The
+    /// next beacon decides those, so they stay pending only while nobody serves that beacon.
+    pub async fn get_playable_table(
+        &self,
+        table: TableId,
+    ) -> Result<Verified<PrizeTable>, ClientError> {
+        let Verified { height, value: mut record } = self.get_prize_table(table).await?;
+        if record.terms.kind != TableKind::Series || record.pending_count == 0 {
+            return Ok(Verified { height, value: record });
+        }
+        let timeout = 2 * self.pacing.get_spread_delay();
+        let beacon = match self.wait_for_beacon(height.get_next(), timeout).await {
+            Err(ClientError::BeaconTimeout { .. }) => None,
+            result => Some(result?),
+        };
+        let sampler =
+            beacon.and_then(|beacon| PlaySampler::new(&beacon.randomness, table, &record));
+        if let Some((sampler, count)) = sampler.zip(record.pending_count.try_into().ok()) {
+            let plays = PendingPlay { table, recipient: record.creator, first_position: 0, count };
+            for outcome_index in sampler.iter_outcomes(&plays) {
+                record.remaining_counts[usize::from(outcome_index)] -= 1;
+            }
+            record.settled_count += std::mem::take(&mut record.pending_count);
+        }
+        Ok(Verified { height, value: record })
+    }
+
     /// Returns the sale of `item` of `seller` to `offer`, and the proceeds that it signs.
     pub async fn prepare_acceptance(
         &self,

@@ -26,7 +26,10 @@ pub struct AssetUnit {
 pub enum AmountError {
     #[error("amount {0:?} is invalid; expected digits with at most one decimal point")]
     Malformed(String),
-    #[error("amount {text} has more than the asset's {decimals} decimals")]
+    #[error(
+        "amount {text} has more than the asset's {decimals} decimals; a point is always the decimal \
+         point, so write no thousands separator"
+    )]
     TooPrecise { text: String, decimals: u8 },
     #[error("amount {0} exceeds 2^64 - 1 of the asset's smallest units")]
     TooLarge(String),
@@ -53,15 +56,25 @@ impl AssetUnit {
         text
     }
 
-    /// Converts a number of whole units, such as `12.5`. It never rounds.
+    /// Returns `amount` with all decimals and with this unit.
+    pub fn describe_amount(&self, amount: Amount) -> String {
+        match (self.id, amount) {
+            (AssetId::COIN, Amount(1)) => "1 coin".into(),
+            _ => format!("{} {self}", self.format_amount(amount)),
+        }
+    }
+
+    /// Converts a number of whole units, such as `12.5`. It never rounds. It also refuses surplus
+    /// zeros after the point, because `250.000` means 250,000 in many countries.
     pub fn parse_amount(&self, text: &str) -> Result<Amount, AmountError> {
-        let (whole, fraction) = text.trim().split_once('.').unwrap_or((text.trim(), "0"));
+        let parts = text.trim().split_once('.');
+        let (whole, fraction) = parts.unwrap_or((text.trim(), ""));
         let is_number =
             |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
-        if !is_number(whole) || !is_number(fraction) {
+        if !is_number(whole) || (parts.is_some() && !is_number(fraction)) {
             return Err(AmountError::Malformed(text.into()));
         }
-        let (fraction, decimals) = (fraction.trim_end_matches('0'), self.decimals);
+        let decimals = self.decimals;
         if fraction.len() > decimals.into() {
             return Err(AmountError::TooPrecise { text: text.into(), decimals });
         }
@@ -109,13 +122,33 @@ mod tests {
             assert_eq!(create_unit(decimals).parse_amount(text), Ok(Amount(amount)));
         }
         let unit = create_unit(2);
-        for text in ["12", "12.0", " 012.000\r"] {
+        for text in ["12", "12.0", " 012.00\r"] {
             assert_eq!(unit.parse_amount(text), Ok(Amount(1200)));
         }
         for text in
             ["", ".", "1.", "+1", "-1", "1,5", "1e2", "1.2.3", "0.001", "184467440737095516.16"]
         {
             assert!(unit.parse_amount(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn refuses_thousands_separators() {
+        for decimals in 0..3 {
+            let unit = AssetUnit { decimals, ..AssetUnit::for_coin() };
+            for text in [
+                "250.000",
+                "1.500",
+                "1.000.000",
+                "1,000",
+                "1 000",
+                "1'000",
+                "1_000",
+                "1.000,5",
+                "٢٥٠",
+            ] {
+                assert!(unit.parse_amount(text).is_err(), "{text} with {decimals} decimals");
+            }
         }
     }
 }

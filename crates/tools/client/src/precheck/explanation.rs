@@ -5,7 +5,9 @@ use dervanta_ledger::{PartialLedger, Records};
 use dervanta_types::Failure::*;
 use dervanta_types::*;
 
-use super::market_explanation::{explain_grant_failure, explain_market_failure};
+use super::market_explanation::{
+    describe_amount, describe_coins, explain_grant_failure, explain_market_failure,
+};
 use crate::Quote;
 
 /// Explains the `failure` of `body` before its first operation.
@@ -25,8 +27,14 @@ pub(super) fn explain_body_failure(
             let (payer, fee) = (body.get_payer(), quote.compute_exact_fee(body, &records.draws));
             let balance = records.accounts.get(&payer)?.balance;
             let grant_cause = grant_cause.map(|cause| format!("; {cause}")).unwrap_or_default();
+            let (balance, fee) = (describe_coins(balance), describe_coins(fee));
             Some(format!("account {payer} has {balance}; the fee is {fee}{grant_cause}"))
         }
+        FeeBelowPrice => Some(format!(
+            "max_fee is {}, which does not cover the new records; the fee is up to {}",
+            describe_coins(body.max_fee?),
+            describe_coins(quote.compute_fee(body))
+        )),
         PreconditionRequired => {
             let key = body.find_missing_precondition().or_else(|| {
                 (body.list_unversioned_items().into_iter())
@@ -81,7 +89,7 @@ pub(super) fn explain_operation_failure(
         InsufficientBalance => Some(format!(
             "account {} has {} left",
             requester?,
-            ledger.get_account(requester?)?.balance
+            describe_coins(ledger.get_account(requester?)?.balance)
         )),
         CloseTimePassed => {
             let (close_time_ms, time_ms) =
@@ -134,7 +142,7 @@ fn explain_item(
             ),
             None => format!("item {id} has no price"),
         }),
-        (PriceMismatch, _) => Some(format!("item {id} costs {}", item?.price?)),
+        (PriceMismatch, _) => Some(format!("item {id} costs {}", describe_coins(item?.price?))),
         _ => None,
     }
 }
@@ -160,10 +168,10 @@ fn explain_draw(
             purchase?.1
         ),
         PriceMismatch => {
-            let (cost, total) = (
-                draw?.terms.compute_ticket_cost(purchase?.1),
-                operation.get_ticket_total()?.amount,
-            );
+            let (draw, total) = (draw?, operation.get_ticket_total()?.amount);
+            let (asset, cost) = (draw.get_asset(), draw.terms.compute_ticket_cost(purchase?.1));
+            let [cost, total] = [Amount(cost.try_into().unwrap_or(u64::MAX)), total]
+                .map(|amount| describe_amount(asset, ledger.get_asset(asset), amount));
             format!("the tickets of draw {id} cost {cost}; total is {total}")
         }
         AssetMismatch => format!("draw {id} sells tickets for asset {}", draw?.get_asset()),
@@ -192,7 +200,8 @@ fn explain_collection(
         NotCollectionIssuer => format!("account {} issues collection {id}", collection?.issuer),
         SupplyCapExceeded => {
             let Collection { terms, minted_count, .. } = collection?;
-            format!("collection {id} can mint {} more", terms.supply_cap - minted_count)
+            let count = terms.supply_cap - minted_count;
+            format!("collection {id} can mint {count} more, less what its series have reserved")
         }
         _ => return None,
     })

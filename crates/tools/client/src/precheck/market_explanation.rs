@@ -5,6 +5,31 @@ use dervanta_types::Failure::*;
 use dervanta_types::*;
 use serde_json::json;
 
+use crate::AssetUnit;
+
+/// Returns `amount` in the unit of `id`, whose record is `asset`.
+pub(super) fn describe_amount(id: AssetId, asset: Option<Asset>, amount: Amount) -> String {
+    match asset {
+        Some(asset) => AssetUnit::new(id, asset).describe_amount(amount),
+        None if id == AssetId::COIN => AssetUnit::for_coin().describe_amount(amount),
+        None => format!("{amount} of the smallest units of asset {id}"),
+    }
+}
+
+pub(super) fn describe_coins(amount: Amount) -> String {
+    describe_amount(AssetId::COIN, None, amount)
+}
+
+fn describe_budget(Budget { kind, amount }: Budget, records: &MarketRecords) -> String {
+    let describe_units = |id| describe_amount(id, records.assets.get(&id).cloned(), amount);
+    match kind {
+        BudgetKind::Spending(id) => format!("spending {}", describe_units(id)),
+        BudgetKind::Minting(id) => format!("minting {}", describe_units(id)),
+        BudgetKind::Items => format!("{amount} items"),
+        BudgetKind::Editions(id) => format!("{amount} editions of collection {id}"),
+    }
+}
+
 /// Explains a `failure` that the grant of `body` causes.
 pub(super) fn explain_grant_failure(
     failure: Failure,
@@ -23,7 +48,8 @@ pub(super) fn explain_grant_failure(
             json!(terms?.counterparties)
         ),
         BudgetExceeded | InsufficientFee => {
-            format!("grant {id} has the budgets {}", json!(terms?.budgets))
+            let budgets = terms?.budgets.iter().map(|&budget| describe_budget(budget, records));
+            format!("grant {id} has the budgets [{}]", Vec::from_iter(budgets).join("; "))
         }
         _ => return None,
     })
@@ -80,6 +106,7 @@ fn explain_asset(
     ledger: &PartialLedger,
 ) -> Option<String> {
     let asset = ledger.get_asset(id);
+    let describe_units = |amount| describe_amount(id, ledger.get_asset(id), amount);
     Some(match failure {
         UnknownAsset if asset.is_none() && id != AssetId::COIN => {
             format!("asset {id} has no record")
@@ -88,11 +115,15 @@ fn explain_asset(
         SupplyCapExceeded => {
             let Asset { terms, supply, .. } = asset?;
             let cap = terms.supply_cap.unwrap_or(Amount(u64::MAX));
-            format!("asset {id} has supply {supply} and supply_cap {cap}")
+            format!(
+                "the supply is {}; supply_cap is {}",
+                describe_units(supply),
+                describe_units(cap)
+            )
         }
         InsufficientBalance => {
             let balance = ledger.get_balance(HoldingKey { account: requester?, asset: id });
-            format!("account {} has {balance} of the smallest units of asset {id} left", requester?)
+            format!("account {} has {} left", requester?, describe_units(balance))
         }
         _ => return None,
     })
@@ -113,7 +144,8 @@ fn explain_table(failure: Failure, id: TableId, ledger: &PartialLedger) -> Optio
             )
         }
         AssetMismatch | PriceMismatch => {
-            format!("table {id} has price {} in asset {}", terms.price, terms.asset)
+            let price = describe_amount(terms.asset, ledger.get_asset(terms.asset), terms.price);
+            format!("table {id} has price {price}")
         }
         _ => return None,
     })
@@ -130,7 +162,8 @@ fn explain_offer(failure: Failure, id: OfferId, ledger: &PartialLedger) -> Optio
             format!("offer {id} has target {} and item_count {item_count}", json!(terms.target))
         }
         AssetMismatch | PriceMismatch => {
-            format!("offer {id} has price {} in asset {}", terms.price, terms.asset)
+            let price = describe_amount(terms.asset, ledger.get_asset(terms.asset), terms.price);
+            format!("offer {id} has price {price}")
         }
         _ => return None,
     })
@@ -144,6 +177,7 @@ fn explain_listing(
 ) -> Option<String> {
     let Listing { asset, price, .. } = ledger.get_item(id)?.get_listing()?;
     let is_purchase = matches!(operation.get_market_operation()?, MarketOperation::BuyItem { .. });
-    (is_purchase && matches!(failure, AssetMismatch | PriceMismatch))
-        .then(|| format!("item {id} has price {price} in asset {asset}"))
+    (is_purchase && matches!(failure, AssetMismatch | PriceMismatch)).then(|| {
+        format!("item {id} costs {}", describe_amount(asset, ledger.get_asset(asset), price))
+    })
 }

@@ -4,6 +4,7 @@ mod admission;
 mod explanation;
 mod market_explanation;
 mod records;
+mod tables;
 
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_ledger::{BlockTimes, PartialLedger, Records, Totals, TraceEvent};
@@ -13,27 +14,67 @@ use tokio::time::{Instant, sleep};
 
 use self::admission::{check_admission, iter_admission_ids};
 use self::explanation::{explain_body_failure, explain_operation_failure};
-use crate::{Client, ClientError, PredictedFailure, Quote, iter_steps};
+use crate::{Client, ClientError, PredictedFailure, Quote, Verified, iter_steps};
 
 impl Client {
     /// Reads the records that `body` names, and returns why the next block would fail it.
     ///
     /// A transaction that has executed can appear to fail, so this decides nothing about one that
-    /// may have been sent. No proof covers the supply that other prize tables have reserved.
+    /// may have been sent.
     pub async fn predict_failure(
         &self,
         body: &TransactionBody,
     ) -> Result<Option<PredictedFailure>, ClientError> {
-        Ok(self.find_failure(body, &self.get_named_records(body).await?))
+        Ok(self.find_failure(body, &self.read_precheck_records(body).await?))
     }
 
     /// Fails with the result of [`Self::predict_failure`], unless a lagging node caused it.
     pub async fn precheck_body(&self, body: &TransactionBody) -> Result<(), ClientError> {
-        self.retry_lagging_read(|| async {
+        let precheck = self.retry_lagging_read(|| async {
             let failure = self.predict_failure(body).await?;
             failure.map_or(Ok(()), |failure| Err(ClientError::WouldFail(failure)))
-        })
-        .await
+        });
+        self.prefer_used_number(body, precheck.await).await
+    }
+
+    /// Fails with a prediction of [`Failure::ChannelNumberUsed`] if `account` has applied `number` of
+    /// `channel`.
+    pub async fn check_channel_number(
+        &self,
+        account: AccountId,
+        (channel, number): (ChannelId, u64),
+    ) -> Result<(), ClientError> {
+        let Verified { height, value: channels } = match self.get_channels(account).await {
+            Err(ClientError::NotFound { .. }) => return Ok(()),
+            result => result?,
+        };
+        let next_number = channels.get_next_number(channel);
+        if number >= next_number {
+            return Ok(());
+        }
+        Err(ClientError::WouldFail(PredictedFailure {
+            failure: Failure::ChannelNumberUsed,
+            message: format!("{} is {next_number}", PreconditionKey::Channel(account, channel)),
+            operation_index: None,
+            height,
+        }))
+    }
+
+    /// Returns the `result` of a precheck of `body`, unless its channel number has applied. Its own
+    /// effect may then be the cause, such as an empty account.
+    async fn prefer_used_number(
+        &self,
+        body: &TransactionBody,
+        result: Result<(), ClientError>,
+    ) -> Result<(), ClientError> {
+        if let Err(ClientError::WouldFail(_) | ClientError::WouldBeRefused(_)) = result {
+            for precondition in body.get_preconditions() {
+                if let Precondition::Channel { account, channel, number } = *precondition {
+                    self.check_channel_number(account, (channel, number)).await?;
+                }
+            }
+        }
+        result
     }
 
     /// Performs [`Self::precheck_body`] for a signed `transaction` that has never been sent, and also
@@ -48,10 +89,10 @@ impl Client {
         transaction: &Transaction,
         is_simulated: bool,
     ) -> Result<(), ClientError> {
-        self.retry_lagging_read(|| async {
-            let body = &transaction.body;
+        let body = &transaction.body;
+        let precheck = self.retry_lagging_read(|| async {
             let records = if is_simulated {
-                self.get_named_records(body).await?
+                self.read_precheck_records(body).await?
             } else {
                 body.check_form()?;
                 self.load_records(iter_admission_ids(body).collect(), Records::default()).await?
@@ -62,8 +103,8 @@ impl Client {
                 return Err(ClientError::WouldFail(failure));
             }
             admission.map_err(ClientError::WouldBeRefused)
-        })
-        .await
+        });
+        self.prefer_used_number(body, precheck.await).await
     }
 
     /// Fails unless `draw`, the verified record of `id`, still sells tickets.

@@ -25,9 +25,12 @@ impl Client {
             PrizeSource::Asset(id) => RecordId::Asset(id),
             PrizeSource::Collection(id) => RecordId::Collection(id),
         }));
+        let ids = ids.chain(list_indirect_assets(&records));
         let mut records = self.load_records(ids.collect(), records).await?;
         self.load_holdings(&mut records).await?;
         self.load_grants(body, &mut records).await?;
+        // Only the explanation of a failure needs the assets of the budgets.
+        let mut records = self.load_records(list_indirect_assets(&records), records).await?;
         let mut keys = Vec::from_iter(body.get_preconditions().iter().map(Precondition::get_key));
         for (operation, requester) in body.iter_operations().zip(body.list_requesters()) {
             if let Operation::ChangeKey { .. } = operation {
@@ -140,6 +143,22 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Returns the assets that `records` lack, and in which they state prices, escrows or budgets.
+fn list_indirect_assets(Records { items, draws, market, .. }: &Records) -> Vec<RecordId> {
+    let budgets = market.grants.values().flat_map(|grant| &grant.terms.budgets);
+    (items.values().filter_map(|item| Some(item.listing.as_ref()?.asset)))
+        .chain(draws.values().map(Draw::get_asset))
+        .chain(market.tables.values().map(|table| table.terms.asset))
+        .chain(market.offers.values().map(|offer| offer.terms.asset))
+        .chain(budgets.filter_map(|budget| match budget.kind {
+            BudgetKind::Spending(id) | BudgetKind::Minting(id) => Some(id),
+            BudgetKind::Items | BudgetKind::Editions(_) => None,
+        }))
+        .filter(|id| !market.assets.contains_key(id))
+        .map(RecordId::Asset)
+        .collect()
 }
 
 /// Returns the key of each asset in `records`, with each account that can pay or be paid.

@@ -1,6 +1,7 @@
 //! What each signer is shown, compared with what a whole ledger then does.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use dervanta_client::{
     AccountChange, EffectRecord, ListingEffect, Records, compute_effects, iter_steps,
@@ -30,6 +31,13 @@ pub fn generate_cases(seed: u64) -> impl Iterator<Item = Case> {
 
 /// Returns the case of each body of `generator`, or `None` for a no-op.
 pub fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Option<Case>> {
+    execute_selected_bodies(move |ledger| generator.generate_body(ledger))
+}
+
+/// Performs [`execute_bodies`] with the body that `select_body` returns for each state.
+fn execute_selected_bodies(
+    mut select_body: impl FnMut(&Ledger) -> TransactionBody,
+) -> impl Iterator<Item = Option<Case>> {
     let parameters = Parameters { state_byte_price: Amount(1), ..build_parameters() };
     let mut fixture = Fixture::create_funded(parameters);
     std::iter::repeat_with(move || {
@@ -49,7 +57,7 @@ pub fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Opti
         }
         let before = fixture.ledger.clone();
         let signature = dervanta_crypto::Ed25519Signature([0; 64]);
-        let transaction = Transaction::new(generator.generate_body(&before), signature);
+        let transaction = Transaction::new(select_body(&before), signature);
         let receipt =
             fixture.execute_block(std::slice::from_ref(&transaction)).results.receipts.pop()?;
         let after = fixture.ledger.clone();
@@ -84,7 +92,12 @@ pub fn depends_on_earlier_tickets(ledger: &Ledger, body: &TransactionBody) -> bo
 impl Case {
     /// Returns the records that the transaction names, and the collections of its items.
     pub fn list_records(&self) -> Records {
-        let (ledger, mut records) = (&self.before, Records::default());
+        self.list_records_in(&self.before)
+    }
+
+    /// Performs [`Self::list_records`] in the state `ledger`.
+    fn list_records_in(&self, ledger: &Ledger) -> Records {
+        let mut records = Records::default();
         for id in self.transaction.body.list_named_ids() {
             match id {
                 RecordId::Asset(id) => {
@@ -349,21 +362,97 @@ fn shows_each_signer_what_the_market_then_does() {
                         body.iter_operations().filter_map(Operation::get_market_operation);
                     market_operations.extend(operations.map(std::mem::discriminant));
                 } else {
-                    let mut gains = BTreeMap::from_iter(expected.assets);
-                    change
-                        .assets
-                        .into_iter()
-                        .for_each(|(asset, amount)| *gains.entry(asset).or_default() -= amount);
-                    assert!(
-                        change.coins <= expected.coins && gains.values().all(|&gain| gain >= 0),
-                        "{context}"
-                    );
+                    assert!(is_lower_bound(&change, &expected), "{context}");
                 }
             }
         }
     }
     assert!(exact_count > 1000, "{exact_count}");
     assert_eq!(market_operations.len(), MARKET_OPERATION_COUNT);
+}
+
+/// Returns whether no balance ends lower by `actual` than by `shown`.
+fn is_lower_bound(shown: &AccountChange, actual: &AccountChange) -> bool {
+    let mut gains = BTreeMap::from_iter(actual.assets.iter().copied());
+    shown.assets.iter().for_each(|&(asset, amount)| *gains.entry(asset).or_default() -= amount);
+    shown.coins <= actual.coins && gains.values().all(|&gain| gain >= 0)
+}
+
+#[test]
+fn shows_the_worst_case_whatever_executes_between_the_signature_and_the_transaction() {
+    let mut compared_count = 0;
+    for (seed, delay) in (0..8).zip([1, 2, 4, 8].into_iter().cycle()) {
+        let (mut generator, mut queue) = (BodyGenerator::with_market(seed), VecDeque::new());
+        let signing_state = RefCell::new(None);
+        let select_body = |ledger: &Ledger| {
+            while queue.len() <= delay {
+                queue.push_back((generator.generate_body(ledger), ledger.clone()));
+            }
+            let (body, old_ledger) = queue.pop_front().unwrap();
+            signing_state.replace(Some(old_ledger));
+            TransactionBody { expiry: ledger.get_height().get_next(), ..body }
+        };
+        let cases = execute_selected_bodies(select_body).take(1500).flatten();
+        for case in cases.filter(|case| get_failure(&case.receipt).is_none()) {
+            let (body, ledger) = (&case.transaction.body, signing_state.take().unwrap());
+            for effect in compute_effects(body, &case.list_records_in(&ledger)) {
+                let Ok(shown) = &effect.change else { continue };
+                let actual = case.observe_change(case.resolve_account(effect.account));
+                assert!(is_lower_bound(shown, &actual), "{effect:?}, {actual:?} of {body:?}");
+                compared_count += 1;
+            }
+        }
+    }
+    assert!(compared_count > 1000, "{compared_count}");
+}
+
+#[test]
+fn counts_no_commission_or_refund_that_another_party_can_remove() {
+    use dervanta_ledger_fixture::fixture::build_transaction;
+    use dervanta_ledger_fixture::market::*;
+
+    let mut records = Records::default();
+    let commission = build_commission(2, 999_900);
+    let listing = Listing { commission, ..Listing::from_coins(Amount(1_000_000)) };
+    let item = Item { listing: Some(listing.into()), ..Item::new(AccountId(1), String::new()) };
+    records.items.insert(ItemId(0), item);
+    let operation = build_offer((OfferTarget::Collection(CollectionId(0)), 3), (0, 1000), 9, None);
+    let Some(&MarketOperation::CreateOffer(terms)) = operation.get_market_operation() else {
+        panic!()
+    };
+    let offer = Offer { bidder: AccountId(2), terms, item_count: 9, remaining_quantity: 3 };
+    records.market.offers.insert(OfferId(0), offer);
+    for (operation, expected) in
+        [(build_market_purchase(0, 0, 1_000_000), -1_000_000), (build_offer_cancellation(0), 1000)]
+    {
+        let effects = compute_effects(&build_transaction(2, 1, 0, operation).body, &records);
+        assert_eq!(effects[0].change.as_ref().unwrap().coins, expected);
+    }
+}
+
+#[test]
+fn shows_a_mint_beside_a_payment_from_an_escrow() {
+    use dervanta_ledger_fixture::fixture::{GroupBuilder, build_versions};
+    use dervanta_ledger_fixture::market::*;
+
+    let mut records = Records::default();
+    records.items.insert(ItemId(0), Item::new(AccountId(2), String::new()));
+    let operation = build_offer((OfferTarget::Item(ItemId(0)), 1), (1, 500), 9, None);
+    let Some(&MarketOperation::CreateOffer(terms)) = operation.get_market_operation() else {
+        panic!()
+    };
+    let offer = Offer { bidder: AccountId(3), terms, item_count: 0, remaining_quantity: 1 };
+    records.market.offers.insert(OfferId(0), offer);
+    for (operation, expected) in [
+        (build_acceptance(0, 0, 1, 500), 510),
+        (build_asset_transfer(1, (1 << 63) + 11, 3), -(1 << 63) - 1),
+    ] {
+        let group = GroupBuilder::new(1, build_asset_mint(1, 10, 2)).add_operation(2, operation);
+        let body = group.build().body.with_preconditions(vec![build_versions(0, &[0])]);
+        let effects = compute_effects(&body, &records);
+        let assets = effects[1].change.as_ref().map(|change| change.assets.clone());
+        assert_eq!(assets, Ok(vec![(EffectRecord::Existing(1), expected)]));
+    }
 }
 
 #[test]

@@ -4,6 +4,8 @@ mod builder;
 mod checkpoints;
 mod draw_proof;
 mod effects;
+mod fallen_timestamps;
+mod later_names;
 mod load_balancer;
 mod marketplace;
 mod ordering;

@@ -398,3 +398,36 @@ async fn no_delayed_resent_or_offline_signed_transaction_undoes_a_later_one() {
         }
     }
 }
+
+#[tokio::test]
+async fn cancellation_of_a_restarted_process_removes_the_listing_of_its_predecessor() {
+    let (chain, directory) = (create_market(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("wallet.json");
+    Wallet::from_seed([1; 32], Some(OWNER)).save(&path).unwrap();
+    let mut transactions = Vec::new();
+    for price in [Some(5), None] {
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        let signer = Wallet::load(&path).unwrap().create_signer().unwrap();
+        let builder = build_change(INITIAL_VERSION, price);
+        transactions.push(client.sign_builder(&signer, builder).await.unwrap());
+    }
+    for transaction in &transactions {
+        assert_eq!(execute_transaction(&chain, transaction), APPLIED);
+    }
+    assert_eq!(read_item(&chain).price, None);
+}
+
+#[tokio::test]
+async fn signs_no_listing_that_an_earlier_signature_could_replace() {
+    let chain = create_market();
+    let (client, signer) = (connect_client(&chain, &[Fault::Honest]).await, create_signer(1));
+    let chain_id = client.get_chain_id();
+    let mut later =
+        client.prepare_transaction(build_change(INITIAL_VERSION, Some(5000))).await.unwrap();
+    let version = later.body.compute_id(&chain_id).get_listing_version();
+    let mut earlier = client.prepare_transaction(build_change(version, Some(10))).await.unwrap();
+    signer.sign_transaction(&chain_id, &mut earlier).unwrap();
+    let expected = Err(SigningError::ReplaceableListing(ITEM, version));
+    assert_eq!(signer.sign_transaction(&chain_id, &mut later), expected);
+    assert_eq!(list_missing_signers(&later), [Cosigner::Account(OWNER)]);
+}

@@ -1,6 +1,7 @@
 //! The ordered sender.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use dervanta_client::*;
@@ -233,4 +234,128 @@ async fn sends_nothing_for_a_gap_an_invalid_entry_or_a_wrong_key() {
         assert!(message.contains(expected_message), "{message}");
     }
     assert!(chain.lock().pending.is_empty());
+}
+
+/// Sends `payouts` with `signer`, and returns the result with the number of reported indices.
+async fn send_signed_payouts(
+    chain: &SharedChain,
+    signer: &Signer,
+    payouts: &[TransactionBuilder],
+) -> (Result<(), ClientError>, usize) {
+    let (client, mut count) = (connect_client(chain, &[Fault::Honest]).await, 0);
+    (client.send_in_order(signer, POSITION, payouts, |_, _| count += 1).await, count)
+}
+
+/// Starts `call`, and cancels it once a node has its window. Returns that window.
+async fn intercept_window(chain: &SharedChain, call: impl Future) -> Vec<Transaction> {
+    let take_pending = async {
+        while chain.lock().pending.is_empty() {
+            tokio::task::yield_now().await;
+        }
+        Vec::from_iter(chain.lock().pending.drain().map(|(_, transaction)| transaction))
+    };
+    tokio::select! {
+        _ = call => panic!("the sender finished"),
+        window = take_pending => window,
+    }
+}
+
+fn create_mismatch(index: usize) -> Result<(), ClientError> {
+    Err(ClientError::ListMismatch { index, channel: POSITION.channel, number: index as u64 })
+}
+
+#[tokio::test]
+async fn reports_receipts_before_a_read_that_fails_and_repeats_that_read() {
+    let chain = start_arranged_chain(|_| ());
+    let (shared_chain, refusal_count) = (chain.clone(), std::sync::atomic::AtomicUsize::new(0));
+    let reported_count = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let shared_count = reported_count.clone();
+    // The overload starts with the first submission, and outlasts several reads.
+    let observer = move |exchange: &Exchange| {
+        let mut chain = shared_chain.lock();
+        if exchange.path.starts_with("/v1/transactions") && refusal_count.load(Relaxed) == 0 {
+            chain.has_overloaded_accounts = true;
+        } else if exchange.path.starts_with("/v1/accounts") && chain.has_overloaded_accounts {
+            assert_eq!(shared_count.load(Relaxed), 1_000);
+            chain.has_overloaded_accounts = refusal_count.fetch_add(1, Relaxed) < 14;
+        }
+    };
+    let config = create_config(&chain, &[Fault::Honest]).await;
+    let config = ClientConfig { observer: Some(Arc::new(observer)), ..config };
+    let (client, payouts) = (Client::connect(config).await.unwrap(), build_payouts([1; 1_001]));
+    let count_receipt = |_, execution: Option<Execution>| {
+        reported_count.fetch_add(execution.is_some().into(), Relaxed);
+    };
+    let result = client.send_in_order(&create_signer(1), POSITION, &payouts, count_receipt).await;
+    assert_eq!((result, reported_count.load(Relaxed)), (Ok(()), 1_001));
+}
+
+#[tokio::test]
+async fn refuses_a_list_whose_applied_entries_have_changed() {
+    let (chain, signer) = (start_arranged_chain(|_| ()), create_signer(1));
+    let send_amounts = async |amounts: &[u64]| {
+        send_signed_payouts(&chain, &signer, &build_payouts(amounts.iter().copied())).await
+    };
+    let original = [1, 2, INITIAL_BALANCE, 4, 8];
+    assert_eq!(send_amounts(&original).await.1, 2);
+    assert_eq!(send_amounts(&[1, 4, 2, 8, 0]).await, (create_mismatch(1), 1));
+    assert_eq!(send_amounts(&[2, 4, 8]).await, (create_mismatch(0), 0));
+    assert_eq!(get_paid_amount(&chain), 3);
+    // The entries that have not applied may change.
+    assert_eq!(send_amounts(&[1, 2, 8, 4]).await, (Ok(()), 4));
+    assert_eq!(send_amounts(&original).await, (create_mismatch(2), 2));
+    assert_eq!(get_paid_amount(&chain), 15);
+}
+
+#[tokio::test]
+async fn receipt_decides_between_two_entries_that_were_signed_for_one_number() {
+    let (chain, signer) = (create_chain(60_000), create_signer(1));
+    let [original, replacement] = [1, 2].map(|amount| build_payouts([amount]));
+    let window = intercept_window(&chain, send_signed_payouts(&chain, &signer, &original)).await;
+    intercept_window(&chain, send_signed_payouts(&chain, &signer, &replacement)).await;
+    chain.lock().produce_block(&window);
+    assert_eq!(send_signed_payouts(&chain, &signer, &replacement).await, (create_mismatch(0), 0));
+    assert_eq!(send_signed_payouts(&chain, &signer, &original).await, (Ok(()), 1));
+}
+
+#[tokio::test]
+async fn reports_no_refusal_of_a_payout_that_an_earlier_call_has_just_applied() {
+    let chain = create_chain(200);
+    let payouts = build_payouts([INITIAL_BALANCE - CHANNEL_STATE_BYTES - 1]);
+    let window = intercept_window(&chain, send_payouts(&chain, &payouts)).await;
+    let (shared_chain, window) = (chain.clone(), parking_lot::Mutex::new(Some(window)));
+    let observer = move |exchange: &Exchange| {
+        if let Some(window) = window.lock().take_if(|_| exchange.path.contains("/channels")) {
+            shared_chain.lock().produce_block(&window);
+        }
+    };
+    let config = create_config(&chain, &[Fault::Honest]).await;
+    let config = ClientConfig { observer: Some(Arc::new(observer)), ..config };
+    let client = Client::connect(config).await.unwrap();
+    assert_eq!(
+        client.send_in_order(&create_signer(1), POSITION, &payouts, |_, _| ()).await,
+        Ok(())
+    );
+    assert_eq!(chain.lock().ledger.get_account(TREASURY).unwrap().balance, Amount(0));
+
+    let builder = payouts[0].clone().with_channel_number(POSITION.channel, 0);
+    let result = client.execute_builder(&create_signer(1), builder).await;
+    let Err(ClientError::WouldFail(prediction)) = result else { panic!("{result:?}") };
+    assert_eq!(prediction.failure, Failure::ChannelNumberUsed);
+}
+
+#[tokio::test]
+async fn sends_nothing_whose_stated_maximum_does_not_cover_a_new_holding() {
+    use dervanta_ledger_fixture::market::{build_asset, build_asset_mint, build_asset_transfer};
+
+    let (chain, signer) = (start_arranged_chain(|_| ()), create_signer(1));
+    let mut payouts = build_list([build_asset(None), build_asset_mint(1, 9, 1)]);
+    assert_eq!(send_signed_payouts(&chain, &signer, &payouts).await, (Ok(()), 2));
+    let transfer = TransactionBuilder::new(TREASURY, build_asset_transfer(1, 1, 2));
+    payouts.push(transfer.with_max_fee(Amount(10)));
+    let (height, channel, failure) =
+        (chain.lock().get_height(), POSITION.channel, Failure::FeeBelowPrice);
+    let expected = (Err(ClientError::ChannelStopped { channel, number: 2, failure }), 2);
+    assert_eq!(send_signed_payouts(&chain, &signer, &payouts).await, expected);
+    assert_eq!(chain.lock().get_height(), height);
 }

@@ -1,6 +1,6 @@
 //! What a purchase of plays signs, and what a client knows about a table's reservations.
 
-use dervanta_client::{Client, find_top_prize};
+use dervanta_client::{Client, create_play_request, find_top_prize, list_tied_prizes};
 use dervanta_ledger_fixture::market::*;
 use dervanta_types::*;
 
@@ -14,6 +14,7 @@ async fn execute_operation(
     client: &Client,
     operation: Operation,
 ) -> (u64, Receipt) {
+    client.get_state().await.unwrap();
     let transaction = client.sign_operation(&create_signer(1), operation).await.unwrap();
     let mut chain = chain.lock();
     chain.produce_block(std::slice::from_ref(&transaction));
@@ -79,19 +80,112 @@ async fn precheck_blames_the_prize_and_not_the_asset_of_the_price() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: the precheck misses the reservation")]
-async fn known_issue_precheck_misses_reserved_supply() {
+/// Returns the predicted failure of a mint that the series after `other_count` tables prevents.
+async fn predict_reserved_mint(other_count: usize, fault: Fault) -> Option<Failure> {
     let chain = create_chain(600_000);
-    let client = connect_client(&chain, &[Fault::Honest]).await;
-    let series = build_table(TableKind::Series, (0, 1), &[(9, EDITION)]);
-    for operation in [build_royalty_collection(9, 0), series] {
+    let client = connect_client(&chain, &[fault]).await;
+    let [series, other] = [EDITION, build_amount_prize(0, 1)]
+        .map(|prize| build_table(TableKind::Series, (0, 1), &[(9, prize)]));
+    let tables = std::iter::repeat_n(other, other_count).chain([series]);
+    for operation in std::iter::once(build_royalty_collection(10, 0)).chain(tables) {
         execute_operation(&chain, &client, operation).await;
     }
-    let mint = build_editions(0, 1, 1);
-    let body = client.sign_operation(&create_signer(1), mint.clone()).await.unwrap().body;
-    let prediction = client.predict_failure(&body).await.unwrap();
-    let (_, receipt) = execute_operation(&chain, &client, mint).await;
+    let predict_mint = async |count| {
+        let mint = client.sign_operation(&create_signer(1), build_editions(0, count, 1)).await;
+        client.predict_failure(&mint.unwrap().body).await.unwrap().map(|cause| cause.failure)
+    };
+    assert_eq!(predict_mint(1).await, None);
+    let prediction = predict_mint(2).await;
+    let (_, receipt) = execute_operation(&chain, &client, build_editions(0, 2, 1)).await;
     assert_eq!(get_failure(receipt.outcome), Some(Failure::SupplyCapExceeded));
+    prediction
+}
+
+#[tokio::test]
+async fn precheck_counts_the_supply_that_other_tables_have_reserved() {
+    for (other_count, fault) in [(63, Fault::FalseIndex), (64, Fault::Honest)] {
+        assert_eq!(
+            predict_reserved_mint(other_count, fault).await,
+            Some(Failure::SupplyCapExceeded)
+        );
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the precheck misses the reservation")]
+async fn known_issue_precheck_misses_reserved_supply_among_many_tables_without_an_index() {
+    let prediction = predict_reserved_mint(64, Fault::FalseIndex).await;
     prediction.expect("known issue: the precheck misses the reservation");
+}
+
+#[tokio::test]
+async fn next_play_signs_the_stock_that_the_pending_plays_leave() {
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let outcomes = [(40, build_amount_prize(0, 9)), (41, TablePrize::Nothing)];
+    execute_operation(&chain, &client, build_table(TableKind::Series, (0, 1), &outcomes)).await;
+    let (id, account) = (TableId(0), AccountId(1));
+    let full_table = client.get_prize_table(id).await.unwrap().value;
+    let build_request = |table| MarketOperation::Play(create_play_request(id, table, 32, account));
+    execute_operation(&chain, &client, build_request(&full_table).into()).await;
+    chain.lock().produce_beacon();
+
+    let outdated =
+        client.sign_operation(&create_signer(1), build_request(&full_table).into()).await;
+    let prediction = client.predict_failure(&outdated.unwrap().body).await.unwrap();
+    assert_eq!(prediction.map(|cause| cause.failure), Some(Failure::StockBelowMinimum));
+    let table = client.get_playable_table(id).await.unwrap().value;
+    let (_, receipt) = execute_operation(&chain, &client, build_request(&table).into()).await;
+    assert_eq!(get_failure(receipt.outcome), None);
+    assert_eq!(chain.lock().ledger.get_table(id), Some(PrizeTable { pending_count: 32, ..table }));
+}
+
+/// Returns a series whose outcomes 1 and 2 are equally rare editions of two collections.
+fn create_tied_table() -> PrizeTable {
+    let outcomes =
+        [(5, build_amount_prize(0, 9)), (1, EDITION), (1, TablePrize::Edition(CollectionId(1)))];
+    let outcomes = outcomes.map(|(weight, prize)| TableOutcome { weight, prize }).into();
+    let (name, kind) = (String::new(), TableKind::Series);
+    let terms = TableTerms { name, kind, asset: AssetId::COIN, price: Amount(1), outcomes };
+    PrizeTable::new(AccountId(0), terms)
+}
+
+#[test]
+fn names_the_tied_prizes_that_a_purchase_does_not_protect() {
+    let mut table = create_tied_table();
+    assert_eq!(find_top_prize(&table), Some(MinStock { outcome_index: 1, count: 1 }));
+    assert_eq!(list_tied_prizes(&table), [2]);
+    table.remaining_counts[1] = 0;
+    assert_eq!(find_top_prize(&table), Some(MinStock { outcome_index: 2, count: 1 }));
+    assert!(list_tied_prizes(&table).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "known issue: the purchase protects one of the tied prizes")]
+fn known_issue_purchase_protects_only_one_of_the_tied_top_prizes() {
+    let request = create_play_request(TableId(0), &create_tied_table(), 1, AccountId(1));
+    let protected = Vec::from_iter(request.min_stock.iter().map(|stock| stock.outcome_index));
+    assert_eq!(protected, [1, 2], "known issue: the purchase protects one of the tied prizes");
+}
+
+#[tokio::test]
+async fn precheck_states_amounts_in_the_units_of_their_assets() {
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let table = build_table(TableKind::Series, (1, 275), &[(9, build_amount_prize(0, 1))]);
+    for operation in [build_asset(Some(2000)), build_asset_mint(1, 1250, 1), table] {
+        execute_operation(&chain, &client, operation).await;
+    }
+    for (operation, expected) in [
+        (
+            build_asset_transfer(1, 1500, 2),
+            "account 1 has 12.50 of asset 1 (issuer 1, \"gold\") left",
+        ),
+        (build_asset_mint(1, 751, 2), "supply_cap is 20.00 of asset 1"),
+        (build_play(0, 1, (0, 275), 1), "table 0 has price 2.75 of asset 1"),
+    ] {
+        let body = client.sign_operation(&create_signer(1), operation).await.unwrap().body;
+        let message = client.predict_failure(&body).await.unwrap().unwrap().message;
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -78,12 +78,7 @@ async fn predicts_the_receipts_of_random_market_transactions() {
             continue;
         };
         let expected = get_failure(&proof.receipt.leaf).map(|(failure, _)| failure);
-        // No proof covers the supply that other tables have reserved.
-        let is_reserved = expected == Some(Failure::SupplyCapExceeded);
-        assert!(
-            actual == expected || is_reserved || is_unpredictable,
-            "{actual:?}, {expected:?}: {body:?}"
-        );
+        assert!(actual == expected || is_unpredictable, "{actual:?}, {expected:?}: {body:?}");
         failures.extend(actual.filter(|_| body.uses_market()));
         // The next block pays prizes and returns the stock of closed tables.
         chain.produce_block(&[]);

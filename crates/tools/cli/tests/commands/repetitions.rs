@@ -1,0 +1,74 @@
+//! Commands that a user repeats after they have ended without an outcome.
+
+use std::process::Stdio;
+
+use dervanta_mock_node::{self as mock, Fault};
+use dervanta_types::{Height, Transaction};
+use serde_json::Value;
+
+use crate::Fixture;
+use crate::channels::read_paid_amount;
+
+const PAYMENT: &str = "transfer 2 10";
+
+/// Runs [`PAYMENT`] with `flags` at a node that drops it, and returns the result.
+fn lose_payment(fixture: &Fixture, flags: &str) -> Value {
+    let endpoint = fixture.start_node(Fault::DropPending);
+    fixture.run_json(&format!("{PAYMENT} {flags} --timeout 100ms --endpoint {endpoint}"), 4)
+}
+
+#[test]
+fn repeated_payment_is_sent_only_after_the_first_outcome_is_reported() {
+    let fixture = Fixture::new();
+    let first = lose_payment(&fixture, "--valid-for 1h");
+    let repeated = fixture.run_json(PAYMENT, 4);
+    assert_eq!(repeated["transaction"], first["transaction"]);
+    assert_eq!(repeated["cause"]["code"], "repeated_command");
+    fixture.run_command("transfer 2 1", 0);
+
+    let bytes = hex::decode(first["transaction"].as_str().unwrap()).unwrap();
+    fixture.chain.lock().produce_block(&[Transaction::from_bytes(&bytes).unwrap()]);
+    let acknowledgement =
+        format!("receipt {} --expiry {}", first["id"].as_str().unwrap(), first["expiry"]);
+    for _ in 0..2 {
+        fixture.assert_error(PAYMENT, 1, &acknowledgement);
+    }
+    assert_eq!(read_paid_amount(&fixture), 11);
+    fixture.run_command(&acknowledgement, 0);
+    fixture.run_command(PAYMENT, 0);
+
+    let result = lose_payment(&fixture, "--valid-for 1h");
+    fixture.run_command(&format!("resend {}", result["transaction"].as_str().unwrap()), 0);
+    fixture.run_command(PAYMENT, 0);
+    assert_eq!(read_paid_amount(&fixture), 41);
+}
+
+#[test]
+fn expired_payment_blocks_no_repetition() {
+    let fixture = Fixture::with_chain(mock::create_chain(5000));
+    let expiry = Height(lose_payment(&fixture, "--valid-for 10s")["expiry"].as_u64().unwrap());
+    while fixture.chain.lock().get_height() < expiry {
+        fixture.chain.lock().produce_block(&[]);
+    }
+    assert!(lose_payment(&fixture, "--valid-for 10s")["expiry"].as_u64() > Some(expiry.0));
+}
+
+#[test]
+fn equal_commands_are_distinct_payments_unless_the_earlier_one_was_killed() {
+    let fixture = Fixture::with_chain(mock::create_chain(60_000));
+    let mut children = Vec::new();
+    for count in 1..=2 {
+        let mut command = fixture.create_command(PAYMENT);
+        children.push(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        while fixture.chain.lock().pending.len() < count {
+            assert_eq!(children.last_mut().unwrap().try_wait().unwrap(), None);
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+    }
+    for mut child in children {
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    assert_eq!(fixture.run_json(PAYMENT, 4)["cause"]["code"], "repeated_command");
+    assert_eq!(fixture.chain.lock().pending.len(), 2);
+}

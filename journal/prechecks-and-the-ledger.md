@@ -1,0 +1,19 @@
+# Prechecks disagreed with the ledger
+
+Models testing clients and the ledger found errors in both directions.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A transfer to a new holding failed for a fee under `--max-fee 10`. | The simulation had no maximum. | It takes the body's. An ordered list stops at that failure if the caller has stated the maximum. | `sends_no_transfer_whose_new_holding_exceeds_the_maximum_fee` |
+| The play after a top prize signed the old stock, and failed. | The record lists a prize until the next block settles its play. | `get_playable_table` samples the pending plays with the next beacon. | `next_play_signs_the_stock_that_the_pending_plays_leave` |
+| A mint failed for editions that a series had reserved. | No record states the sum of reservations. | The precheck proves the issuer's series one by one. | `precheck_counts_the_supply_that_other_tables_have_reserved` |
+| `transaction sign` refused a mint beside the acceptance of an offer. | The assumed holdings and the escrow exceeded 2^64. | Only possible payers get holdings, from what the escrows leave. | `shows_a_mint_beside_a_payment_from_an_escrow` |
+| `item buy` refused a listing with terms after a lagging read. | That read selected the plain operation. | Only the very price as a plain one selects it. | `purchase_of_an_item_without_its_plain_price_also_buys_a_later_listing_with_terms` |
+
+[The market's review](market-review.md) had concluded that reserved supply needs a further tree in the state. That holds for a proof of the exact sum. A precheck needs only a lower bound, which any set of proven tables gives, so the list of their IDs needs no trust. The random comparison with the ledger no longer excuses that failure.
+
+The first mint of a client reads up to 64 tables, and later ones only the series of that collection. A chain with more tables costs a list request, and without an index the reservation is still missed. A play of a series with pending plays waits up to 2 s for the beacon.
+
+A purchase has one `min_stock`, so it cannot protect tied top prizes without a new ledger rule. The command names the protected prize and the unprotected ones.
+
+The Rust SDK never credited a public listing's commission or an offer's whole escrow, as the TypeScript SDK did. `shows_the_worst_case_whatever_executes_between_the_signature_and_the_transaction` now checks that with other transactions in between.

@@ -1,0 +1,15 @@
+# A repeated command paid twice
+
+The manual admitted that a command which is repeated after a timeout signs a second payment. A model that collected such limits listed it as a loss.
+
+A command that pays or creates something now stores its transaction until some command has reported the outcome.
+
+| A repeated command that finds the file | Result |
+| --- | --- |
+| Adopts the first transaction, and exits with its outcome | Rejected. A daily job whose payment of yesterday timed out would skip today's, with exit code 0. |
+| Refuses once, and deletes the file | Rejected. A loop that retries would pay twice on its third run. |
+| Refuses until `resend` or `receipt` has shown the outcome, or the first has failed or expired | Chosen |
+
+A running command locks its file, so equal payments in parallel still work. The file is beside the verified height and not beside the wallet, because `resend` needs no wallet and must find it.
+
+The tests are in `repetitions.rs` of the command line. Each such command costs two syncs. A script that learns the outcome in another way and then pays the same amount again is refused until it runs `receipt`. If every node has pruned the first transaction's blocks, only another memo gets past the check.
