@@ -78,6 +78,8 @@ pub enum Fault {
     DropUnknown,
     /// As `DropPending`, and states height 0 in answers to submissions.
     Lagging,
+    /// As `DropPending`, and answers each request for receipts at once, at height 1.
+    CutOff,
     /// Answers submissions at the height below the chain's, at which it knows no sender.
     OneBlockBehind,
     /// Forwards transactions, and never answers a request for receipts.
@@ -333,7 +335,11 @@ impl Node {
         }
         if !matches!(
             self.fault,
-            Fault::FalseExpiry | Fault::DropPending | Fault::DropUnknown | Fault::Lagging
+            Fault::FalseExpiry
+                | Fault::DropPending
+                | Fault::DropUnknown
+                | Fault::Lagging
+                | Fault::CutOff
         ) {
             chain.pending.insert(id, transaction);
         }
@@ -455,7 +461,9 @@ async fn list_accounts(
         .map_while(|id| Some(RecordEntry { id, record: ledger.get_account(AccountId(id as u32))? }))
         .filter(|entry| (entry.record.public_key == key) != (node.fault == Fault::FalseIndex))
         .collect();
-    Json(ListPage { height: ledger.get_height(), first_height: None, entries, next_cursor: None })
+    // With a limit of 1, the one page claims a successor.
+    let next_cursor = (parameters["limit"] == "1").then(|| "1".parse().unwrap());
+    Json(ListPage { height: ledger.get_height(), first_height: None, entries, next_cursor })
 }
 
 /// It ignores the filter, and has one page.
@@ -605,6 +613,9 @@ async fn get_receipts(
     let mut block_events = node.chain.lock().block_events.subscribe();
     loop {
         let mut response = node.read_receipts(&request.queries);
+        if node.fault == Fault::CutOff {
+            return Json(ReceiptsResponse { height: Height(1), state: None, ..response });
+        }
         if node.fault == Fault::LateCertificate && request.wait_ms == 0 {
             response.state = None;
             for result in &mut response.results {

@@ -9,13 +9,6 @@ use dervanta_types::*;
 use crate::signer::MISSING_SIGNATURE;
 use crate::{ClientError, Quote, compute_request_hash};
 
-/// Returns all operations of `body`, with their signers and references.
-pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation> {
-    let operation = body.operation.clone();
-    let first_step = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
-    std::iter::once(first_step).chain(body.get_group_operations().iter().cloned())
-}
-
 /// Returns the counterparties of the grants that `body` creates, which no list of its IDs includes.
 pub(crate) fn iter_counterparties(body: &TransactionBody) -> impl Iterator<Item = RecordId> {
     let lists =

@@ -111,12 +111,12 @@ pub enum NodeError {
         "the node has no receipt for transaction {0} up to height {1}; a later block may include it"
     )]
     NoReceipt(TransactionId, Height),
-    /// The node answered a submission, but cannot forward transactions until it has caught up.
+    /// The node cannot forward transactions or prove their outcomes until it has caught up.
     #[error("the node has height {height}, but height {verified_height} is final")]
     Lagging {
         /// Height that the node stated.
         height: Height,
-        /// Highest verified height before the request.
+        /// Highest verified height.
         verified_height: Height,
     },
     /// The node had not answered a submission when other nodes proved its outcomes, or it delays a retry.

@@ -19,6 +19,7 @@
 //! ```
 
 mod account_search;
+mod asset_unit;
 mod beacon;
 mod beacon_sampler;
 mod builder;
@@ -55,6 +56,7 @@ mod send;
 mod signer;
 mod signing_log;
 mod statement;
+mod steps;
 mod transaction_file;
 mod trusted_keys;
 mod verified_beacon;
@@ -63,9 +65,10 @@ mod wallet;
 
 pub use dervanta_http_client::create_http_client_builder;
 
+pub use asset_unit::{AmountError, AssetUnit};
 pub use beacon::get_beacon_key_height;
 pub use beacon_sampler::BeaconSampler;
-pub use builder::{TransactionBuilder, iter_steps};
+pub use builder::TransactionBuilder;
 pub use checkpoint::{
     CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
     parse_checkpoint,
@@ -86,8 +89,8 @@ pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
 pub use known_tables::KnownTables;
 pub use market::{
-    AmountError, AssetUnit, PlayExecution, PlayProofFile, PlayStage, VerifiedPlay,
-    compute_table_odds, create_play_request, find_top_prize, list_plays, list_tied_prizes,
+    PlayExecution, PlayProofFile, PlayStage, VerifiedPlay, compute_table_odds, create_play_request,
+    find_top_prize, list_plays, list_tied_prizes,
 };
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};
@@ -100,6 +103,7 @@ pub use signing_log::{
     SigningLog, compute_request_hash, create_state_directory, get_state_directory,
 };
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
+pub use steps::iter_steps;
 pub use transaction_file::{
     TransactionFileError, format_transaction, load_transaction, parse_transaction,
     replace_signatures, save_transaction,

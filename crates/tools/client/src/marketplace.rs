@@ -13,8 +13,8 @@ use crate::later_names::parse_entry;
 use crate::node::{format_filter, format_query, parse_json};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
-/// The largest entry, a group of draws with 2,000 prizes in all, takes about 30 KiB.
-const MAX_ENTRY_BYTES: usize = 40 * 1024;
+/// In the largest entry, a group of prize tables, each byte of the transaction takes 16 in JSON.
+const MAX_ENTRY_BYTES: usize = 20 * MAX_TRANSACTION_BYTES;
 /// Size of the winners of prize tiers in one page, whose number the node limits.
 const MAX_TIER_WINNER_BYTES: usize = 1536 * 1024;
 
@@ -240,15 +240,24 @@ impl NodeClient {
 
 impl Client {
     /// Returns one node's page of `list`, which is not verified. If every index lacks some heights of
-    /// a history, the error is `pruned`, with the lowest `first_height`.
+    /// a history, the error is `pruned`, with the lowest `first_height`. The next page is read at
+    /// this one's height or above.
     pub async fn get_unverified_list<T: DeserializeOwned>(
         &self,
         list: &List<T>,
         options: ListOptions,
     ) -> Result<ListPage<T>, ClientError> {
-        (self.endpoints)
-            .read_from_index(|node| node.get_list_page(list, options, self.get_read_options()))
-            .await
+        let read_page = |node| async move {
+            let read_options = self.get_read_options();
+            let page = NodeClient::get_list_page(node, list, options, read_options).await?;
+            // A cursor holds no height, and a node below this page's could end the list early.
+            if page.next_cursor.is_some() && page.height > self.get_highest_height() {
+                let min_height = page.height;
+                self.fetch_state_with(node, ReadOptions { min_height, ..read_options }).await?;
+            }
+            Ok(page)
+        };
+        self.endpoints.read_from_index(read_page).await
     }
 
     /// Returns one node's description of the executed transaction `id`, which is not verified.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use dervanta_types::*;
 
-use crate::builder::iter_steps;
+use crate::iter_steps;
 
 /// A precondition accepts these listings, and the version that the caller read.
 pub(crate) const MAX_LISTING_COUNT: usize = MAX_ACCEPTED_VERSION_COUNT - 1;

@@ -303,7 +303,7 @@ impl Client {
         self.fetch_state_with(node, self.get_read_options()).await
     }
 
-    async fn fetch_state_with(
+    pub(crate) async fn fetch_state_with(
         &self,
         node: &NodeClient,
         options: ReadOptions,

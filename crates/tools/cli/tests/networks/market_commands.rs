@@ -77,7 +77,7 @@ async fn trades_in_an_asset_with_commissions_and_offers() {
     market.run_as(0, "collection mint 0 --recipient 1");
     market.run_as(1, "item list 8 --price 10 --asset 1 --commission 3:50000 --duration 1h");
     assert_eq!(market.run_as(2, "item listings --asset 1 --max-price 10")["entries"][0]["id"], 8);
-    market.assert_failure(2, "item buy 8 --price 1000", "price 1000 in asset 1");
+    market.assert_failure(2, "item buy 8 --price 1000", "item 8 costs 10.00 of asset 1");
     market.run_as(2, "item buy 8 --price 10 --asset 1");
     assert_eq!(
         [0, 1, 2, 3].map(|account| market.get_balance(account)),

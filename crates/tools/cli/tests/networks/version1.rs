@@ -111,6 +111,8 @@ async fn continues_from_different_tips_with_the_stored_history() {
     let read_file = |name| fs::read_to_string(chain.workspace.get_path(name)).unwrap();
     let proof: Value = serde_json::from_str(&read_file("draw-proof.json")).unwrap();
     let result = chain.run_command("draw verify 0");
+    let command = format!("draw tickets 0 --account {}", result["winners"][0]["account"]);
+    assert_eq!(chain.run_command(&command)["result"], "won");
     assert_eq!(result["winners"][0]["ticket"], proof["winners"][0]["ticket"]);
     let last_receipt: Value =
         serde_json::from_str(read_file("receipts.jsonl").lines().last().unwrap()).unwrap();

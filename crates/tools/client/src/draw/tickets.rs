@@ -130,12 +130,15 @@ impl Client {
             }
         }))
         .await?;
-        let tickets = (self.endpoints)
-            .read_with_failover(|node| fetch_ticket_leaves(node, draw_id, &draw, account))
-            .await?;
-        let is_decided = matches!(tickets.result, Some(TicketResult::Won | TicketResult::Lost));
-        if tickets.is_complete || is_decided && draw.purchase_count as usize > MAX_PAGE_SIZE {
-            return Ok(tickets);
+        // The hash chain of protocol version 1 has no leaves to prove.
+        if draw.ticket_list_format == TicketListFormat::Tree {
+            let tickets = (self.endpoints)
+                .read_with_failover(|node| fetch_ticket_leaves(node, draw_id, &draw, account))
+                .await?;
+            let is_decided = matches!(tickets.result, Some(TicketResult::Won | TicketResult::Lost));
+            if tickets.is_complete || is_decided && draw.purchase_count as usize > MAX_PAGE_SIZE {
+                return Ok(tickets);
+            }
         }
         let purchases = self.download_tickets(draw_id, &draw, None, &|_| ()).await?;
         let ranges = (TicketLeaf::default().append_purchases(purchases))

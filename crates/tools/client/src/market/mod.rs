@@ -6,7 +6,6 @@ mod plays;
 mod previous_plays;
 mod records;
 mod requests;
-mod units;
 
 pub use self::play_file::PlayProofFile;
 pub use self::play_proof::VerifiedPlay;
@@ -14,4 +13,3 @@ pub use self::plays::{PlayExecution, PlayStage, list_plays};
 pub use self::requests::{
     compute_table_odds, create_play_request, find_top_prize, list_tied_prizes,
 };
-pub use self::units::{AmountError, AssetUnit};

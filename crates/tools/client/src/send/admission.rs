@@ -82,6 +82,14 @@ pub(super) fn is_overload(error: &NodeError) -> bool {
         || matches!(error, NodeError::Http { retry_after: Some(_), .. })
 }
 
+/// Fails if a node at `height` is too far below `verified_height` to forward or prove transactions.
+pub(super) fn check_lag(height: Height, verified_height: Height) -> Result<(), NodeError> {
+    if height.0.saturating_add(MAX_LAG_BLOCK_COUNT) < verified_height.0 {
+        return Err(NodeError::Lagging { height, verified_height });
+    }
+    Ok(())
+}
+
 /// Submits `transactions` to `node`, which fails if it is far below `verified_height`.
 pub(super) async fn submit_batch(
     node: &NodeClient,
@@ -97,12 +105,7 @@ pub(super) async fn submit_batch(
     };
     let response = response.and_then(|response| {
         check_entry_count(transaction_count, response.results.len())?;
-        match response.height {
-            height if height.0.saturating_add(MAX_LAG_BLOCK_COUNT) < verified_height.0 => {
-                Err(NodeError::Lagging { height, verified_height })
-            }
-            _ => Ok(response),
-        }
+        check_lag(response.height, verified_height).map(|()| response)
     });
     match response {
         Ok(SubmitResponse { results, .. }) => {

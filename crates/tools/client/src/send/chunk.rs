@@ -12,7 +12,7 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout_at};
 
-use super::admission::{Admission, Submission, is_overload};
+use super::admission::{Admission, Submission, check_lag, is_overload};
 use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
 use super::{SendEvent, SendOptions, SendOutcome};
@@ -381,6 +381,10 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         if has_outcome && failure.is_none() {
             attempt.is_standby = false;
             self.client.endpoints.record_success(attempt.endpoint_index);
+        }
+        // A node that is cut off would otherwise keep its attempt for several pending timeouts.
+        if !has_outcome && failure.is_none() {
+            check_lag(response.height, self.client.get_highest_height())?;
         }
         failure.map_or(Ok(has_outcome), |error| Err(error.into()))
     }

@@ -1,4 +1,4 @@
-//! Unverified entries with an operation that a later release has added.
+//! Unverified entries that are very large, or have an operation that a later release has added.
 
 use std::io::{BufRead, BufReader, Write};
 
@@ -72,4 +72,22 @@ async fn subscription_continues_after_a_later_operation() {
         client.subscribe_events(filter, Some(EventId::create_end(Height(0)))).await.unwrap();
     assert_eq!(events.receive_event().await.unwrap().data, EventData::Other(OTHER_ENTRY));
     assert!(matches!(events.receive_event().await.unwrap().data, EventData::Transaction(_)));
+}
+
+#[tokio::test]
+async fn reads_the_transaction_with_the_longest_json() {
+    use dervanta_ledger_fixture::market::{build_amount_prize, build_table};
+
+    let table = build_table(
+        TableKind::FixedOdds,
+        (0, 0),
+        &[(1, build_amount_prize(0, 1)); MAX_OUTCOME_COUNT],
+    );
+    let step = GroupOperation { signer_index: 0, operation: table, reference_mask: 0 };
+    let operations = vec![step; MAX_GROUP_LENGTH];
+    let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations };
+    let mut entry = create_entry("transfer");
+    entry["extensions"] = json!([TransactionExtension::Group(group.into())]);
+    let client = connect_constant_node(entry.to_string()).await;
+    client.get_unverified_transaction(ID).await.unwrap();
 }

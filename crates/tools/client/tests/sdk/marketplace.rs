@@ -56,3 +56,16 @@ async fn verifies_the_key_of_an_indexed_account() {
         assert_eq!(client.find_indexed_account(&key).await, Ok(expected), "{fault:?}");
     }
 }
+
+#[tokio::test]
+async fn page_with_a_successor_raises_the_height_of_later_reads() {
+    let chain = create_chain(5000);
+    let client = connect_client(&chain, &[Honest]).await;
+    client.get_state().await.unwrap();
+    chain.lock().produce_block(&[]);
+    let list = List::for_public_key(&get_account_key(&chain, 5));
+    let page =
+        client.get_unverified_list(&list, ListOptions { cursor: None, limit: 1 }).await.unwrap();
+    assert!(page.next_cursor.is_some());
+    assert_eq!(client.get_highest_height(), page.height);
+}

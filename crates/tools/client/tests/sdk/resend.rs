@@ -199,6 +199,12 @@ async fn leaves_lagging_node_at_once() {
 }
 
 #[tokio::test]
+async fn leaves_a_node_whose_poll_lags_at_once() {
+    let fixture = Fixture::start_with_timing(&[CutOff, Honest], HOUR, HOUR).await;
+    assert_eq!(fixture.complete_send(fixture.start_send(Some(0)), 2).await, [0, 1]);
+}
+
+#[tokio::test]
 async fn reaches_the_next_block_and_its_receipt_with_one_correct_node_of_five() {
     for fault in [DropPending, WithheldReceipts] {
         let fixture = Fixture::start_nodes(&[fault, fault, fault, fault, Honest]).await;
