@@ -117,12 +117,10 @@ pub(super) fn select_schedules(names: &[String]) -> Result<Vec<Schedule>> {
     let expand_name = |name: &String| match name.as_str() {
         "all" => SCHEDULES.iter().map(|(name, _)| name.to_string()).collect(),
         "liars:all" => {
-            let format_name = |behaviour| match behaviour {
-                // Without a valid vote, the liars would lose the roles in which they act.
-                "withhold" | "invalid-votes" => format!("liars:{behaviour}+stay-live"),
-                _ => format!("liars:{behaviour}"),
-            };
-            list_behaviours().into_iter().map(format_name).collect()
+            // Without a valid vote, these liars lose their roles, so each also runs with one.
+            let live_forms = ["withhold+stay-live", "invalid-votes+stay-live"];
+            let behaviours = list_behaviours().into_iter().chain(live_forms);
+            behaviours.map(|behaviour| format!("liars:{behaviour}")).collect()
         }
         _ => vec![name.clone()],
     };
@@ -193,7 +191,7 @@ mod tests {
     fn parses_every_schedule_and_gives_the_liars_their_behaviours() {
         let names = ["all", "liars:all", "liars:pad-batches+false-sync"].map(String::from);
         let schedules = select_schedules(&names).unwrap();
-        assert_eq!(schedules.len(), SCHEDULES.len() + list_behaviours().len() + 1);
+        assert_eq!(schedules.len(), SCHEDULES.len() + list_behaviours().len() + 3);
         for Schedule { name, plan } in &schedules[SCHEDULES.len()..] {
             let lies = plan.iter_steps().filter(|step| matches!(step, Step::Lie { .. }));
             let behaviours = name["liars:".len()..].replace('+', ",");
