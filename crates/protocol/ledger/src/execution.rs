@@ -19,6 +19,8 @@ use crate::{Ledger, Refusal, TraceEvent};
 
 /// Number of transactions whose records are loaded into the processor's cache together.
 const PREFETCH_LENGTH: usize = 128;
+/// A deferred row takes about 90 bytes, and one transaction can write 10,000.
+const MAX_DEFERRED_ROW_COUNT: usize = 500_000;
 
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -267,6 +269,13 @@ impl Ledger {
     /// Returns whether [`Self::defer_roots`] is in effect.
     pub fn has_deferred_roots(&self) -> bool {
         self.has_deferred_roots
+    }
+
+    /// Returns whether the deferred rows have reached their memory limit, which
+    /// [`Self::update_roots`] frees.
+    pub fn needs_roots(&self) -> bool {
+        self.accounts.count_uncommitted_rows() + self.items.count_uncommitted_rows()
+            >= MAX_DEFERRED_ROW_COUNT
     }
 
     /// Ends [`Self::defer_roots`], and hashes each leaf that has changed since then once.

@@ -125,6 +125,10 @@ impl<L: Layout> Table<L> {
         self.extent.row_count
     }
 
+    pub fn count_uncommitted_rows(&self) -> usize {
+        self.write_set.count_rows()
+    }
+
     pub fn get_state_bytes(&self) -> u64 {
         self.extent.state_bytes
     }

@@ -43,6 +43,10 @@ impl<Row: Clone> WriteSet<Row> {
         self.rows.reserve_entries(row_count);
     }
 
+    pub fn count_rows(&self) -> usize {
+        self.rows.count_entries()
+    }
+
     pub fn get_row(&self, index: u64) -> Option<&Row> {
         self.rows.find_entry(&index).map(|entry_index| self.rows.get_value(entry_index))
     }

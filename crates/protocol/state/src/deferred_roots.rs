@@ -22,10 +22,11 @@ impl State {
         self.summary.is_some() && self.ledger.has_deferred_roots()
     }
 
-    /// Returns whether the block of `next_header` can copy this state's summary into the key log, or
-    /// migrates the state.
+    /// Returns whether the block of `next_header` can copy this state's summary into the key log or
+    /// migrates the state, or the deferred rows take too much memory.
     pub fn needs_roots(&self, next_header: &Header) -> bool {
         next_header.version != self.tip.version
+            || self.ledger.needs_roots()
             || self.membership.get_key_log().has_pending_changes()
     }
 

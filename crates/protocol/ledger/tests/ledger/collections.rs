@@ -57,6 +57,19 @@ fn one_block_mints_100_000_editions_at_the_state_price() {
 }
 
 #[test]
+fn few_transactions_with_many_editions_end_the_deferral_of_roots() {
+    let mut fixture = Fixture::create_funded(Parameters::default());
+    fixture.execute_operations(&[(0, build_collection(1_000_000))]);
+    fixture.ledger.defer_roots();
+    for expected in [false, true] {
+        fixture.execute_operations(&vec![(0, build_mint(MAX_MINT_COUNT, 1)); 25]);
+        assert_eq!(fixture.ledger.needs_roots(), expected);
+    }
+    fixture.ledger.update_roots();
+    assert!(!fixture.ledger.needs_roots());
+}
+
+#[test]
 fn only_the_issuer_mints_and_burning_frees_no_supply() {
     assert_eq!(
         Fixture::new().execute_operations(&[(0, build_mint(1, 0))]),

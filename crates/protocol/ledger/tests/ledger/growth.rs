@@ -152,3 +152,16 @@ fn largest_results_stay_within_the_stated_capacity() {
     let results_bytes = dervanta_ledger::compute_max_results_bytes(max_block_bytes);
     assert_eq!(results_bytes.div_ceil(1 << 20), 528);
 }
+
+#[test]
+#[should_panic(expected = "exceed the memory target")]
+fn known_issue_largest_results_do_not_fit_beside_the_reference_state() {
+    const TARGET_MIB: u64 = 700;
+    const REFERENCE_STATE_MIB: u64 = 477;
+    let max_block_bytes = Parameters::default().max_block_bytes.into();
+    let results_mib = dervanta_ledger::compute_max_results_bytes(max_block_bytes) >> 20;
+    assert!(
+        REFERENCE_STATE_MIB + results_mib <= TARGET_MIB,
+        "results of {results_mib} MiB exceed the memory target"
+    );
+}
